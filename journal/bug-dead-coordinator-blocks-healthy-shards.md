@@ -1,6 +1,6 @@
-# H19: a dead coordinator and one unavailable shard block healthy shards (open)
+# H19: a dead coordinator and one unavailable shard block healthy shards (partly fixed)
 
-**Found by** the project's own documents, and shown by a model that tested the known limits independently. **Open.**
+**Found by** the project's own documents, and shown by a model that tested the known limits independently.
 
 **Symptom.** A coordinator dies during a two-phase commit whose deciding shard has lost both workers. The transaction's keys on
 healthy shards stay locked. If it was a migration, all schema changes and new `REPEATABLE READ` transactions wait too.
@@ -8,13 +8,25 @@ healthy shards stay locked. If it was a migration, all schema changes and new `R
 **Cause.** The decision is stored only on the deciding shard. A participant cannot tell "that shard committed, and another
 participant has shown the rows" from "it never got the `COMMIT`". Any timeout that chose would break atomicity in one of the two.
 
-**What we considered.** We wrote no code for these.
+**Why the keys must stay locked.** Take two runs in which shard P is prepared, the coordinator sends `COMMIT` to the deciding shard D and dies, and
+D's two workers stop. In one, D has logged the commit and a client has read its rows there; in the other, the message was lost. Every running node
+has received the same messages in both, so P acts alike in both. Committing is wrong in the second run, since D aborts when it returns, and aborting
+is wrong in the first. Only a third copy of the decision helps, and two copies per shard is the design.
 
-| change | why not now |
+| change | why not |
 |---|---|
 | Store each decision in Raft | A metadata commit for each multi-shard transaction, which limits the whole cluster's rate. |
-| Ask the other participants | It helps only if one of them has the outcome, and they keep no record of ended transactions. |
-| Let other schema changes pass a pending commit | That commit stores a whole catalog, which would overwrite them. It would have to store its edits. |
+| Ask the other participants | It does not help in those two runs. It helps only if one has the outcome, and they keep no record of ended transactions. |
+
+**What was fixed.** Nothing that does not depend on the outcome needs to wait.
+
+| waited | now |
+|---|---|
+| Every schema change, since the pending commit stores a whole catalog. | A change is applied to both catalogs, if its effect on them is the same and touches nothing in which they differ (`ApplyCommutingEdits`). One that validates rows, builds an index or also writes shards still waits. |
+| Every new `REPEATABLE READ` transaction. | It starts if the commit needs an unavailable shard, and gets `40001` only for that commit's tables. |
+| The recovery of other abandoned operations, since each SQL loop took only the first. | Each operation has its own task. |
+
+`tests/cluster/test_unresolved_commits.py` tests the first two, with both outcomes. The third has no test of its own.
 
 Reads of those keys now wait too, where 0.4.0 answered [with rows that might be old](bug-lost-update-under-row-lock.md). They fail
 with `40001` after `request_timeout_ms`. The locks end when the deciding shard returns, or after `restore_shard` or

@@ -20,8 +20,10 @@ transaction that the group decides. So dropping a table still gets rid of shards
 | `DROP TABLE` waits for the decisions | It would need workers, and would race with a paused coordinator's `COMMIT`. |
 | A pending operation keeps the group | While one exists, no migration is deferred, and one that cannot end stops the recovery of the others. |
 
-The second way of asking leaves a gap that we did not close. A coordinator would have to pause before its `PREPARE` for
-the whole drop, and then commit on a deciding shard whose two workers it reaches while the primary reaches neither.
+The second way of asking first left a gap. A coordinator could pause before its `PREPARE` for the whole drop, and then commit on a deciding shard whose
+two workers it reached while the primary reached neither. Such a transaction is already open on its other shards, so the collector now also waits until
+each transaction that was open at its first search has ended or been prepared. We did not reproduce the partial commit itself:
+`test_an_unavailable_dropped_shard_outlasts_a_transaction_that_it_may_decide` checks that the shard stays.
 
 **Cost.** A dropped table's disk space returns after a round trip and a Raft entry, or after up to 10 minutes if a silent coordinator
 has an open transaction there. The system views list such shards only while they are unavailable.

@@ -17,11 +17,12 @@ The alternative was to make readers ask the primary while a writer holds the tab
 coordinator, but costs a Raft round for each read during a long migration.
 
 A model that tested the fix showed that errors, such as a duplicate key, revealed writes early. They now wait too.
-A shard's foreign key check can still reveal a write that a later read through another coordinator misses until that
-write is acknowledged; `tests/cluster/test_open_lock_issues.py` has the expected failure. So can the first rows of a result that
-is streamed before the statement ends.
+Two more ways were closed later. A write to a table with a foreign key to a reference table, and its deferred check, wait for that
+table's last write before they answer (`key_check_visibility.h`); outside a block this follows the commit, so no row lock is held meanwhile.
+And a streamed result keeps its rows, 1 MiB at a time, until what they may show is confirmed. Only the written table's own foreign keys count:
+a key that a cascade checks in another table is not covered.
 
-**Cost.** Reads of a table wait for about one more round trip among the coordinators just after it was written, and for up
+**Cost.** Reads of a table, and writes that reference it, wait for about one more round trip among the coordinators just after it was written, and for up
 to `session_lease_ms` while one is silent.
 
 **Tests.** `test_no_read_shows_a_write_that_a_serving_coordinator_lacks` in `tests/cluster/test_reference_visibility.py` fails
@@ -31,5 +32,4 @@ with 0.4.0. Both checkers require linearizability of reference tables again, and
 **Review.** A model that did not write the change found the checkers' changed tests stricter than before. `hide_reference_write` now inserts by
 `VALUES`, and still catches the removal of both of its rules.
 
-**Expected to fail.** `test_no_foreign_key_check_shows_a_key_that_a_serving_coordinator_lacks` in
-`tests/cluster/test_open_lock_issues.py`.
+`test_no_check_or_stream_shows_a_key_that_a_serving_coordinator_lacks`, in the same file, has the later cases.

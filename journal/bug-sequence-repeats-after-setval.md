@@ -12,8 +12,9 @@ does not move it. Nor does a value that was drawn earlier by a transaction that 
 on which every SQL thread drops its block, and waits for those holders. After 3 s it moves the counter instead, so that it cannot deadlock and a
 `setval` that rewinds gets `40001`. An exclusive lock until `COMMIT` was rejected: no detector would see its deadlocks with row locks.
 
-**Remains.** The check precedes the Raft entry, so the first draw since the `ALTER SEQUENCE` can still fall between the two. Closing that needs the
-check in the state machine, and reservations that wait while a commit is pending. It has no test, because no fault point lies in that interval.
+Two gaps were closed later. The check preceded the Raft entry, so a draw could fall between the two. It is now a condition of that entry
+(`SequenceGuard`), and a reservation waits while a pending commit may set the sequence. And it compared only `last_value`, which a sequence's first
+draw does not change; a model that tested histories independently got the id 1 twice. It now compares `is_called` too.
 
 **Cost.** Such an `ALTER SEQUENCE` takes a few more metadata commits, and may leave a gap in the sequence.
 

@@ -13,6 +13,7 @@ A migration's locks use the same timer.
 At first only a full batch of `COPY` rows restarted that time, so a slow but steady client was aborted. A model that tested the
 fix found that. Each message now restarts it (`test_a_slow_copy_keeps_its_reference_lock`).
 
-A stalled `COPY` still keeps its table lock, so a `DROP TABLE` or `TRUNCATE` waits for it.
+A stalled `COPY` still keeps its table lock, so a `DROP TABLE` or `TRUNCATE` waits for it. PostgreSQL 15 does the same: on both, they
+failed with `55P03` after a `lock_timeout` of 6 s.
 
 **Test.** `test_a_client_that_stalls_in_copy_loses_its_reference_lock` in `tests/cluster/test_lock_progress.py` timed out with 0.4.0.

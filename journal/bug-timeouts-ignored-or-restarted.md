@@ -6,16 +6,18 @@
 |---|---|---|
 | `statement_timeout` did not end a reference write, a schema change or `setval` while another coordinator was silent. | The waits for Raft and for all coordinators took no cancellation. | After a cancellation such a commit has 0.9 s. It is then abandoned with `08007`, as if its session had ended. |
 | `lock_timeout` never ended a wait while a co-located table was truncated each second. | Each new schema version made the coordinator send the request again, with its whole timeout. | A repeated request carries the remaining time. |
+| The steps of a migration before its `COMMIT` waited for a silent coordinator, up to `session_lease_ms`. | Abandoning one leaves the transaction's state unknown. | It has 0.8 s after a cancellation. It then fails with `57014`, and no savepoint saves the transaction. |
 
-**What remains.** The steps of a migration before its `COMMIT` still wait for a silent coordinator, up to `session_lease_ms`.
-Abandoning one would leave the transaction's private state unknown. So does the release of an advisory lock without a majority.
+The first version of that grace period awaited one future twice, and so took a lost compare-and-swap for a success. The simulator caught it in 30 of 400 seeds.
+
+**What remains.** Without a majority, the answer to an advisory unlock waits for the end of the coordinator's lease, at most `session_lease_ms`.
+It was left so: an earlier answer would say that another session can take the lock.
 
 **Tests.** `test_statement_timeout_ends_a_metadata_commit_beside_a_silent_coordinator` in
 `tests/cluster/test_lock_progress.py`, and `test_schema_changes_of_a_colocated_table_do_not_restart_lock_timeout` in
 `tests/cluster/test_lock_waits.py`, time out with 0.4.0.
 
-**Expected to fail.** `test_statement_timeout_ends_a_migration_step_beside_a_silent_coordinator` in
-`tests/cluster/test_open_lock_issues.py`.
+`test_statement_timeout_ends_a_migration_step_beside_a_silent_coordinator`, in the first file, has the third case.
 
 **Review.** A model that did not write the change accepted the expected failure's new marker: the statements and timeouts are the same, and
 a failed set-up no longer counts as the bug.

@@ -13,16 +13,16 @@ to 5 s. Fixed windows that double were rejected, because they would also hold tr
 the waiter anyway. A strict queue would add waits that deadlock probes do not follow. A transaction therefore also stops
 yielding when a probe shows that another waits for it, or when its own lock timeout would end.
 
-**What remains.** Overlapping transactions that each last over 5 s can still starve such a request.
+That limit still let transactions of over 5 s starve it, and growing ones outran the doubling. The limit is gone, and from its second
+reservation on a waiter reserves for at least 5 s. The reservation stays finite, since no detector follows it.
 
 **Cost.** New transactions on those locks wait until the earlier ones have ended and the waiter has run.
 
 **Test.** The three cases of `test_overlapping_transactions_do_not_starve_a_wider_lock` in
 `tests/cluster/test_lock_progress.py` starve with 0.4.0.
 
-**Expected to fail.** `test_long_overlapping_transactions_do_not_starve_a_wider_lock` in `tests/cluster/test_open_lock_issues.py`.
+The same file has `test_long_overlapping_transactions_do_not_starve_a_wider_lock` and
+`test_overlapping_transactions_do_not_starve_the_resolver_of_a_cascade`.
 
-**Review.** A model that did not write the change found no test of the resolver: the finder's script kills a cascade that it expects to
-wait, and by reading fails its set-up because that cascade now ends, but the resolver still locks whole shards, and we have no run of the
-script's `--after-decision` variant with the fix. It accepted the expected failure's new marker, under which a failed set-up no longer
-counts as the bug.
+**Review.** A model that did not write the first change found no test of the resolver, whose script fails its set-up because the cascade
+now ends. That test was added.

@@ -332,9 +332,23 @@ Task<Result<SequenceBlock>> Client::ReserveSequenceValues(catalog::ObjectId sequ
   Command command;
   command.mutable_sequence_reservation()->set_sequence_id(sequence_id);
   command.mutable_sequence_reservation()->set_value_count(value_count);
-  Result<CommandResult> result = co_await Propose(std::move(command));
+  command.mutable_sequence_reservation()->set_yields_to_commit(true);
+  const int64_t deadline_us = loop_.GetMonotonicTimeUs() +
+                              service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
+  catalog::CatalogPtr catalog = snapshot_->catalog;
+  Result<CommandResult> result = co_await Propose(command);
+  while (result.status().HasCode(sqlstate::kObjectInUse) &&
+         loop_.GetMonotonicTimeUs() < deadline_us) {
+    // The end of the pending commit replaces the catalog.
+    if (std::exchange(catalog, snapshot_->catalog) == snapshot_->catalog) {
+      co_await WaitForChange(deadline_us - loop_.GetMonotonicTimeUs());
+    } else {
+      result = co_await Propose(command);
+    }
+  }
   // A lost reservation is only a gap in the sequence.
-  if (result.status().HasCode(sqlstate::kOutcomeUnknown)) {
+  if (result.status().HasCode(sqlstate::kOutcomeUnknown) ||
+      result.status().HasCode(sqlstate::kObjectInUse)) {
     co_return MakeError(sqlstate::kSerializationFailure, "{}", result.status().error().message);
   }
   CO_RETURN_IF_ERROR(result.status());

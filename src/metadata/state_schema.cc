@@ -32,6 +32,27 @@ Status MakeUndefinedSequenceError(catalog::ObjectId id) {
   return MakeError(sqlstate::kUndefinedTable, "sequence with OID {} does not exist", id);
 }
 
+Status CheckConcurrentDraws(const Snapshot& snapshot, const SequenceGuard& guard) {
+  const SequenceCounter* counter = snapshot.sequences.Find(guard.sequence_id());
+  if (counter == nullptr || (counter->last_value == guard.copied_value() &&
+                             counter->is_called == guard.copied_is_called())) {
+    return {};
+  }
+  const bool is_rewound = guard.is_descending() ? guard.assigned_value() >= counter->last_value
+                                                : guard.assigned_value() <= counter->last_value;
+  if (!is_rewound) return {};
+  return MakeError(sqlstate::kSerializationFailure,
+                   "could not serialize setval of sequence \"{}\" due to a concurrent nextval",
+                   snapshot.catalog->FindSequence(guard.sequence_id())->name());
+}
+
+bool HasPendingReset(const catalog::Catalog& catalog, catalog::ObjectId sequence_id) {
+  return std::ranges::any_of(catalog.data().pending_operations(), [&](const auto& operation) {
+    return std::ranges::count(operation.commit().sequence_values(), sequence_id,
+                              &catalog::PendingCommit::SequenceValue::sequence_id) != 0;
+  });
+}
+
 }  // namespace
 
 Status StateMachine::ValidatePlacement(const GroupPlacement& placement,
@@ -66,6 +87,9 @@ Status StateMachine::ValidateSchemaChange(const SchemaChange& change) const {
       change.expected_catalog_version() != state_.catalog->version()) {
     return MakeError(kCatalogVersionConflict, "catalog version is {}, expected {}",
                      state_.catalog->version(), change.expected_catalog_version());
+  }
+  for (const SequenceGuard& guard : change.sequence_guards()) {
+    RETURN_IF_ERROR(CheckConcurrentDraws(state_, guard));
   }
   for (const catalog::ColocationGroup& group : change.catalog().groups()) {
     if (state_.FindGroup(group.id()) != nullptr) continue;
@@ -190,6 +214,11 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
                                            CommandResult& result) {
   const catalog::Sequence* sequence = state_.catalog->FindSequence(reservation.sequence_id());
   if (sequence == nullptr) return MakeUndefinedSequenceError(reservation.sequence_id());
+  if (reservation.yields_to_commit() && HasPendingReset(*state_.catalog, sequence->id())) {
+    return MakeError(sqlstate::kObjectInUse,
+                     "sequence \"{}\" waits for the outcome of a commit that sets it",
+                     sequence->name());
+  }
   SequenceCounter& counter = state_.sequences.Edit(sequence->id());
   if (counter.needs_reset) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,

@@ -13,7 +13,8 @@ Status MakeMalformedEntryError(Lsn lsn) {
 // A failure of the log's replay discards the connection, so that needs no undo.
 Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
                                   const StatementList& statements, bool is_log_replay,
-                                  const rpc::PreparedTransaction* header = nullptr) {
+                                  const rpc::PreparedTransaction* header = nullptr,
+                                  uint64_t* effect_digest = nullptr) {
   WriteResult last_result;
   const auto run_statement = [&](const rpc::LoggedStatement& logged) -> Status {
     if (logged.effect_digest() == 0) return {};
@@ -23,6 +24,7 @@ Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
             ? database.Replay(AdaptToMigrations(*header, logged), options)
             : database.Replay(logged, options);
     RETURN_IF_ERROR(result.status);
+    if (effect_digest != nullptr) *effect_digest += result.effect_digest;
     last_result = {std::move(result.rows), result.row_count, result.changed_row_count};
     return {};
   };
@@ -52,8 +54,13 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
       if (prepared == state.prepared().end()) {
         return MakeError(sqlstate::kDataCorrupted, "a committed transaction was not prepared");
       }
-      return RunStatements(database, shard_id, prepared->second.statements, /*is_log_replay=*/true,
-                           &prepared->second.header);
+      uint64_t digest = 0;
+      ASSIGN_OR_RETURN(WriteResult result,
+                       RunStatements(database, shard_id, prepared->second.statements,
+                                     /*is_log_replay=*/true, &prepared->second.header, &digest));
+      if (entry.has_migrated_effect_digest())
+        RETURN_IF_ERROR(database.CheckEffectDigest(digest, entry.migrated_effect_digest()));
+      return result;
     }
     default:
       return WriteResult();
@@ -87,9 +94,10 @@ Result<StatementList> ReplayWithNewDigests(storage::Database& database, ShardId 
 }
 
 Status ReplayPrepared(storage::Database& database, ShardId shard_id,
-                      const PreparedTransaction& prepared) {
+                      const PreparedTransaction& prepared, uint64_t* effect_digest) {
+  *effect_digest = 0;
   return RunStatements(database, shard_id, prepared.statements, /*is_log_replay=*/false,
-                       &prepared.header)
+                       &prepared.header, effect_digest)
       .status();
 }
 

@@ -26,7 +26,7 @@ Result<StatementList> ReplayWithNewDigests(storage::Database& database, ShardId 
 
 // Runs the statements of `prepared`, as far as later migrations have left their tables.
 Status ReplayPrepared(storage::Database& database, ShardId shard_id,
-                      const PreparedTransaction& prepared);
+                      const PreparedTransaction& prepared, uint64_t* effect_digest);
 
 // Runs a statement of a SCHEMA_CHANGE entry.
 Status ReplaySchemaChange(storage::Database& database, const rpc::LoggedStatement& logged,

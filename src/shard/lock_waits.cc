@@ -13,7 +13,8 @@ constexpr int64_t kIdleHolderTimeoutUs = 5 * kMicrosecondsPerSecond;
 // While a request waits for the whole shard, new transactions wait this long even without a
 // reservation.
 constexpr int64_t kYieldDurationUs = 20 * kMicrosecondsPerMillisecond;
-constexpr int64_t kMaxReservationUs = 5 * kMicrosecondsPerSecond;
+// For a request that a reservation has failed to serve, whose blockers may last longer each time.
+constexpr int64_t kMinRepeatedReservationUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kProbeIntervalUs = 20 * kMicrosecondsPerMillisecond;
 constexpr int64_t kReportIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr uint32_t kMaxHopCount = 128;
@@ -115,7 +116,9 @@ void LockWaits::UpdateReservation(PendingRequest& request,
   if (!round || std::ranges::all_of(*round, has_ended)) {
     if (round) {
       const int64_t duration_us = kYieldDurationUs + 2 * (now_us - request.round_start_us);
-      request.reservation_end_us = now_us + std::min(duration_us, kMaxReservationUs);
+      const int64_t min_duration_us =
+          request.reservation_end_us != 0 ? kMinRepeatedReservationUs : 0;
+      request.reservation_end_us = now_us + std::max(duration_us, min_duration_us);
     }
     request.round_start_us = now_us;
     round.emplace();

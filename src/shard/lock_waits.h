@@ -21,8 +21,9 @@ namespace kintsugi::shard {
 // A request for several keys or the shard takes them all at once, so overlapping transactions could
 // pass it forever. It waits in rounds, each until its blockers of that time have ended. If others
 // block it by then, it reserves its locks against later transactions, for twice that round's
-// duration. Probes do not follow a wait for a reservation, so it is bounded, and ends as soon as
-// another request waits for the yielding transaction.
+// duration, and from the second time on for at least 5 s. Probes do not follow a wait for a
+// reservation, so it is bounded, and ends as soon as another request waits for the yielding
+// transaction.
 class LockWaits {
  public:
   enum class Verdict { kGranted, kWait, kTimedOut };

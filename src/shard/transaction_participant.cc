@@ -220,16 +220,19 @@ Step TransactionParticipant::RunCommitPrepared(const RequestPointer& request) {
       transactions_.Find(request->request.transaction());
   if (!transaction || !transaction->is_prepared) return responder_.Succeed(*request);
   request->is_long = transaction->is_long;
-  if (scheduler_.IsResident(*transaction)) {
+  // The state keeps these statements until this request logs its entry.
+  const auto* prepared = &store_.state().prepared().at(transaction->key());
+  // Only a replay gives the effect digest under the new schema.
+  if (scheduler_.IsResident(*transaction) && !prepared->header.is_migrated()) {
     return scheduler_.KeepResident() ? LogCommitPrepared(*request, *transaction, {})
                                      : Step::kStalled;
   }
   storage::Database* database = scheduler_.Acquire(nullptr, transaction->is_long);
   if (database == nullptr) return Step::kStalled;
-  // The state keeps these statements until this request logs its entry.
-  auto replay = [prepared = &store_.state().prepared().at(transaction->key()),
+  auto replay = [prepared, transaction,
                  shard_id = store_.shard_id()](storage::Database& connection) {
-    return replication::ReplayPrepared(connection, shard_id, *prepared);
+    return replication::ReplayPrepared(connection, shard_id, *prepared,
+                                       &transaction->effect_digest);
   };
   if (!transaction->is_long) {
     const auto status =
@@ -270,6 +273,8 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
                                     : history_.AssignTimestamp(request.sender_clock);
   history_.StampWrite(entry, timestamp, GetLockedKeys(transaction));
   entry.set_commit_time_us(request.request.commit_timestamp().commit_time_us());
+  if (store_.state().prepared().at(transaction.key()).header.is_migrated())
+    entry.set_migrated_effect_digest(transaction.effect_digest);
   KINTSUGI_PROBE("transaction.prepared_commit_logged");
   writer_.Write(std::move(entry), &request);
   writer_.NoteChangedKeys(GetLockedKeys(transaction));
@@ -309,7 +314,11 @@ Step TransactionParticipant::RunGetUnresolved(const PendingRequest& request) {
   rpc::Response response = MakeResponse(request.request.sequence());
   response.set_may_decide(!store_.state().decisions().empty() || HasOpenTransactions());
   for (const auto& [key, transaction] : transactions_.transactions()) {
-    if (transaction->is_prepared) response.add_deciding_shard_ids(transaction->deciding_shard_id);
+    if (transaction->is_prepared) {
+      response.add_deciding_shard_ids(transaction->deciding_shard_id);
+    } else {
+      *response.add_open_transactions() = transaction->id;
+    }
   }
   return responder_.Answer(request, std::move(response));
 }

@@ -58,6 +58,7 @@ struct Transaction {
   ShardId deciding_shard_id = 0;
   bool has_prepared_writes = false;          // Otherwise it holds only locks.
   std::shared_ptr<const void> registration;  // See SnapshotRegistry::RegisterPreparedWrite().
+  uint64_t effect_digest = 0;                // Of the replay for COMMIT_PREPARED.
   // It had no decision at this TransactionTable::DrawEventNumber().
   uint64_t undecided_event_number = 0;
   // A lower bound of its decision's timestamp, and the state of GET_DECISION.

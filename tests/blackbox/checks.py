@@ -182,8 +182,8 @@ def find_dead_coordinators(lock_polls, min_duration=LOCK_RELEASE_LIMIT):
 
 
 def select_takeovers(deaths, takeovers):
-    """Returns the takeovers of locks that a dead coordinator held on available shards."""
-    return [takeover for takeover in takeovers if not takeover.data["is_shard_down"] and any(
+    """Returns the takeovers of locks that a dead coordinator held."""
+    return [takeover for takeover in takeovers if any(
         takeover.coordinator == coordinator and abs(takeover.start - start) < 1
         for _, coordinator, start, _ in deaths)]
 
@@ -196,7 +196,8 @@ def check_lock_release(lock_polls, takeovers):
                     and node_name in poll.data.get("owners", ())):
                 yield "lock_release", f"{node_name} died at {start}, but {poll}"
     for takeover in select_takeovers(deaths, takeovers):
-        if takeover.end - takeover.start > LOCK_RELEASE_LIMIT:
+        # No lock can be taken on a shard without a worker, so the limit counts from its return.
+        if takeover.end - (takeover.data["shard_down_time"] or takeover.start) > LOCK_RELEASE_LIMIT:
             yield "lock_release", str(takeover)
 
 

@@ -162,9 +162,10 @@ def test_locks_of_a_dead_coordinator_are_released(lock_time, takeover_time, dead
             data["owners"] = ["coordinator-1"] if second <= lock_time else []
         outcome = ACKNOWLEDGED if "owners" in data else REFUSED
         polls.append(Operation("lock_poll", coordinator, second, second + 0.1, outcome, "", data))
-    takeovers = [make_operation("lock_takeover", {"is_shard_down": False}, 0, takeover_time),
-                 make_operation("lock_takeover", {"is_shard_down": True}, 0, 30)]
-    assert get_names(checks.check_lock_release(polls, takeovers)) == expected
+    takeovers = [make_operation("lock_takeover", {"shard_down_time": None}, 0, takeover_time),
+                 make_operation("lock_takeover", {"shard_down_time": 20}, 0, 20 + takeover_time)]
+    for takeover in takeovers:
+        assert get_names(checks.check_lock_release(polls, [takeover])) == expected
 
 
 @pytest.mark.parametrize("last_vote_time, dead_coordinators, expected", [

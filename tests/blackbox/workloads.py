@@ -15,8 +15,9 @@ MAX_SESSION_COUNT = 1000
 RECONNECT_DELAY = 0.05
 LONG_TIMEOUT = 40
 LOCK_HOLDER_TIMEOUT = 1
-# When a takeover that still waits asks whether its shard is down: just before the 10 s limit.
+# From when a takeover that still waits asks whether its shard is down: just before the 10 s limit.
 SHARD_PROBE_DELAY = 9
+SHARD_PROBE_INTERVAL = 0.25
 
 
 def get_id_at(timestamp):
@@ -310,7 +311,8 @@ def run_lock_holder(session, table_prefix):
     """Holds a lock through one coordinator. If that stops answering, takes it through another.
 
     A "lock_takeover" lasts from the holder's last answer until the lock is taken.
-    Data: {"table": its name, "is_shard_down": whether no worker could have granted the lock}.
+    Data: {"table": its name, "shard_down_time": when no worker could grant the lock, at the latest,
+    or None}.
     """
     table = f"{table_prefix}_{session.coordinator}"
     update = f"UPDATE {table} SET counter = counter + 1 WHERE key = 0"
@@ -331,11 +333,18 @@ def run_lock_holder(session, table_prefix):
             time.sleep(RECONNECT_DELAY)
             return
     outcome, url = UNKNOWN, session.urls[session.coordinator - 1]
-    data = {"table": table, "is_shard_down": False}
-    probe = threading.Timer(last_answer_time + SHARD_PROBE_DELAY - time.monotonic(),
-                            lambda: data.update(is_shard_down=is_shard_down(url, table)))
+    data = {"table": table, "shard_down_time": None}
+    is_finished = threading.Event()
+
+    def probe_shard():
+        delay = last_answer_time + SHARD_PROBE_DELAY - time.monotonic()
+        while not is_finished.wait(delay):
+            if is_shard_down(url, table):
+                data["shard_down_time"] = time.monotonic()
+            delay = SHARD_PROBE_INTERVAL
+
     if table_prefix == "key_lock":
-        probe.start()
+        threading.Thread(target=probe_shard, daemon=True).start()
     with Client(url, LONG_TIMEOUT) as contender:
         while outcome == UNKNOWN and time.monotonic() < last_answer_time + LONG_TIMEOUT:
             try:
@@ -343,6 +352,6 @@ def run_lock_holder(session, table_prefix):
                 outcome = ACKNOWLEDGED
             except QueryError:
                 time.sleep(RECONNECT_DELAY)
-    probe.cancel()
+    is_finished.set()
     session.writer.write(Operation("lock_takeover", session.coordinator, last_answer_time,
                                    time.monotonic(), outcome, "", data))

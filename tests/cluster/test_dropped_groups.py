@@ -1,5 +1,6 @@
 """The shards of dropped tables stay until no transaction and no backup needs them."""
 
+import time
 from pathlib import Path
 
 from accounts import create_accounts, find_accounts_on_distinct_shards, get_placement_nodes
@@ -61,6 +62,32 @@ def test_a_dropped_shard_that_has_lost_both_workers_is_erased(start_cluster):
     cluster.query("DROP TABLE staging")
     wait_until(lambda: cluster.query_value("SELECT count(*) FROM kintsugi.nodes WHERE NOT is_up")
                == 2 and count_shards(cluster, shard_id) == 0, description="the shard's removal")
+
+
+def test_an_unavailable_dropped_shard_outlasts_a_transaction_that_it_may_decide(start_cluster):
+    cluster = start_cluster(workers=4, racks=2, balance_leaders=False)
+    cluster.query("CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)")
+    plain_names = cluster.query_value(
+        "SELECT array_agg(node_name) FROM kintsugi.placements WHERE shard_id = 1")
+    for _ in range(20):
+        shard_id, names = create_staging(cluster)
+        if set(names).isdisjoint(plain_names):
+            break
+        cluster.query("DROP TABLE staging")
+    primary = cluster.get_primary_name()
+    paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    with open_sessions(cluster, 1, paused) as [writer]:
+        writer.execute("BEGIN; INSERT INTO staging VALUES (1); INSERT INTO notes VALUES (2)")
+        cluster.pause(paused)
+        cluster.kill(*names)
+        cluster.query("DROP TABLE staging", coordinator=primary)
+        wait_until(lambda: cluster.query_value(
+            "SELECT count(*) FROM kintsugi.nodes WHERE NOT is_up", coordinator=primary) >= 3)
+        # The paused coordinator might be about to prepare `notes`.
+        time.sleep(3)
+        assert count_shards(cluster, shard_id, primary) == 1
+        cluster.kill(paused)
+    wait_until(lambda: count_shards(cluster, shard_id, primary) == 0, description="the removal")
 
 
 def test_the_time_before_drop_table_can_be_restored(start_cluster, tmp_path):

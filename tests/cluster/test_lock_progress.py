@@ -2,7 +2,7 @@
 
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -216,3 +216,64 @@ def test_a_stopping_leader_admits_a_transaction_that_another_waits_for(start_clu
         if run_transactions_beside_stopping_leader(cluster):
             return
     pytest.fail("a transaction was aborted in each attempt")
+
+
+def test_long_overlapping_transactions_do_not_starve_a_wider_lock(cluster):
+    create_accounts(cluster, account_count=2, shard_count=1)
+    with open_sessions(cluster, 3) as (waiter, *holders):
+        holders[0].execute(f"BEGIN; {UPDATE(1)}")
+        statement = waiter.start_statement(UPDATE("1, 2"))
+        for step in range(1, 5):
+            # A holder stays until the next one has its lock, or has waited for long.
+            holders[1 - step % 2].start_statement("SELECT pg_sleep(0.1)")
+            wait([holders[step % 2].start_statement(f"BEGIN; {UPDATE(1 + step % 2)}")], timeout=4)
+            holders[1 - step % 2].execute("COMMIT")
+        assert statement.result(0) == "UPDATE 2"
+
+
+def test_overlapping_transactions_do_not_starve_the_resolver_of_a_cascade(start_cluster):
+    cluster = start_cluster(workers=2, racks=2)
+    create_branches(cluster, shard_count=1)
+    primary = cluster.get_primary_name()
+    victim = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    cluster.kill(victim)
+    cluster.start_node(victim, fault="kill:reference.cascade_decided")
+    with open_sessions(cluster, 1, victim) as [deleter], \
+            open_sessions(cluster, 3, primary) as (waiter, *holders):
+        assert deleter.execute("DELETE FROM branches WHERE id = 2") is None
+        holders[0].execute(f"BEGIN; {UPDATE(1)}")
+        statement = waiter.start_statement("INSERT INTO branches VALUES (2)")
+        for step in range(1, 80):
+            holders[step % 2].start_statement(f"BEGIN; {UPDATE(1 + step % 2)}")
+            holders[1 - step % 2].execute("COMMIT")
+            time.sleep(0.3)
+            if statement.done():
+                break
+        assert statement.result(0) == "INSERT 0 1"
+
+
+def test_an_update_of_a_referenced_key_does_not_wait_for_a_running_query(cluster):
+    create_accounts(cluster, account_count=2, shard_count=1)
+    cluster.query("CREATE TABLE branches (id int PRIMARY KEY); "
+                  "SELECT create_reference_table('branches'); INSERT INTO branches VALUES (1)")
+    cluster.query(
+        "ALTER TABLE accounts ADD branch_id int DEFAULT 1 REFERENCES branches ON UPDATE CASCADE")
+    with open_sessions(cluster, 2) as (reader, writer):
+        reader.start_statement("SELECT pg_sleep(60) FROM branches")
+        assert writer.execute("UPDATE branches SET id = 2") == "UPDATE 1"
+
+
+def test_statement_timeout_ends_a_migration_step_beside_a_silent_coordinator(start_cluster):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=20000)
+    primary = cluster.get_primary_name()
+    paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    with open_sessions(cluster, 1, primary) as [session]:
+        session.execute("BEGIN; CREATE TABLE notes (id int); SET statement_timeout = 200")
+        cluster.pause(paused)
+        try:
+            assert session.execute("INSERT INTO notes VALUES (1)", timeout=5) == "57014"
+        finally:
+            cluster.resume(paused)
+        assert session.execute("ROLLBACK") == "ROLLBACK"
+        assert session.execute("CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)") == (
+            "INSERT 0 1")

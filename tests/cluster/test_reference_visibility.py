@@ -1,6 +1,9 @@
 """When, and together with which shard rows, a statement sees a reference write."""
 
+import contextlib
+
 import pytest
+from psycopg import errors
 
 from background_session import open_sessions
 from harness import wait_until
@@ -38,6 +41,46 @@ def test_no_read_shows_a_write_that_a_serving_coordinator_lacks(start_cluster, r
             wait_until(lambda: reader.execute(read) == new_outcome, description="the write")
             assert reader.execute(
                 f"SELECT is_up FROM kintsugi.nodes WHERE node_name = '{paused}'") == [(False,)]
+        finally:
+            cluster.resume(paused)
+
+
+def copy_child(connection):
+    with connection.cursor().copy("COPY items (id, rate_id) FROM STDIN") as copy:
+        copy.write_row([2, 2])
+    return True
+
+
+def stream_first_row(connection):
+    rows = connection.cursor().stream(
+        "SELECT id, repeat('x', 1000) FROM rates, generate_series(1, 20000) WHERE id = 2")
+    with contextlib.closing(rows):
+        return next(rows, None) is not None
+
+
+@pytest.mark.parametrize("shows_key", [
+    lambda connection: connection.execute("UPDATE items SET rate_id = 2 WHERE id = 1"),
+    lambda connection: connection.execute("BEGIN; UPDATE items SET rate_id = 2; ROLLBACK"),
+    copy_child, stream_first_row], ids=["statement", "transaction", "copy", "stream"])
+def test_no_check_or_stream_shows_a_key_that_a_serving_coordinator_lacks(start_cluster, shows_key):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=2000)
+    create_tables(cluster)
+    cluster.query("ALTER TABLE items ADD rate_id int REFERENCES rates")
+    primary = cluster.get_primary_name()
+    paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+
+    def is_key_shown():
+        with cluster.connect(primary) as connection:
+            with contextlib.suppress(errors.ForeignKeyViolation):
+                return shows_key(connection)
+
+    with open_sessions(cluster, 1, primary) as [writer]:
+        cluster.pause(paused)
+        try:
+            writer.start_statement("INSERT INTO rates VALUES (2)")
+            wait_until(is_key_shown, description="the key")
+            assert not cluster.query_value("SELECT is_up FROM kintsugi.nodes WHERE node_name = %s",
+                                           [paused], primary)
         finally:
             cluster.resume(paused)
 

@@ -5,7 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg import errors
 
+from background_session import open_sessions
 from harness import wait_until
+from process_status import is_stopped
 
 INSERT = "INSERT INTO orders DEFAULT VALUES RETURNING id"
 ALTER = "BEGIN; ALTER SEQUENCE order_ids MAXVALUE 1000"
@@ -58,3 +60,35 @@ def test_setval_does_not_repeat_a_value_of_a_long_transaction(sessions):
     application.execute("COMMIT")
     with pytest.raises(errors.SerializationFailure):
         migration.execute("COMMIT")
+
+
+def test_setval_does_not_repeat_the_first_value_of_a_sequence(sessions):
+    migration, application = sessions
+    migration.execute("ALTER SEQUENCE order_ids RESTART CACHE 1")
+    migration.execute(f"{ALTER}; SELECT setval('order_ids', 1, false)")
+    migration.execute("SELECT nextval('order_ids')")
+    assert application.execute(INSERT).fetchone() == (1,)
+    with pytest.raises(errors.SerializationFailure):
+        migration.execute("COMMIT")
+
+
+@pytest.mark.parametrize("probe, write", [("schema.commit_built", ""),
+                                          ("schema.commit_announced", "DELETE FROM notes;")])
+def test_a_draw_during_the_commit_is_not_repeated(start_cluster, probe, write):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=20000)
+    primary = cluster.get_primary_name()
+    paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    cluster.query("CREATE SEQUENCE order_ids; CREATE TABLE notes (id int)")
+    cluster.query("INSERT INTO notes VALUES (nextval('order_ids'))")
+    cluster.terminate(paused)
+    cluster.start_node(paused, fault=f"pause:{probe}")
+    draw = "SELECT nextval('order_ids')"
+    with open_sessions(cluster, 1, paused) as [migration], \
+            open_sessions(cluster, 1, primary) as [application]:
+        migration.execute(f"{ALTER}; {write} SELECT setval('order_ids', 1)", timeout=60)
+        commit = migration.start_statement("COMMIT")
+        wait_until(lambda: is_stopped(cluster.get_node(paused)["pid"]))
+        first_draw = application.start_statement(draw)
+        cluster.resume(paused)
+        assert commit.result(60) in ("COMMIT", "40001")
+        assert (first_draw.result(60), application.execute(draw)) == ([(2,)], [(3,)])

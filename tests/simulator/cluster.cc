@@ -96,6 +96,8 @@ void Machine::ReleaseHold() {
 
 void Machine::AdjustCondition(int Conditions::*count, int delta) {
   conditions_.*count += delta;
+  has_had_full_disk |= conditions_.full_disk_count > 0;
+  has_had_disk_errors |= has_had_full_disk || conditions_.failing_disk_count > 0;
   if (is_running()) ApplyConditions();
 }
 

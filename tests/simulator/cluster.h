@@ -44,7 +44,10 @@ class Machine {
   void HoldDown() { ++hold_count_; }
   void ReleaseHold();
   // Takes effect when the node next starts.
-  void ReplaceDisk(Disk disk) { replacement_disk_ = std::move(disk); }
+  void ReplaceDisk(Disk disk) {
+    replacement_disk_ = std::move(disk);
+    has_had_disk_replaced = true;
+  }
 
   // Conditions that outlast restarts. Each count is of the faults that impose it.
   struct Conditions {
@@ -61,6 +64,11 @@ class Machine {
   bool may_have_lost_data = false;
   // Damage at rest may stay unnoticed for any time.
   bool has_flipped_bits = false;
+  // Whether the machine has had such a fault at any time of the run.
+  bool has_had_full_disk = false;
+  bool has_had_disk_errors = false;  // A full or failing disk.
+  bool has_had_disk_replaced = false;
+  bool has_had_allocation_fault = false;
   // A backup from some earlier time of the run.
   std::optional<Disk> backup;
 
@@ -109,6 +117,9 @@ class Cluster {
   Machine* FindMachine(const std::string& name) const;
   // Starts a coordinator that no other node's setting lists.
   Machine& AddCoordinator();
+
+  // Set from the end of the set-up until the first fault or scenario.
+  bool is_fault_free = false;
 
  private:
   void AddMachine(NodeConfig config, NodeRole role, std::string name, int rack_number);

@@ -152,6 +152,7 @@ Callback InjectClockJump(Cluster& cluster, Machine& victim) {
 }
 
 Callback InjectOutOfMemory(Cluster& cluster, Machine& victim) {
+  victim.has_had_allocation_fault = true;
   auto fault = std::make_unique<AllocationFault>(&cluster.scheduler(), victim.name());
   return [fault = std::move(fault)]() mutable { fault.reset(); };
 }

@@ -12,16 +12,15 @@ namespace {
 constexpr int64_t kConnectTimeoutUs = 500 * kMicrosecondsPerMillisecond;
 constexpr std::string_view kDeactivationPrefix = "SELECT kintsugi.deactivate_placement";
 
-// Errors of availability and concurrency, and those that the workload provokes on purpose.
-bool IsExpectedError(const QueryResult& result, std::string_view sql) {
-  for (const std::string_view prefix : {"08", "40", "53", "55", "57", "58", "XX001"}) {
-    if (result.sqlstate.starts_with(prefix)) return result.sqlstate != sqlstate::kProtocolViolation;
-  }
-  const auto mentions = [sql](std::string_view text) { return sql.find(text) != sql.npos; };
-  if (result.sqlstate == sqlstate::kUniqueViolation) return sql.starts_with("INSERT");
-  if (result.sqlstate == sqlstate::kForeignKeyViolation) return mentions("depot");
-  if (result.sqlstate == sqlstate::kUndefinedColumn) return mentions("added_");
-  return false;
+// The default of `request_timeout_ms`, which also limits lock waits.
+constexpr int64_t kRequestTimeoutUs = 30 * kMicrosecondsPerSecond;
+
+bool IsConflict(std::string_view message) {
+  return std::ranges::any_of(
+      std::initializer_list<std::string_view>{"could not serialize", "concurrent schema change",
+                                              "from the snapshot", "a table changed",
+                                              "deadlock detected", "canceling statement"},
+      [message](std::string_view text) { return message.find(text) != message.npos; });
 }
 
 }  // namespace
@@ -32,8 +31,43 @@ Session::Session(Cluster* cluster, Verdict* verdict, std::string name)
       name_(std::move(name)),
       client_(cluster->client_loop()) {}
 
+bool Session::IsExpectedError(const QueryResult& result, std::string_view sql) const {
+  const auto any_machine = [this](bool Machine::*flag) {
+    return std::ranges::any_of(cluster_->machines(), flag);
+  };
+  const auto mentions = [sql](std::string_view text) { return sql.find(text) != sql.npos; };
+  const bool may_have_damage = any_machine(&Machine::has_had_disk_errors) ||
+                               any_machine(&Machine::has_flipped_bits) ||
+                               any_machine(&Machine::has_had_disk_replaced);
+  const bool has_faults = !cluster_->is_fault_free;
+  const bool is_operator_call = has_faults && sql.starts_with("SELECT") && mentions("kintsugi.");
+  const std::string& code = result.sqlstate;
+  // The client reports these two itself.
+  if (code == "08001" || result.message == "client timeout") return true;
+  if (code == sqlstate::kOutcomeUnknown)
+    return has_faults || has_statement_timeout_ || has_lock_timeout_;
+  if (code == sqlstate::kSerializationFailure) return has_faults || IsConflict(result.message);
+  if (code == sqlstate::kDeadlockDetected) return true;
+  if (code == sqlstate::kAdminShutdown) return has_faults;
+  if (code == sqlstate::kQueryCanceled) return has_statement_timeout_;
+  if (code == sqlstate::kLockNotAvailable)
+    return has_lock_timeout_ || timeout_us_ >= kRequestTimeoutUs;
+  if (code == sqlstate::kDiskFull) return any_machine(&Machine::has_had_full_disk);
+  if (code == sqlstate::kOutOfMemory) return any_machine(&Machine::has_had_allocation_fault);
+  if (code == sqlstate::kInsufficientResources)
+    return is_operator_call || (has_faults && result.message.starts_with("no "));
+  if (code == sqlstate::kObjectNotInPrerequisiteState) return is_operator_call || may_have_damage;
+  if (code == sqlstate::kIoError) return is_operator_call || may_have_damage;
+  if (code == sqlstate::kDataCorrupted) return may_have_damage;
+  if (code == sqlstate::kUniqueViolation) return sql.starts_with("INSERT");
+  if (code == sqlstate::kForeignKeyViolation) return mentions("depot");
+  if (code == sqlstate::kUndefinedColumn) return mentions("added_");
+  return false;
+}
+
 Task<> Session::EnsureConnected() {
   if (client_.is_connected()) co_return;
+  has_statement_timeout_ = has_lock_timeout_ = false;
   const Machine& coordinator =
       pinned_coordinator_ != nullptr
           ? *pinned_coordinator_
@@ -45,6 +79,8 @@ Task<> Session::EnsureConnected() {
 Task<QueryResult> Session::RunQuery(std::string sql, std::vector<std::string> parameters,
                                     std::vector<std::string_view> allowed_sqlstates) {
   const int64_t start_time_us = cluster_->scheduler().now_us();
+  has_statement_timeout_ |= sql.starts_with("SET statement_timeout");
+  has_lock_timeout_ |= sql.starts_with("SET lock_timeout");
   QueryResult result = co_await client_.Query(sql, parameters, timeout_us_);
   const std::string value =
       result.rows.empty() ? "" : fmt::format("{}", fmt::join(result.rows[0], "|"));
@@ -66,6 +102,7 @@ Task<QueryResult> Session::RunQuery(std::string sql, std::vector<std::string> pa
     verdict_->ReportViolation(
         fmt::format("unexpected error: {} {}: {}", result.sqlstate, result.message, sql));
   }
+  if (result.ok() && sql == "RESET ALL") has_statement_timeout_ = has_lock_timeout_ = false;
   co_return result;
 }
 

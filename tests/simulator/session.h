@@ -36,6 +36,8 @@ class Session {
  private:
   Task<QueryResult> RunQuery(std::string sql, std::vector<std::string> parameters,
                              std::vector<std::string_view> allowed_sqlstates);
+  // Whether the run's faults, the session's timeouts or the workload can cause the error.
+  bool IsExpectedError(const QueryResult& result, std::string_view sql) const;
   Task<> ConnectAndQuery(std::string sql, std::optional<QueryResult>* result);
 
   Cluster* cluster_;
@@ -44,6 +46,9 @@ class Session {
   std::string coordinator_name_;
   const Machine* pinned_coordinator_ = nullptr;
   SqlClient client_;
+  // The settings of the current connection.
+  bool has_statement_timeout_ = false;
+  bool has_lock_timeout_ = false;
   int64_t timeout_us_ = 5 * kMicrosecondsPerSecond;
 };
 

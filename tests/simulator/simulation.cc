@@ -15,6 +15,7 @@ constexpr int64_t kRecoveryTimeoutUs = 90 * kSecondUs;
 constexpr int64_t kOperatorDelayUs = 15 * kSecondUs;
 constexpr int64_t kTriggerTimeoutUs = 4 * kSecondUs;
 constexpr int64_t kLockReleaseTimeoutUs = 10 * kSecondUs;
+constexpr int64_t kLockCheckTimeoutUs = 5 * kSecondUs;
 // Longer than any message of an ended fault stays in the network.
 constexpr int64_t kQuietPeriodUs = 2 * kSecondUs;
 constexpr std::string_view kRepairPhasePrefix = "repair.phase.";
@@ -42,6 +43,7 @@ Simulation::Simulation(uint64_t seed, std::string_view scenario_name)
 SimulationReport Simulation::Run() {
   if (SetUp()) {
     TakeBackups();
+    cluster_.is_fault_free = true;
     workload_.Start();
     int64_t episode_count = scenario_name_.empty() ? random_.DrawBetween(1, 3) : 1;
     while (episode_count-- > 0 && !is_ended()) RunEpisode();
@@ -104,6 +106,7 @@ void Simulation::RunEpisode() {
   RunFor(random_.DrawLogarithmic(kSecondUs / 10, 2 * kSecondUs));
   TakeBackups();
   RunFor(random_.DrawLogarithmic(1000, kSecondUs));
+  cluster_.is_fault_free = false;
   const int64_t percentile = random_.DrawBetween(1, 100);
   if (!scenario_name_.empty()) {
     for (const Scenario& scenario : GetScenarios()) {
@@ -201,26 +204,19 @@ void Simulation::InjectCoordinatorDeath() {
   LOG_INFO("fault begins", "fault", fault.name, "victim", victim->name());
   Callback heal = fault.inject(cluster_, *victim);
   RunFor(kLockReleaseTimeoutUs);
-  operator_session_.Disconnect();
+  const auto& coordinators = cluster_.coordinators();
+  Session checker(&cluster_, &verdict_, "lock-checker");
+  checker.PinCoordinator(coordinators[coordinators[0] == victim ? 1 : 0]);
   const std::string list_locks = fmt::format(
       "SELECT resource FROM kintsugi.locks WHERE owner_node_name = '{}'", victim->name());
-  // A running coordinator's idle transaction may keep its row locks beyond the query's 5 s timeout.
-  // Disconnecting the clients after 4 s releases those locks, and none of the victim's.
-  const auto run_query = [this](const std::string& sql) {
-    const Probe* probe = GetProbes().at("coordinator.idle_lock_holder");
-    Timer timer(cluster_.client_loop());
-    timer.Start(4 * kSecondUs, [this, probe, old_hit_count = probe->hit_count()] {
-      if (probe->hit_count() != old_hit_count) workload_.DisconnectClients();
-    });
-    return operator_session_.QueryBlocking(sql);
-  };
-  // The attempts cover connecting to the victim, and deadlocks with the clients.
   for (const std::string& sql : {list_locks, workload_.GetProbeStatement()}) {
-    QueryResult result = run_query(sql);
-    for (int attempt = 0; attempt < 30 && !result.ok() && result.message != "client timeout";
-         ++attempt) {
-      result = run_query(sql);
-    }
+    // Only a conflict with a running client is tried again, and within the same time.
+    const int64_t deadline_us = scheduler_.now_us() + kLockCheckTimeoutUs;
+    QueryResult result;
+    do {
+      checker.set_timeout_us(deadline_us - scheduler_.now_us());
+      result = checker.QueryBlocking(sql);
+    } while (result.sqlstate.starts_with("40") && scheduler_.now_us() < deadline_us);
     if (!result.ok() || !result.rows.empty()) {
       verdict_.ReportViolation(
           fmt::format("lock outlives its coordinator: {}: {}: {}", victim->name(), sql,

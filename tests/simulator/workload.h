@@ -29,9 +29,6 @@ class Workload {
 
   // While suspended, the clients start no operation.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
-  void DisconnectClients() {
-    for (const auto& session : sessions_) session->Disconnect();
-  }
 
   // Checked operations on the row of `lists` with key 0. They return whether they succeeded.
   Task<bool> AppendToFirstList(Session& session) { return AppendTo(session, {"lists", 0}); }

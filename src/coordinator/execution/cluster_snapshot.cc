@@ -3,11 +3,11 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "common/probe.h"
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/shard_client.h"
-#include "coordinator/schema/pending_commit.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -79,17 +79,48 @@ std::vector<ShardId> ListDecidingShards(const metadata::Snapshot& metadata,
   return shard_ids;
 }
 
+bool UsesAnyTable(const catalog::PendingOperation& operation,
+                  std::span<const sql::TableAccess> tables) {
+  return std::ranges::any_of(tables, [&](const sql::TableAccess& access) {
+    return absl::c_linear_search(operation.table_ids(), access.table_id);
+  });
+}
+
+bool IsHalfCommitted(const catalog::PendingOperation& operation) {
+  if (operation.has_commit()) return KINTSUGI_SAFETY_RULE("snapshot_awaits_pending_commit");
+  return !operation.cascading_constraint_ids().empty() && !operation.is_cascade_uncommitted() &&
+         KINTSUGI_SAFETY_RULE("snapshot_awaits_cascade");
+}
+
+// Whether the operation's resolver needs a shard that is unavailable.
+bool IsUnresolvable(const metadata::Snapshot& snapshot,
+                    const catalog::PendingOperation& operation) {
+  std::vector<ShardId> shard_ids(operation.commit().shard_ids().begin(),
+                                 operation.commit().shard_ids().end());
+  for (const ColocationId id : operation.colocation_ids()) {
+    const metadata::Group* group = snapshot.FindGroup(id);
+    if (operation.has_commit() || group == nullptr) continue;
+    std::ranges::copy(group->ListShardIds(), std::back_inserter(shard_ids));
+  }
+  return std::ranges::any_of(shard_ids, [&](ShardId id) {
+    const metadata::Shard* shard = snapshot.FindShard(id);
+    return shard != nullptr && !snapshot.DescribeUnavailability(*shard).empty();
+  });
+}
+
 }  // namespace
 
-bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables,
-                CascadeStage stage) {
+bool HasUnpublishedCommit(const catalog::Catalog& catalog,
+                          std::span<const sql::TableAccess> tables) {
   return std::ranges::any_of(catalog.data().pending_operations(), [&](const auto& operation) {
-    const auto is_written = [&](const sql::TableAccess& access) {
-      return absl::c_linear_search(operation.table_ids(), access.table_id);
-    };
+    return IsHalfCommitted(operation) && UsesAnyTable(operation, tables);
+  });
+}
+
+bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables) {
+  return std::ranges::any_of(catalog.data().pending_operations(), [&](const auto& operation) {
     return !operation.cascading_constraint_ids().empty() &&
-           (stage == CascadeStage::kPending || !operation.is_cascade_uncommitted()) &&
-           (tables.empty() || std::ranges::any_of(tables, is_written));
+           (tables.empty() || UsesAnyTable(operation, tables));
   });
 }
 
@@ -233,12 +264,15 @@ Task<Status> ClusterSnapshot::WaitForMetadata(LoopContext& context, metadata::Lo
     const metadata::Snapshot& metadata = *context.snapshot();
     const bool is_behind =
         metadata.index < index && KINTSUGI_SAFETY_RULE("snapshot_awaits_metadata");
-    // A statement's table locks exclude such a commit, but a transaction takes its locks later.
-    const bool has_commit = options.tables.empty() && HasPendingCommit(*metadata.catalog) &&
-                            KINTSUGI_SAFETY_RULE("snapshot_awaits_pending_commit");
-    const bool is_half_committed =
-        has_commit || (HasCascade(*metadata.catalog, options.tables, CascadeStage::kCommitting) &&
-                       KINTSUGI_SAFETY_RULE("snapshot_awaits_cascade"));
+    // A statement's table locks exclude a pending commit, but a transaction takes its locks later.
+    // It does not wait for an unavailable shard, and cannot read that operation's tables instead.
+    const bool is_half_committed = std::ranges::any_of(
+        metadata.catalog->data().pending_operations(), [&](const auto& operation) {
+          return IsHalfCommitted(operation) &&
+                 (options.tables.empty()
+                      ? !IsUnresolvable(metadata, operation)
+                      : !operation.has_commit() && UsesAnyTable(operation, options.tables));
+        });
     if (!is_behind && !is_half_committed) co_return Status();
     const int64_t timeout_ms = is_half_committed && options.holds_shard_locks
                                    ? kLockHolderTimeoutMs

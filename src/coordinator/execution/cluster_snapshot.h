@@ -17,12 +17,14 @@
 
 namespace kintsugi::coordinator {
 
-// A cascade commits on shards before its reference rows are published.
-enum class CascadeStage { kPending, kCommitting };
+// Whether a cascade from one of `tables`, or from any table if that is empty, is pending. It
+// commits on shards before its reference rows are published.
+bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables);
 
-// Whether a cascade from one of `tables`, or from any table if that is empty, has reached `stage`.
-bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables,
-                CascadeStage stage);
+// Whether a transaction may have committed on shards, and has not published its change of one of
+// `tables` yet.
+bool HasUnpublishedCommit(const catalog::Catalog& catalog,
+                          std::span<const sql::TableAccess> tables);
 
 // The coordinator's handle of an rpc::Snapshot. Workers retain the snapshot's data while the handle
 // renews its lease.

@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
+#include "coordinator/execution/key_check_visibility.h"
+#include "coordinator/execution/reference_visibility.h"
 #include "coordinator/execution/shard_requests.h"
 #include "coordinator/schema/schema_service.h"
 #include "rpc/deferred_checks.h"
@@ -73,17 +76,27 @@ Task<Status> CheckDeferredConstraints(SessionState& session,
   const catalog::CatalogPtr private_catalog = session.schema_transaction.GetPrivateCatalog();
   std::map<ShardId, std::vector<rpc::DeferredCheck>> checks;
   std::vector<ShardId> shard_ids;
+  std::set<TableId> table_ids;
   for (const auto& pending : session.shard_transaction->pending_checks()) {
     const rpc::DeferredCheck check = session.schema_transaction.RenumberCheck(pending.check);
     const catalog::ObjectId id = check.constraint_id();
     const bool is_dropped = private_catalog && private_catalog->FindConstraint(id).table == nullptr;
     if (is_dropped || !is_checked(id)) continue;
     if (!checks.contains(pending.shard_id)) shard_ids.push_back(pending.shard_id);
+    const catalog::Catalog& catalog =
+        private_catalog ? *private_catalog : *session.context.snapshot()->catalog;
+    if (const auto* table = catalog.FindConstraint(id).table) table_ids.insert(table->id());
     MergeCheck(check, &checks[pending.shard_id]);
   }
   Task<Status> visit = session.context.schema_service().VisitShards(
       std::move(shard_ids), [&](ShardId id) { return CheckShard(session, id, checks[id]); });
-  co_return co_await visit;
+  const Status status = co_await visit;
+  std::vector<sql::TableAccess> tables;
+  for (const TableId id : table_ids) tables.push_back({.table_id = id, .needs_insert = true});
+  if ((status.ok() || MayRevealRows(status)) && MayHaveCheckedUnconfirmedKeys(session, tables)) {
+    CO_RETURN_IF_ERROR(co_await ConfirmCheckedKeys(session, tables));
+  }
+  co_return status;
 }
 
 }  // namespace kintsugi::coordinator

@@ -75,11 +75,12 @@ Task<> DroppedGroupCollector::WatchCatalog() {
 Task<> DroppedGroupCollector::CollectGroup(ColocationId group_id) {
   const metadata::LogIndex index = context_.snapshot()->index;
   const bool is_archived = co_await WaitUntilArchived(group_id, index);
+  EarlierTransactions earlier;
   for (int64_t delay_us = kMinRetryDelayUs;; delay_us = std::min(2 * delay_us, kMaxRetryDelayUs)) {
     co_await Sleep(context_.loop(), delay_us);
     if (!IsGroupDropped(*context_.snapshot(), group_id)) continue;
     const metadata::Group group = *context_.snapshot()->FindGroup(group_id);
-    const Result<bool> is_needed = co_await MayDecideCommits(group);
+    const Result<bool> is_needed = co_await MayDecideCommits(group, earlier);
     Status status = is_needed.status();
     if (status.ok() && !*is_needed) status = co_await EraseGroup(group, is_archived ? 0 : index);
     if (!status.ok() && delay_us == kMaxRetryDelayUs) {
@@ -112,11 +113,12 @@ Task<bool> DroppedGroupCollector::WaitUntilArchived(ColocationId group_id,
 
 // A coordinator commits only if it held its table locks after the transaction's last write. So
 // every transaction that a shard of the group can still decide is open there already.
-Task<Result<bool>> DroppedGroupCollector::MayDecideCommits(metadata::Group group) {
+Task<Result<bool>> DroppedGroupCollector::MayDecideCommits(metadata::Group group,
+                                                           EarlierTransactions& earlier) {
   if (!KINTSUGI_SAFETY_RULE("dropped_shards_keep_decisions")) co_return false;
   std::vector<ShardId> shard_ids = group.ListShardIds();
   if (!AreShardsAvailable(*context_.snapshot(), shard_ids)) {
-    co_return co_await HasPreparedParticipants(std::move(group));
+    co_return co_await HasPreparedParticipants(std::move(group), earlier);
   }
   UnresolvedFilter may_decide = [](const rpc::Response& response) { return response.may_decide(); };
   CO_ASSIGN_OR_RETURN(shard_ids, co_await FindUnresolvedShards(context_, std::move(shard_ids),
@@ -124,7 +126,8 @@ Task<Result<bool>> DroppedGroupCollector::MayDecideCommits(metadata::Group group
   co_return !shard_ids.empty();
 }
 
-Task<Result<bool>> DroppedGroupCollector::HasPreparedParticipants(metadata::Group group) {
+Task<Result<bool>> DroppedGroupCollector::HasPreparedParticipants(metadata::Group group,
+                                                                  EarlierTransactions& earlier) {
   KINTSUGI_PROBE("schema.dropped_shard_unavailable");
   const metadata::SnapshotPtr snapshot = context_.snapshot();
   std::vector<ShardId> shard_ids;
@@ -136,14 +139,21 @@ Task<Result<bool>> DroppedGroupCollector::HasPreparedParticipants(metadata::Grou
                         "an unavailable shard of the group may hold a commit decision for another "
                         "unavailable shard");
   }
-  UnresolvedFilter depends_on_group = [&group](const rpc::Response& response) {
+  EarlierTransactions remaining{.schema_version = group.schema_version};
+  UnresolvedFilter depends_on_group = [&](const rpc::Response& response) {
+    for (const rpc::TransactionId& id : response.open_transactions()) {
+      const std::pair<uint32_t, uint64_t> key(id.origin(), id.sequence());
+      if (earlier.schema_version != group.schema_version || earlier.keys.contains(key))
+        remaining.keys.insert(key);
+    }
     return std::ranges::any_of(response.deciding_shard_ids(), [&group](ShardId id) {
       return id >= group.first_shard_id && id < group.first_shard_id + group.shard_count;
     });
   };
   CO_ASSIGN_OR_RETURN(shard_ids, co_await FindUnresolvedShards(context_, std::move(shard_ids),
                                                                std::move(depends_on_group)));
-  co_return !shard_ids.empty();
+  earlier = std::move(remaining);
+  co_return !shard_ids.empty() || !earlier.keys.empty();
 }
 
 Task<Status> DroppedGroupCollector::EraseGroup(metadata::Group group,

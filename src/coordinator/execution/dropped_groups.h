@@ -2,6 +2,9 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
+#include <utility>
 
 #include "coordinator/execution/loop_context.h"
 #include "io/task.h"
@@ -20,14 +23,22 @@ class DroppedGroupCollector {
   explicit DroppedGroupCollector(LoopContext& context);
 
  private:
+  // The transactions that were open on other shards at the first search for a version of a group.
+  struct EarlierTransactions {
+    std::optional<uint64_t> schema_version;
+    std::set<std::pair<uint32_t, uint64_t>> keys;  // Origin and sequence.
+  };
+
   Task<> WatchCatalog();
   Task<> CollectGroup(ColocationId group_id);
   // Returns whether the backup has all writes before `index`.
   Task<bool> WaitUntilArchived(ColocationId group_id, metadata::LogIndex index);
   // Whether a transaction on another shard may depend on a decision of `group`, now or later.
-  Task<Result<bool>> MayDecideCommits(metadata::Group group);
-  // The same for a group with unavailable shards, found by asking all other shards.
-  Task<Result<bool>> HasPreparedParticipants(metadata::Group group);
+  Task<Result<bool>> MayDecideCommits(metadata::Group group, EarlierTransactions& earlier);
+  // The same for a group with unavailable shards, found by asking all other shards. A transaction
+  // that is open there may still be prepared, and be decided by a worker that only its coordinator
+  // reaches.
+  Task<Result<bool>> HasPreparedParticipants(metadata::Group group, EarlierTransactions& earlier);
   // Does nothing if `group` has been used again since it had this schema version.
   Task<Status> EraseGroup(metadata::Group group, metadata::LogIndex min_backup_base_index);
 

@@ -5,7 +5,9 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/execution/key_check_visibility.h"
 #include "coordinator/execution/plan_run.h"
+#include "coordinator/execution/reference_visibility.h"
 #include "coordinator/execution/row_spool.h"
 #include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/session_state.h"
@@ -76,6 +78,19 @@ class Executor::Implementation {
     return session.shard_transaction != nullptr && !session.schema_transaction.is_active();
   }
 
+  // Whether the outcome `status` of the plan must pass through ConfirmOutcome().
+  bool NeedsConfirmation(const sql::Plan& plan, const Status& status) const {
+    return (status.ok() || MayRevealRows(status)) &&
+           MayHaveCheckedUnconfirmedKeys(session, plan.tables);
+  }
+
+  Task<Status> ConfirmOutcome(const sql::Plan& plan, Status status) {
+    const Status confirmation = co_await ConfirmCheckedKeys(session, plan.tables);
+    // An error would say that a committed write was not applied.
+    const bool has_committed = status.ok() && !session.is_in_transaction;
+    co_return confirmation.ok() || has_committed ? status : confirmation;
+  }
+
   // Runs a plan that writes, or calls a routine, outside a transaction block, and commits it.
   Task<Result<uint64_t>> RunAndCommit(const sql::Plan& plan,
                                       std::span<const types::Value> parameters, RowSink& sink) {
@@ -88,6 +103,7 @@ class Executor::Implementation {
       Status status = co_await run.RunAllSteps(rows_sink);
       const bool is_retryable = IsRetryable();
       if (status.ok() && control.NeedsCommit()) status = co_await control.CommitTransaction();
+      if (NeedsConfirmation(plan, status)) status = co_await ConfirmOutcome(plan, status);
       if (status.ok()) {
         if (rows) {
           control.EndTransaction();
@@ -183,6 +199,7 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   PlanRun run(self.session, plan, parameters);
   Status status = co_await run.RunAllSteps(rows_sink);
   if (run.has_written() || self.session.UsesTransactionSnapshot()) self.control.RetainTables();
+  if (self.NeedsConfirmation(plan, status)) status = co_await self.ConfirmOutcome(plan, status);
   if (status.ok() && run.changed_row_count() > 0) {
     self.session.queued_checks.RecordWrite(plan, *GetCatalog(),
                                            self.session.constraint_modes.get());
@@ -252,6 +269,8 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   self.session.SetWaitingForClient(false);
   Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = co_await self.WriteAndCommitCopy();
+  if (self.NeedsConfirmation(self.copy->plan, status))
+    status = co_await self.ConfirmOutcome(self.copy->plan, status);
   self.failed_copy_row_index = co_await self.copy->run.FindFailedCopyRow(status);
   status = sql::TranslateUniqueViolation(ConvertCatalogChange(status), *GetCatalog());
   const uint64_t row_count = self.copy->run.changed_row_count();

@@ -56,13 +56,6 @@ bool WereRowsReplaced(const catalog::Table& table, const metadata::Snapshot& old
   return false;
 }
 
-// Whether it is a cardinality violation, a data exception or a constraint violation.
-bool MayRevealRows(const Status& status) {
-  if (status.ok()) return false;
-  const std::string& code = status.error().sqlstate;
-  return code.starts_with("21") || code.starts_with("22") || code.starts_with("23");
-}
-
 bool HasDroppedTable(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog) {
   return std::ranges::any_of(old_catalog.data().tables(), [&](const catalog::Table& table) {
     return new_catalog.FindTable(table.id()) == nullptr;
@@ -75,7 +68,7 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
   if (session_.UsesTransactionSnapshot()) CO_RETURN_IF_ERROR(co_await UseTransactionSnapshot());
   if (session_.shard_transaction != nullptr) session_.shard_transaction->BeginStatement();
   // The client may have seen the cascade on a shard.
-  if (HasCascade(*session_.context.snapshot()->catalog, plan_.tables, CascadeStage::kCommitting) &&
+  if (HasUnpublishedCommit(*session_.context.snapshot()->catalog, plan_.tables) &&
       snapshot_ == nullptr && ReadsReferenceTables()) {
     const ClusterSnapshot::OpenOptions options{
         .tables = plan_.tables,
@@ -89,7 +82,8 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
     CO_RETURN_IF_ERROR(co_await CatchUpWithWorkers());
   }
   while (true) {
-    output_ = RestartableSink(sink);
+    output_ = RestartableSink(sink, {.is_needed = [this] { return MayShowUnconfirmedWrite(); },
+                                     .wait = [this] { return ConfirmReferenceReads(); }});
     RowSink* const last_sink = sink == nullptr ? nullptr : &output_;
     Status status;
     if (plan_.steps.size() > 1) status = co_await RunLeadingSteps(plan_.steps.size() - 1);
@@ -200,6 +194,11 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
     session_.transaction_snapshot = std::move(snapshot);
   }
   snapshot_ = session_.transaction_snapshot.get();
+  if (HasUnpublishedCommit(*snapshot_->metadata().catalog, plan_.tables)) {
+    co_return MakeError(sqlstate::kSerializationFailure,
+                        "the transaction took its snapshot while a commit of this table waited for "
+                        "an unavailable shard");
+  }
   for (const sql::TableAccess& access : plan_.tables) {
     const catalog::Catalog& old_catalog = *snapshot_->metadata().catalog;
     const catalog::Catalog& new_catalog = *session_.statement.published_catalog();
@@ -236,7 +235,7 @@ bool PlanRun::NeedsNewSnapshot(const sql::Step& step, bool is_single_request) co
 // cascade became pending either precedes its writes or passes through CheckSchema() again.
 bool PlanRun::MayReadPartialCascade(const sql::Step& step) const {
   return snapshot_ == nullptr && !step.reference_table_ids.empty() &&
-         HasCascade(*session_.context.snapshot()->catalog, plan_.tables, CascadeStage::kPending) &&
+         HasCascade(*session_.context.snapshot()->catalog, plan_.tables) &&
          std::ranges::any_of(plan_.steps, &sql::Step::scans_shard_tables) &&
          KINTSUGI_SAFETY_RULE("cascade_needs_snapshot");
 }

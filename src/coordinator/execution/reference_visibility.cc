@@ -14,6 +14,12 @@ constexpr int64_t kCancellationPollIntervalUs = 50 * kMicrosecondsPerMillisecond
 
 }  // namespace
 
+bool MayRevealRows(const Status& status) {
+  if (status.ok()) return false;
+  const std::string& code = status.error().sqlstate;
+  return code.starts_with("21") || code.starts_with("22") || code.starts_with("23");
+}
+
 void ReferenceVisibility::OnMetadataChanged() {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   if (snapshot.catalog != catalog_) NoteCatalogChange(snapshot);
@@ -69,10 +75,14 @@ metadata::LogIndex ReferenceVisibility::FindUnconfirmedIndex(
     std::span<const sql::TableAccess> tables) const {
   metadata::LogIndex index = 0;
   for (const sql::TableAccess& access : tables) {
-    const auto found = unconfirmed_indexes_.find(access.table_id);
-    if (found != unconfirmed_indexes_.end()) index = std::max(index, found->second);
+    index = std::max(index, FindUnconfirmedIndex(access.table_id));
   }
   return index;
+}
+
+metadata::LogIndex ReferenceVisibility::FindUnconfirmedIndex(TableId table_id) const {
+  const auto found = unconfirmed_indexes_.find(table_id);
+  return found != unconfirmed_indexes_.end() ? found->second : 0;
 }
 
 Task<Status> ReferenceVisibility::ConfirmIndex(metadata::LogIndex index,

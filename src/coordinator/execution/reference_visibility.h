@@ -13,6 +13,9 @@
 
 namespace kintsugi::coordinator {
 
+// Whether it is a cardinality violation, a data exception or a constraint violation.
+bool MayRevealRows(const Status& status);
+
 // Makes the reads of reference tables on one SQL loop linearizable. Each node shows a reference
 // write as soon as it has applied it. So a statement that may have seen a write ends only once
 // every coordinator has applied that write, as the writing statement does. The same holds
@@ -33,6 +36,8 @@ class ReferenceVisibility {
   // Returns an index that includes this loop's changes of `tables`, or zero if all coordinators
   // are known to have those.
   metadata::LogIndex FindUnconfirmedIndex(std::span<const sql::TableAccess> tables) const;
+  // The same for one table.
+  metadata::LogIndex FindUnconfirmedIndex(TableId table_id) const;
   // Waits until all coordinators have applied `index`. Fails with 40001 after request_timeout_ms.
   Task<Status> ConfirmIndex(metadata::LogIndex index, Cancellation* cancellation);
 

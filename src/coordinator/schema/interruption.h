@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "common/status.h"
@@ -33,7 +34,28 @@ class Interruption {
     co_return co_await future;
   }
 
+  // For a task that is not safe to abandon. It has `grace_us` after the interruption to end, and is
+  // then destroyed, with the result nullopt.
+  Task<std::optional<Status>> RunWithGracePeriod(Task<Status> task, int64_t grace_us) {
+    const Promise<Status> result(loop_);
+    const Promise<> finished(loop_);
+    TaskScope scope;
+    scope.Spawn(ForwardResult(ForwardResult(std::move(task), result), finished));
+    Task<Status> wait = Run(AwaitSignal(finished.GetFuture()));
+    std::ignore = co_await wait;
+    const Future<Status> future = result.GetFuture();
+    if (result.is_set()) co_return co_await future;
+    co_return co_await future.WaitFor(grace_us);
+  }
+
+  const Status& reason() const { return reason_; }
+
  private:
+  static Task<Status> AwaitSignal(Future<> signal) {
+    co_await signal;
+    co_return Status();
+  }
+
   EventLoop& loop_;
   Status reason_;
   std::optional<Promise<Status>> result_;

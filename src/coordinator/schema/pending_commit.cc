@@ -69,11 +69,11 @@ void AddCommitEffects(const catalog::PendingCommit& commit, metadata::SchemaChan
   }
 }
 
-metadata::SchemaChange MakeTransactionCommit(const catalog::Catalog& catalog,
-                                             const catalog::PendingOperation& operation) {
+catalog::CatalogData MakeCommittedCatalog(const catalog::Catalog& catalog,
+                                          const catalog::PendingOperation& operation) {
   catalog::CatalogData data;
   KINTSUGI_CHECK(data.ParseFromString(operation.commit().catalog()));
-  // Only these parts of the catalog change while it has a pending commit.
+  // Whoever changes another part of the catalog meanwhile changes the stored one too.
   *data.mutable_pending_operations() = catalog.data().pending_operations();
   for (catalog::Table& table : *data.mutable_tables()) {
     const catalog::Table* published_table = catalog.FindTable(table.id());
@@ -82,8 +82,14 @@ metadata::SchemaChange MakeTransactionCommit(const catalog::Catalog& catalog,
     table.set_last_column_id(std::max(table.last_column_id(), published_table->last_column_id()));
   }
   RemoveOperation(operation.id(), &data);
-  metadata::SchemaChange change = MakeSchemaChange(
-      catalog, std::move(data), ParseMigrationOptions(operation.commit().row_migration()));
+  return data;
+}
+
+metadata::SchemaChange MakeTransactionCommit(const catalog::Catalog& catalog,
+                                             const catalog::PendingOperation& operation) {
+  metadata::SchemaChange change =
+      MakeSchemaChange(catalog, MakeCommittedCatalog(catalog, operation),
+                       ParseMigrationOptions(operation.commit().row_migration()));
   AddCommitEffects(operation.commit(), &change);
   return change;
 }

@@ -20,6 +20,10 @@ catalog::RowMigration SerializeMigrationOptions(const sql::ddl::MigrationOptions
 // Adds the commit's reference rows and sequence values to `change`.
 void AddCommitEffects(const catalog::PendingCommit& commit, metadata::SchemaChange* change);
 
+// Returns `catalog` as it will be if the commit of `operation` is published.
+catalog::CatalogData MakeCommittedCatalog(const catalog::Catalog& catalog,
+                                          const catalog::PendingOperation& operation);
+
 // These return the command that ends a transaction's operation, which is pending in `catalog`.
 metadata::SchemaChange MakeTransactionCommit(const catalog::Catalog& catalog,
                                              const catalog::PendingOperation& operation);

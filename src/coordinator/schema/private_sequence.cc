@@ -23,14 +23,14 @@ Status PrivateSequence::SetValue(const catalog::Sequence& sequence, int64_t valu
   return {};
 }
 
-Status PrivateSequence::CheckConcurrentDraws(const catalog::Sequence& sequence,
-                                             const metadata::SequenceCounter& published) const {
-  const bool is_rewound = sequence.increment() > 0 ? assigned_value <= published.last_value
-                                                   : assigned_value >= published.last_value;
-  if (!is_rewound || copied_value.value_or(published.last_value) == published.last_value) return {};
-  return MakeError(sqlstate::kSerializationFailure,
-                   "could not serialize setval of sequence \"{}\" due to a concurrent nextval",
-                   sequence.name());
+metadata::SequenceGuard PrivateSequence::MakeGuard(const catalog::Sequence& sequence) const {
+  metadata::SequenceGuard guard;
+  guard.set_sequence_id(sequence.id());
+  guard.set_copied_value(copied_value.value());
+  guard.set_copied_is_called(copied_is_called);
+  guard.set_assigned_value(assigned_value);
+  guard.set_is_descending(sequence.increment() < 0);
+  return guard;
 }
 
 }  // namespace kintsugi::coordinator

@@ -8,6 +8,7 @@
 
 #include "catalog/catalog.h"
 #include "common/status.h"
+#include "metadata/command.pb.h"
 #include "metadata/snapshot.h"
 
 namespace kintsugi::coordinator {
@@ -16,10 +17,10 @@ namespace kintsugi::coordinator {
 struct PrivateSequence {
   Result<std::vector<int64_t>> DrawValues(const catalog::Sequence& sequence, uint64_t value_count);
   Status SetValue(const catalog::Sequence& sequence, int64_t value, bool is_value_called);
-  // Fails with 40001 if the commit would rewind the `published` counter past values that other
-  // sessions have drawn since the ALTER SEQUENCE. PostgreSQL blocks those sessions instead.
-  Status CheckConcurrentDraws(const catalog::Sequence& sequence,
-                              const metadata::SequenceCounter& published) const;
+  // Keeps the commit from rewinding the published counter past values that other sessions have
+  // drawn since the ALTER SEQUENCE. PostgreSQL blocks those sessions instead. Requires
+  // `copied_value`.
+  metadata::SequenceGuard MakeGuard(const catalog::Sequence& sequence) const;
 
   int64_t last_value = 0;
   bool is_called = false;
@@ -28,6 +29,7 @@ struct PrivateSequence {
   int64_t assigned_value = 0;  // Of the last setval.
   // The published value that the counter was copied from. Absent after CREATE and RESTART.
   std::optional<int64_t> copied_value;
+  bool copied_is_called = false;  // The first draw changes nothing else.
 };
 
 // A rollback to a savepoint restores the map, but not the counters' values.

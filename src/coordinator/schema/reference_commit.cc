@@ -252,10 +252,6 @@ class ReferenceCommit {
     std::set<ColocationId> group_ids;
     for (const auto& entry : referencing_shards_) group_ids.insert(entry.second);
     for (const ColocationId id : group_ids) CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(id));
-    // Joins would otherwise see rows with new keys before the keys themselves.
-    if (writes_new_keys_) {
-      CO_RETURN_IF_ERROR(co_await locks_.AcquireExclusive(locks_.table_ids(), LockPurpose::kRows));
-    }
     transaction_ = locks_.loop_runner().BeginTransaction();
     std::vector<ShardId> shard_ids;
     for (const auto& entry : referencing_shards_) shard_ids.push_back(entry.first);
@@ -266,7 +262,11 @@ class ReferenceCommit {
     CO_RETURN_IF_ERROR(co_await locking);
     Task<Status> cascade =
         service_.VisitShards(std::move(shard_ids), [this](ShardId id) { return Cascade(id); });
-    co_return co_await cascade;
+    CO_RETURN_IF_ERROR(co_await cascade);
+    // A statement that begins after another has shown a row with a new key must find that key.
+    // Those that are running read one snapshot, which has all of the cascade or nothing.
+    if (!writes_new_keys_) co_return Status();
+    co_return co_await locks_.AcquireExclusive(locks_.table_ids(), LockPurpose::kBarrier);
   }
 
   Task<Status> Search(ColocationId group_id, ShardId shard_id) {

@@ -109,7 +109,7 @@ class SchemaCommit {
     CO_RETURN_IF_ERROR(Replay());
     if (!locks_.Covers(lock_set_.schema_table_ids)) co_return co_await AcquireSchemaLocks();
     if (HasPendingCommit(*snapshot_->catalog) &&
-        KINTSUGI_SAFETY_RULE("ddl_awaits_pending_commit")) {
+        KINTSUGI_SAFETY_RULE("ddl_awaits_pending_commit") && !PassPendingCommit()) {
       co_return co_await interruption_.Run(locks_.WaitForCommits());
     }
     CO_RETURN_IF_ERROR(ddl::CheckForeignKeyDistribution(*new_catalog_));
@@ -149,6 +149,32 @@ class SchemaCommit {
             .status());
     AnalyzeDraft();
     return {};
+  }
+
+  // A pending commit may wait for an unavailable shard, and will replace the whole catalog. A
+  // change that needs no operation of its own, and does not depend on that outcome, goes into both
+  // catalogs. Returns false if this one must wait instead.
+  bool PassPendingCommit() {
+    if (stage_ != nullptr || operation_id_ != 0) return false;
+    const auto find_commit = [](auto& operations) {
+      return std::ranges::find_if(operations, &catalog::PendingOperation::has_commit);
+    };
+    const catalog::Catalog& catalog = *snapshot_->catalog;
+    std::optional<CommutingEdits> result = ApplyCommutingEdits(
+        request_.edits, catalog.data(),
+        MakeCommittedCatalog(catalog, *find_commit(catalog.data().pending_operations())));
+    if (!result.has_value()) return false;
+    draft_ = std::move(result->draft);
+    result->successor.clear_pending_operations();
+    find_commit(*draft_.catalog.mutable_pending_operations())
+        ->mutable_commit()
+        ->set_catalog(result->successor.SerializeAsString());
+    AnalyzeDraft();
+    const ddl::ChangePlan plan = MakePlan();
+    if (plan.is_staged() || plan.HasWork() || !locks_.Covers(lock_set_.schema_table_ids))
+      return false;
+    KINTSUGI_PROBE("schema.pending_commit_passed");
+    return true;
   }
 
   void AnalyzeDraft() {
@@ -367,9 +393,6 @@ class SchemaCommit {
     for (const auto& [id, counter] : request_.sequences) {
       const catalog::Sequence* sequence = new_catalog_->FindSequence(id);
       if (counter->used_id == 0 || sequence == nullptr) continue;
-      if (const auto* published = service_.metadata().snapshot()->sequences.Find(id)) {
-        RETURN_IF_ERROR(counter->CheckConcurrentDraws(*sequence, *published));
-      }
       counters[id] = *counter;
     }
     for (const auto& [id, counter] : counters) {
@@ -381,9 +404,20 @@ class SchemaCommit {
     return commit;
   }
 
+  // Returns the conditions of the command that publishes or announces the commit.
+  metadata::SchemaChange MakeConditions() const {
+    metadata::SchemaChange conditions;
+    for (const auto& [id, counter] : request_.sequences) {
+      const catalog::Sequence* sequence = new_catalog_->FindSequence(id);
+      if (counter->used_id == 0 || sequence == nullptr || !counter->copied_value) continue;
+      *conditions.add_sequence_guards() = counter->MakeGuard(*sequence);
+    }
+    return conditions;
+  }
+
   Task<Status> CommitWithShards(catalog::PendingCommit commit) {
-    Task<Result<bool>> announcement = stage_->AnnounceCommit(snapshot_->catalog, draft_.catalog,
-                                                             std::move(commit), operation_id_);
+    Task<Result<bool>> announcement = stage_->AnnounceCommit(
+        snapshot_->catalog, draft_.catalog, std::move(commit), operation_id_, MakeConditions());
     CO_ASSIGN_OR_RETURN(is_published_, co_await announcement);
     if (!is_published_) co_return Status();
     operation_id_ = 0;
@@ -399,6 +433,8 @@ class SchemaCommit {
     metadata::SchemaChange change =
         MakeSchemaChange(*snapshot_->catalog, draft_.catalog, MakeMigrationOptions());
     AddCommitEffects(commit, &change);
+    change.MergeFrom(MakeConditions());
+    KINTSUGI_PROBE("schema.commit_built");
     locks_.AddTo(&change, true);
     const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
     is_published_ = status.ok();

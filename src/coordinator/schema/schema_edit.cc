@@ -136,6 +136,34 @@ Result<std::vector<AllocatedIds>> ReplayEdits(std::span<const SchemaEdit> edits,
   return MakeConcurrentSchemaChangeError();
 }
 
+std::optional<CommutingEdits> ApplyCommutingEdits(std::span<const SchemaEdit> edits,
+                                                  catalog::CatalogData base,
+                                                  catalog::CatalogData successor) {
+  for (catalog::CatalogData* data : {&base, &successor}) {
+    data->set_last_object_id(std::max(base.last_object_id(), successor.last_object_id()));
+    data->set_last_colocation_id(
+        std::max(base.last_colocation_id(), successor.last_colocation_id()));
+    sql::ddl::RemoveUnusedGroups(data);
+  }
+  Draft draft{.catalog = base};
+  Draft later_draft{.catalog = successor};
+  if (!ApplyEdits(edits, &draft).ok() || !ApplyEdits(edits, &later_draft).ok() ||
+      !HaveSameRowEffects(draft, later_draft)) {
+    return std::nullopt;
+  }
+  sql::ddl::RemoveUnusedGroups(&draft.catalog);
+  sql::ddl::RemoveUnusedGroups(&later_draft.catalog);
+  const auto diff = [](const catalog::CatalogData& left, const catalog::CatalogData& right) {
+    return DiffCatalogs(RemoveBookkeeping(left), RemoveBookkeeping(right));
+  };
+  const CatalogDiff changes = diff(base, draft.catalog);
+  if (changes != diff(successor, later_draft.catalog) ||
+      HaveOverlappingPaths(changes, diff(base, successor))) {
+    return std::nullopt;
+  }
+  return CommutingEdits{std::move(draft), std::move(later_draft.catalog)};
+}
+
 Status MakeConcurrentSchemaChangeError() {
   return MakeError(sqlstate::kSerializationFailure,
                    "could not serialize access due to a concurrent schema change");

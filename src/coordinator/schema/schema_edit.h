@@ -55,6 +55,16 @@ Result<std::vector<AllocatedIds>> ReplayEdits(std::span<const SchemaEdit> edits,
                                               catalog::CatalogData old_base,
                                               sql::ddl::Draft* draft);
 
+// `base` will be replaced by `successor` or stay as it is. If `edits` change the two in the same
+// way, and only in what they have in common, returns both results, with ids that neither has used.
+struct CommutingEdits {
+  sql::ddl::Draft draft;
+  catalog::CatalogData successor;
+};
+std::optional<CommutingEdits> ApplyCommutingEdits(std::span<const SchemaEdit> edits,
+                                                  catalog::CatalogData base,
+                                                  catalog::CatalogData successor);
+
 Status MakeConcurrentSchemaChangeError();
 
 }  // namespace kintsugi::coordinator

@@ -78,12 +78,11 @@ Task<> RollBackOperation(SchemaService* service, uint64_t operation_id) {
   std::ignore = co_await service->EndOperation(operation_id, false);
 }
 
-// Returns a table of a pending operation that has lost its driver, or 0.
-TableId FindAbandonedTable(const metadata::Snapshot& snapshot) {
-  for (const catalog::PendingOperation& operation : snapshot.catalog->data().pending_operations()) {
-    for (TableId id : operation.table_ids()) {
-      if (!snapshot.IsTableLocked(id, metadata::LOCK_SCHEMA)) return id;
-    }
+// Returns a table of the operation whose schema lock its driver has lost, or 0.
+TableId FindAbandonedTable(const metadata::Snapshot& snapshot,
+                           const catalog::PendingOperation& operation) {
+  for (TableId id : operation.table_ids()) {
+    if (!snapshot.IsTableLocked(id, metadata::LOCK_SCHEMA)) return id;
   }
   return 0;
 }
@@ -301,16 +300,29 @@ Task<> SchemaService::RunRecovery() {
   while (true) {
     // The jitter lets one loop of one coordinator take the lock before the others look.
     co_await Sleep(loop_, kRecoveryIntervalUs + loop_.GetRandom() % kRecoveryIntervalUs);
-    const TableId table_id = metadata_.HasLease() ? FindAbandonedTable(*metadata_.snapshot()) : 0;
-    if (table_id == 0) continue;
-    const std::vector<TableId> lock_ids = {table_id};
-    const Result<metadata::LockHandle> lock = co_await metadata_.AcquireLocks(
-        metadata::LOCK_SCHEMA, lock_ids, kRecoveryIntervalUs, kRecoveryProcessId);
-    if (!lock.ok()) continue;
+    if (!metadata_.HasLease()) continue;
+    // An operation that waits for an unavailable shard must not delay the others.
+    const metadata::SnapshotPtr snapshot = metadata_.snapshot();
+    for (const catalog::PendingOperation& operation :
+         snapshot->catalog->data().pending_operations()) {
+      const TableId table_id = FindAbandonedTable(*snapshot, operation);
+      if (table_id != 0 && recovering_operation_ids_.insert(operation.id()).second) {
+        tasks_.Spawn(RecoverOperation(operation.id(), table_id));
+      }
+    }
+  }
+}
+
+Task<> SchemaService::RecoverOperation(uint64_t operation_id, TableId table_id) {
+  const std::vector<TableId> lock_ids = {table_id};
+  const Result<metadata::LockHandle> lock = co_await metadata_.AcquireLocks(
+      metadata::LOCK_SCHEMA, lock_ids, kRecoveryIntervalUs, kRecoveryProcessId);
+  if (lock.ok()) {
     const std::set<TableId> table_ids = {table_id};
     const Status status = co_await ResolveOperations(shard_runner_, table_ids);
     if (!status.ok()) LOG_WARNING("pending operation not resolved", "reason", status.ToString());
   }
+  recovering_operation_ids_.erase(operation_id);
 }
 
 metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,

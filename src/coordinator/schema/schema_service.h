@@ -79,6 +79,7 @@ class SchemaService {
 
  private:
   Task<> RunRecovery();
+  Task<> RecoverOperation(uint64_t operation_id, TableId table_id);
   Task<Result<bool>> FindCommittedCascade(ShardRunner& runner, catalog::PendingOperation operation);
   Task<Result<bool>> FindCommitRecord(ShardRunner& runner, catalog::PendingOperation operation);
   Task<Status> ClearUnwrittenFlag(TableId table_id);
@@ -91,6 +92,7 @@ class SchemaService {
   std::unique_ptr<storage::Database> constant_database_;
   std::map<TableId, std::shared_ptr<ReferenceWorkspace>> workspaces_;
   std::set<TableId> marking_table_ids_;
+  std::set<uint64_t> recovering_operation_ids_;
   TaskScope tasks_;
 };
 

@@ -29,8 +29,10 @@ Status SchemaTransaction::Implementation::StartCounters(const sql::ddl::Draft& d
     } else if (counters->contains(id)) {
       counter = *counters->at(id);
     } else {
-      counter.last_value = service_.metadata().snapshot()->sequences.Find(id)->last_value;
-      counter.copied_value = counter.last_value;
+      const metadata::SequenceCounter& published =
+          *service_.metadata().snapshot()->sequences.Find(id);
+      counter.copied_value = counter.last_value = published.last_value;
+      counter.copied_is_called = published.is_called;
     }
     RETURN_IF_ERROR(catalog::CheckWithinBounds(sequence, "RESTART", counter.last_value));
     (*counters)[id] = std::make_shared<PrivateSequence>(counter);

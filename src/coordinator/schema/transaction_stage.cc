@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/execution/shard_call.h"
 #include "coordinator/schema/dry_run.h"
 #include "coordinator/schema/pending_commit.h"
 #include "io/future.h"
@@ -232,7 +233,8 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
   Task<Status> dry_run =
       DryRunMigration(service_.loop(), catalog, std::make_shared<const catalog::Catalog>(data), {});
   CO_RETURN_IF_ERROR(co_await dry_run);
-  CO_ASSIGN_OR_RETURN(const bool is_published, co_await TryPublish(catalog, std::move(data)));
+  CO_ASSIGN_OR_RETURN(const bool is_published,
+                      co_await TryPublish(catalog, std::move(data), metadata::SchemaChange()));
   if (!is_published) co_return Status();
   KINTSUGI_PROBE("schema.tables_staged");
   edited->PinIds();
@@ -267,7 +269,8 @@ Task<Status> TransactionStage::WriteRecord() {
 Task<Result<bool>> TransactionStage::AnnounceCommit(catalog::CatalogPtr catalog,
                                                     catalog::CatalogData new_data,
                                                     catalog::PendingCommit commit,
-                                                    uint64_t validation_id) {
+                                                    uint64_t validation_id,
+                                                    metadata::SchemaChange conditions) {
   // The record precedes this command, so a resolver's search waits for the transaction's end.
   KINTSUGI_CHECK(has_record_);
   catalog::CatalogData data = catalog->data();
@@ -283,7 +286,7 @@ Task<Result<bool>> TransactionStage::AnnounceCommit(catalog::CatalogPtr catalog,
   new_data.clear_pending_operations();
   commit.set_catalog(new_data.SerializeAsString());
   *operation.mutable_commit() = std::move(commit);
-  co_return co_await TryPublish(std::move(catalog), std::move(data));
+  co_return co_await TryPublish(std::move(catalog), std::move(data), std::move(conditions));
 }
 
 Task<Status> TransactionStage::Commit() {
@@ -308,11 +311,18 @@ catalog::PendingOperation& TransactionStage::EditOperation(catalog::CatalogData*
 }
 
 Task<Result<bool>> TransactionStage::TryPublish(catalog::CatalogPtr catalog,
-                                                catalog::CatalogData data) {
+                                                catalog::CatalogData data,
+                                                metadata::SchemaChange conditions) {
   CO_RETURN_IF_ERROR(CheckIntact());
   metadata::SchemaChange change = MakeSchemaChange(*catalog, std::move(data));
+  change.MergeFrom(conditions);
   locks_.AddTo(&change, false);
-  const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
+  Task<std::optional<Status>> commit = interruption_.RunWithGracePeriod(
+      service_.metadata().CommitSchemaChange(std::move(change)), kCancellationGraceUs);
+  const std::optional<Status> outcome = co_await commit;
+  // The change may still be applied. Recovery removes an operation whose id is not known here.
+  if (!outcome.has_value()) co_return Fail(interruption_.reason());
+  const Status& status = *outcome;
   if (status.HasCode(metadata::kCatalogVersionConflict)) co_return false;
   if (!status.ok()) co_return Fail(ConvertStageError(status));
   if (operation_id_ == 0) locks_.set_own_operation_id(operation_id_ = catalog->version());
@@ -325,7 +335,8 @@ Task<Status> TransactionStage::UpdateOperation(
     const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
     catalog::CatalogData data = catalog->data();
     update(EditOperation(&data));
-    CO_ASSIGN_OR_RETURN(const bool is_published, co_await TryPublish(catalog, std::move(data)));
+    CO_ASSIGN_OR_RETURN(const bool is_published,
+                        co_await TryPublish(catalog, std::move(data), metadata::SchemaChange()));
     if (is_published) co_return Status();
   }
 }

@@ -82,9 +82,11 @@ class TransactionStage {
   // Requires a participant. No shard may become one afterwards.
   Task<Status> WriteRecord();
   // Stores `commit` in the operation, which absorbs the operation `validation_id`, if any. Returns
-  // false, and changes nothing, if `catalog` is no longer current.
+  // false, and changes nothing, if `catalog` is no longer current. The command also has the fields
+  // of `conditions`.
   Task<Result<bool>> AnnounceCommit(catalog::CatalogPtr catalog, catalog::CatalogData new_data,
-                                    catalog::PendingCommit commit, uint64_t validation_id);
+                                    catalog::PendingCommit commit, uint64_t validation_id,
+                                    metadata::SchemaChange conditions);
   // Commits on shards, and ends the operation.
   Task<Status> Commit();
 
@@ -92,7 +94,8 @@ class TransactionStage {
   // Adds the operation to `data` if necessary.
   catalog::PendingOperation& EditOperation(catalog::CatalogData* data) const;
   // Replaces `catalog` with `data`. Returns false if `catalog` is no longer current.
-  Task<Result<bool>> TryPublish(catalog::CatalogPtr catalog, catalog::CatalogData data);
+  Task<Result<bool>> TryPublish(catalog::CatalogPtr catalog, catalog::CatalogData data,
+                                metadata::SchemaChange conditions);
   Task<Status> UpdateOperation(std::function<void(catalog::PendingOperation&)> update);
   Task<Status> DrainTables(std::set<TableId> table_ids, LockPurpose purpose);
   Task<Status> MigrateParticipants();

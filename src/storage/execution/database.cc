@@ -75,14 +75,18 @@ ExecuteResult Database::Replay(const rpc::LoggedStatement& logged, ExecuteOption
     run.Execute(&result, logged.statement().has_insert_checks());
   }
   has_lost_transaction_ |= result.is_transaction_rolled_back;
-  if (result.ok() && connection_->vfs().writer() != nullptr && logged.effect_digest() != 0 &&
-      result.effect_digest != logged.effect_digest()) {
-    result.outcome = ExecuteOutcome::kUserError;
-    result.status = MakeError(sqlstate::kDataCorrupted,
-                              "a replayed statement has effect digest {:016x}, expected {:016x}",
-                              result.effect_digest, logged.effect_digest());
+  if (result.ok() && logged.effect_digest() != 0) {
+    result.status = CheckEffectDigest(result.effect_digest, logged.effect_digest());
+    if (!result.status.ok()) result.outcome = ExecuteOutcome::kUserError;
   }
   return result;
+}
+
+Status Database::CheckEffectDigest(uint64_t digest, uint64_t expected_digest) const {
+  if (connection_->vfs().writer() == nullptr || digest == expected_digest) return {};
+  return MakeError(sqlstate::kDataCorrupted,
+                   "a replayed statement has effect digest {:016x}, expected {:016x}", digest,
+                   expected_digest);
 }
 
 std::unique_ptr<Cursor> Database::OpenCursor(rpc::Statement statement,

@@ -62,6 +62,8 @@ class Database {
   // shard, it fails with XX001 if the effect differs from the logged one, and then keeps that
   // effect.
   ExecuteResult Replay(const rpc::LoggedStatement& logged, ExecuteOptions options = {});
+  // The comparison that Replay() makes.
+  Status CheckEffectDigest(uint64_t digest, uint64_t expected_digest) const;
 
   // Errors are reported by the first Fetch.
   std::unique_ptr<Cursor> OpenCursor(rpc::Statement statement, const ExecuteOptions& options = {});

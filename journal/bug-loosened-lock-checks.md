@@ -1,0 +1,16 @@
+# Four checks that had been loosened
+
+**Found by** a model that reviewed the history of the tests.
+
+| check | was | now |
+|---|---|---|
+| The simulator's lock release | It disconnected the running clients after 4 s, and made 30 attempts of 5 s after any error. | No client is disconnected. A live coordinator must answer within 5 s in all, and only class 40 is tried again. |
+| The simulator's sessions | They accepted classes 08, 40, 53, 55, 57, 58 and `XX001` in every run. | Each SQLSTATE needs its cause earlier in the run: a full disk, damage, an allocation fault, or the connection's own timeout. Before the first fault, `40001` must name a conflict. |
+| The black-box lock release | A takeover was not checked if its shard was down after 9 s. | It has 10 s from the last time that its shard was seen down. |
+| The black-box lock holders | They have their own co-location groups, as they had from the start. | Unchanged; see below. |
+
+The stricter checks found no violation in the product.
+
+We moved the holders into the lists' group and ran the three fault tests once. One reported 30 writes over the 2 s bound of a cutover. By reading, the audit's
+`FOR UPDATE` of a whole table waits for a 2 s holder and reserves the shard, as designed, so single-key writes queue behind it, and the bound would measure lock
+waits instead of repair. What the separation could hide has its own tests in `tests/cluster/test_lock_progress.py`.

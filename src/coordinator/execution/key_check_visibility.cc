@@ -1,0 +1,52 @@
+#include "coordinator/execution/key_check_visibility.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "coordinator/execution/reference_visibility.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// Returns the highest unconfirmed index of the reference tables that the written tables on shards
+// reference, or nullopt if there is no such table.
+std::optional<metadata::LogIndex> FindReferencedIndex(const SessionState& session,
+                                                      std::span<const sql::TableAccess> tables) {
+  const catalog::CatalogPtr private_catalog = session.schema_transaction.GetPrivateCatalog();
+  const catalog::Catalog& catalog =
+      private_catalog != nullptr ? *private_catalog : *session.context.snapshot()->catalog;
+  std::optional<metadata::LogIndex> index;
+  for (const sql::TableAccess& access : tables) {
+    if (!access.needs_insert && !access.needs_update) continue;
+    const catalog::Table* table = catalog.FindTable(access.table_id);
+    if (table == nullptr || table->kind() == catalog::TABLE_REFERENCE) continue;
+    for (const catalog::Constraint& constraint : table->constraints()) {
+      if (constraint.referenced_table_id() == 0) continue;
+      const catalog::Table* parent = catalog.FindTable(constraint.referenced_table_id());
+      if (parent == nullptr || parent->kind() != catalog::TABLE_REFERENCE) continue;
+      index = std::max(index.value_or(0),
+                       session.context.reference_visibility().FindUnconfirmedIndex(parent->id()));
+    }
+  }
+  return index;
+}
+
+}  // namespace
+
+bool MayHaveCheckedUnconfirmedKeys(const SessionState& session,
+                                   std::span<const sql::TableAccess> tables) {
+  const std::optional<metadata::LogIndex> index = FindReferencedIndex(session, tables);
+  return index.has_value() &&
+         (*index != 0 || session.context.reference_visibility().IsBehindWorkers());
+}
+
+Task<Status> ConfirmCheckedKeys(SessionState& session, std::span<const sql::TableAccess> tables) {
+  ReferenceVisibility& visibility = session.context.reference_visibility();
+  Cancellation* const cancellation = &session.statement.cancellation();
+  CO_RETURN_IF_ERROR(co_await visibility.CatchUpWithWorkers(
+      session.context.config().request_timeout_ms * kMicrosecondsPerMillisecond, cancellation));
+  const metadata::LogIndex index = FindReferencedIndex(session, tables).value_or(0);
+  co_return co_await visibility.ConfirmIndex(index, cancellation);
+}
+
+}  // namespace kintsugi::coordinator
