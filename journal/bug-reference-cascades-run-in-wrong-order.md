@@ -15,8 +15,10 @@ a deferred check ran in queue order. It now runs after the statement's actions.
 
 **What remains.** Actions are ordered by foreign key, and in PostgreSQL by parent row, which can differ if one row's
 cascade removes the reference to another. In a transaction that writes only reference tables, a deferred key between two
-shard tables is checked within the statement whose cascade violates it. Both can give a false `23503`. Neither was
-reproduced.
+shard tables is checked within the statement whose cascade violates it. Both were reproduced later, and neither fix was attempted.
+For the first, a child row with two keys to two deleted parents was tried under all 16 pairs of actions. Only `CASCADE` beside `NO ACTION` or `RESTRICT` differed, and there
+PostgreSQL's own outcome reverses if the row's two references are swapped, so it depends on the order in which it meets the parents. The second is a false `23503` at `COMMIT`, with nothing applied:
+see `test_deferred_key_outlasts_the_cascade_of_one_reference_write` in `tests/cluster/test_known_evaluation_differences.py`, which is expected to fail.
 
 **Cost.** Not measured. Each action still handles all its keys in one scan.
 

@@ -48,6 +48,23 @@ def test_alter_table_with_pending_checks_of_an_update_is_refused(sides):
         sides[0].execute("ROLLBACK")
 
 
+@expect_difference("reference-cascades-run-in-wrong-order")
+def test_deferred_key_outlasts_the_cascade_of_one_reference_write(sides):
+    for side in sides:
+        side.execute("CREATE TABLE depots (id int PRIMARY KEY);"
+                     "CREATE TABLE carriers (id int PRIMARY KEY)")
+    sides[0].execute("SELECT create_reference_table('depots'), create_reference_table('carriers')")
+    for side in sides:
+        side.execute("CREATE TABLE routes (id int PRIMARY KEY REFERENCES depots ON DELETE CASCADE);"
+                     "CREATE TABLE trips (route_id int REFERENCES routes INITIALLY DEFERRED, "
+                     "carrier_id int REFERENCES carriers ON DELETE CASCADE)")
+        for rows in ["depots VALUES (1)", "carriers VALUES (1)", "routes VALUES (1)",
+                     "trips VALUES (1, 1)"]:
+            side.execute(f"INSERT INTO {rows}")
+        side.execute("BEGIN; DELETE FROM depots; DELETE FROM carriers")
+    expect_same_outcome(sides, "COMMIT")
+
+
 @expect_difference("catalog-function-differences")
 @pytest.mark.parametrize("query", [
     "SELECT count(*) > 0 FROM pg_locks",
