@@ -47,16 +47,16 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D40: damage at the end of a metadata file passed for a torn write](bug-verify-accepts-damaged-backup-tail.md)
 - [D41 and H25: retention deleted foreign files, or stopped at one](bug-retention-and-foreign-files.md)
 - [D42: a lost TRUNCATE ran after the recovery](bug-lost-truncate-runs-later.md)
-- [D43: a lost move emptied shards (partly fixed)](bug-lost-move-empties-shards.md)
-- [D44: a table counted as never written, and serial values repeated (partly fixed)](bug-metadata-loss-forgets-inserts.md)
+- [D43: a lost move emptied shards](bug-lost-move-empties-shards.md)
+- [D44: a table counted as never written, and serial values repeated](bug-metadata-loss-forgets-inserts.md)
 - [D45: a voter that was declared lost returned and served another history](bug-lost-voter-keeps-other-history.md)
 - [D46: a restore filled a new table with a lost table's rows](bug-backup-mixes-shard-ids.md)
-- [D47: shards ahead of the catalog refused everything, then answered wrongly (partly fixed)](bug-shards-ahead-of-catalog.md)
+- [D47: shards ahead of the catalog refused everything, then answered wrongly](bug-shards-ahead-of-catalog.md)
 - [D48: workers kept lost reference rows](bug-workers-keep-lost-reference-rows.md)
 - [D49: a non-voting coordinator aborted after a declared loss](bug-non-voter-aborts-after-loss.md)
 - [D50: a timed restore silently lacked up to 5 s after a clock ran ahead](bug-timed-restore-after-fast-clock.md)
 - [D51: Both disks of a shard are rolled back, and the coordinators restart too (open)](bug-rollback-of-both-disks-and-coordinators.md)
-- [D52: a sole coordinator with an old disk reuses history (open)](bug-sole-coordinator-old-disk.md)
+- [D52: a sole coordinator with an old disk reused history](bug-sole-coordinator-old-disk.md)
 - [D53: retention deleted files under a running restore](bug-retention-under-running-restore.md)
 - [D54: a worker's death hung `restore_cluster`, and one unavailable shard freezes the restore point](bug-restore-and-lost-workers.md)
 - [D55: Distribution can fill the disk, and schema changes have no memory limit](bug-schema-changes-without-memory-limit.md)
@@ -130,12 +130,12 @@ The testers were models. The ids are those of the list of bugs that they found i
 ## Hangs, outages and other broken promises
 
 - [H1: A migration with a backfill, SET NOT NULL and CREATE INDEX never commits](bug-backfill-and-index-migration-hangs.md)
-- [H2: one coordinator's full disk blocks repairs, schema changes and reference writes (open)](bug-full-coordinator-disk-blocks-metadata.md)
+- [H2: one coordinator's full disk blocks repairs, schema changes and reference writes](bug-full-coordinator-disk-blocks-metadata.md)
 - [H3: a deadlock through a multi-shard statement was not detected](bug-deadlock-through-prepared-write.md)
 - [H4: after a change of leader, reads waited behind another statement's lock wait](bug-reads-wait-behind-waiting-statement.md)
 - [H5: slow name lookups stopped failover and repair](bug-slow-name-lookup-stops-failover.md)
-- [H6 and H7: a leader that loses the primary, or all coordinators, is not replaced (open)](bug-leader-without-coordinators.md)
-- [H8: a hung disk blocks a shard without a failover (open)](bug-hung-disk-blocks-shard.md)
+- [H6 and H7: a leader that loses the primary, or all coordinators, is not replaced](bug-leader-without-coordinators.md)
+- [H8: a hung disk blocks a shard without a failover](bug-hung-disk-blocks-shard.md)
 - [H9: a worker never rejoined with over 256 MiB of reference rows](bug-worker-cannot-rejoin-with-large-reference-tables.md)
 - [H10: requests for a shard or for several keys starved](bug-wide-locks-starve.md)
 - [H11: a row lock and a reference table's lock deadlocked forever](bug-row-lock-and-reference-lock-deadlock.md)
@@ -143,21 +143,21 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H13: a coordinator whose session had expired kept key locks for 33 s](bug-expired-coordinator-keeps-key-locks.md)
 - [H14: nodes did not find a peer that was replaced at a new address](bug-stale-addresses.md)
 - [H15: two voters were chosen on one machine](bug-two-voters-on-one-machine.md)
-- [H16: a shard that cannot serve shows as available (open)](bug-unserved-shard-shows-as-available.md)
+- [H16: a shard that cannot serve shows as available](bug-unserved-shard-shows-as-available.md)
 - [H17: One bad bit in a sole placement's index blocks its repair (open)](bug-damaged-page-blocks-repair.md)
-- [H18: a load into very many shards deactivates healthy placements (open)](bug-copy-into-many-shards-fails-over.md)
-- [H19: a dead coordinator and one unavailable shard block healthy shards (open)](bug-dead-coordinator-blocks-healthy-shards.md)
+- [H18: a load into very many shards deactivates healthy placements](bug-copy-into-many-shards-fails-over.md)
+- [H19: a dead coordinator and one unavailable shard block healthy shards (partly fixed)](bug-dead-coordinator-blocks-healthy-shards.md)
 - [H20: advisory locks within their limit deposed the primary](bug-advisory-lock-traffic-deposes-primary.md)
 - [H21: expiry stalled on NULL keys and on a failing action](bug-expiry-stalls.md)
-- [H21: expiry stays off after a partial restore (open)](bug-expiry-off-after-partial-restore.md)
+- [H21: expiry stayed off after a partial restore](bug-expiry-off-after-partial-restore.md)
 - [H22: unrestorable times were reported as restorable](bug-restore-time-in-archive-gap.md)
 - [H23: one damaged metadata copy of three failed a restore](bug-damaged-metadata-copy-blocks-restore.md)
 - [H24: a restore locked out the new administrator, and dropped its memberships](bug-restore-and-admin-role.md)
 - [H25: a hung directory blocked a backup to another](bug-hung-backup-directory.md)
-- [H26: a placement that is rebuilt in its peer's rack stays there (open)](bug-placement-stays-in-peer-rack.md)
+- [H26: a placement that is rebuilt in its peer's rack stays there](bug-placement-stays-in-peer-rack.md)
 - [H27: A nearly full worker never rejoins](bug-nearly-full-worker-never-rejoins.md)
 - [H28: a duplicate worker evicted the running one after a change of primary](bug-duplicate-worker-evicts-running-one.md)
-- [H29: drains and rebalances that do not end right (open)](bug-drains-and-rebalance.md)
+- [H29: drains and rebalances that do not end right](bug-drains-and-rebalance.md)
 - [H30: reference writes wait for readers, dumps and unrelated transactions](bug-reference-writes-wait-for-others.md)
 - [H31: timeouts did not end metadata commits, or started again](bug-timeouts-ignored-or-restarted.md)
 - [H32: a cancel or a disconnect missed its statement, or hit the next one](bug-cancel-misses-its-statement.md)
@@ -168,8 +168,8 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H37: TLS files passed `--check-config`, and gave an unusable cluster](bug-tls-settings-fail-late.md)
 - [H38: `COPY` errors named no line, and an oversized message reset the connection](bug-copy-line-and-oversized-message.md)
 - [H39: a huge FOLLOWING offset never ended](bug-large-following-offset.md)
-- [H40: a second voter's restart stops the cluster (no safe fix)](bug-second-voter-restart-stops-cluster.md)
-- [H41: healthy workers are suspected, and a starved worker flaps (open)](bug-false-suspicion-and-flapping.md)
+- [H40: a second voter's restart stops the cluster (fixed for SIGTERM; no safe fix for a crash)](bug-second-voter-restart-stops-cluster.md)
+- [H41: healthy workers are suspected, and a starved worker flaps (partly fixed)](bug-false-suspicion-and-flapping.md)
 - [H42: repair and long work delay other shards (open)](bug-repair-delays-other-shards.md)
 - [H43: unexplained observations, and digests that are not compared (open)](bug-unexplained-observations.md)
 
@@ -177,22 +177,42 @@ The testers were models. The ids are those of the list of bugs that they found i
 
 - [A cascade from a reference table commits orphans](bug-reference-cascade-leaves-orphan.md)
 - [A cascade from a reference table evaluates the child's CHECK in UTC](bug-reference-cascade-ignores-time-zone.md)
+- [A conversion or an expression index that does not fit commits, and stops the shard](bug-growing-migration-stops-shard.md)
 - [A coordinator that lags by milliseconds skips a TRUNCATE](bug-lagging-coordinator-skips-truncate.md)
+- [A delayed statement sees a replaced reference table as empty](bug-delayed-statement-reads-replaced-reference-table.md)
 - [A drain broke the backup's log chain](bug-drain-breaks-backup-chain.md)
 - [A dump with over 512 MiB of one table on one shard does not load (open)](bug-dump-of-large-shard-does-not-load.md)
+- [A failed copy removed the old file after one read error](bug-install-removes-unreadable-file-early.md)
+- [A flipped bit in a backup record's version is reported as another format](bug-damaged-version-field.md)
 - [A graceful stop after a mass write stopped the shard](bug-handover-after-mass-write.md)
 - [A key that one statement changes twice cascades only once](bug-key-changed-twice-cascades-once.md)
+- [A lagging coordinator took retention for a fault of the backup](bug-retention-fails-lagging-coordinator.md)
+- [A migration commits a validated CHECK that a prepared row violates](bug-check-misses-prepared-row.md)
+- [A migration loses a write that has outlived its table locks](bug-migration-misses-outstanding-writes.md)
+- [A migration loses the delayed first write of a shard](bug-migration-misses-delayed-first-write.md)
 - [A new backup waited at the old rate](bug-backup-keeps-old-rate-limit.md)
-- [A reference write after FOR UPDATE gets 40P01 without a deadlock (open)](bug-row-lock-gives-false-deadlock.md)
+- [A prepared transaction is never resolved while its deciding shard answers slowly](bug-slow-deciding-shard-never-answers.md)
+- [A reference write after FOR UPDATE got 40P01 without a deadlock](bug-row-lock-gives-false-deadlock.md)
+- [A restore into a pending commit brought back the old admin password, or showed half a cascade](bug-restore-of-pending-operations.md)
+- [A returning leader's lost writes were joined to the restored shard's in the backup](bug-backup-joins-two-histories.md)
 - [A rollback to 0.4.0 made the next upgrade mark healthy placements as damaged](bug-rollback-invalidates-checksum-files.md)
+- [A session sees a cascade, and then the old reference row](bug-cascade-precedes-its-reference-write.md)
+- [A shard row is visible before the reference row or table of its transaction](bug-shard-row-precedes-its-metadata.md)
+- [A snapshot misses a transaction that the client has seen through another coordinator](bug-snapshot-misses-observed-commit.md)
 - [A stalled client held a reference table's lock indefinitely](bug-stalled-client-holds-reference-lock.md)
+- [A statement that version 0.3 logged could not be replayed](bug-old-statements-do-not-replay.md)
 - [A step of the wall clock turned off the retry of running statements](bug-clock-step-disables-retry.md)
 - [A stopping leader made a deadlock that probes could not see](bug-handover-holds-awaited-transaction.md)
-- [After a recovery without a voter, shards do not fail over from a dead worker (open)](bug-generation-blocks-failover.md)
+- [A subquery of `pg_settings` beside `set_config` showed the old value](bug-system-relation-misses-earlier-call.md)
+- [A write whose request takes over 5 s to reach its worker never succeeds](bug-slow-upload-taken-for-silence.md)
+- [After a recovery without a voter, shards did not fail over from a dead worker](bug-generation-blocks-failover.md)
 - [An advisory lock was released while its holder's commit was in flight](bug-advisory-lock-released-before-commit.md)
 - [COPY into a self-referencing reference table gets a false 23503](bug-reference-copy-refuses-forward-references.md)
+- [Four checks that had been loosened](bug-loosened-lock-checks.md)
+- [K12: a transaction that was prepared across a migration had no effect digest](bug-migrated-commit-not-compared.md)
 - [Migrations get a false 23514 from a check that reads the clock](bug-check-validated-in-another-context.md)
 - [One fast clock made expiry delete live rows](bug-one-fast-clock-expires-live-rows.md)
+- [Short statements that expand to large values abort nodes](bug-expanded-values-exhaust-memory.md)
 - [The cascades of one reference write run in another order than in PostgreSQL](bug-reference-cascades-run-in-wrong-order.md)
 - [The refresh of a CHECK installed its new rule without validation](bug-refresh-skips-check-validation.md)
 - [\w within brackets matched no letter if case was ignored](bug-word-class-in-brackets.md)
