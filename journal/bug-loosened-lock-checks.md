@@ -14,3 +14,6 @@ The stricter checks found no violation in the product.
 We moved the holders into the lists' group and ran the three fault tests once. One reported 30 writes over the 2 s bound of a cutover. By reading, the audit's
 `FOR UPDATE` of a whole table waits for a 2 s holder and reserves the shard, as designed, so single-key writes queue behind it, and the bound would measure lock
 waits instead of repair. What the separation could hide has its own tests in `tests/cluster/test_lock_progress.py`.
+
+**A changed workload.** The black-box checker's invalid migration sometimes added its `CHECK` to a table with pending deferred checks. That now gives
+`55006`, as in PostgreSQL, and failed two fault tests. In that order it now runs `SET CONSTRAINTS ALL IMMEDIATE` first, and must still get `23514`.

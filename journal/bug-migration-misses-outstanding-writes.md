@@ -30,3 +30,6 @@ prepared transaction's tables, so the fence waits for all of them. Not timed.
 **Test.** `test_a_migration_reads_the_row_of_an_interrupted_commit` and `test_a_migration_waits_again_after_a_lock_timeout` in
 `tests/cluster/test_outstanding_writes.py`, and for a destroyed session `test_no_commit_of_a_disconnected_client_follows_a_migration`.
 The simulator has no scenario for it.
+
+**A replaced test.** `CompletesTheCommitAfterTheClientDisconnects` required the decision to be sent after the session had released its table locks,
+which is the bug. A model that did not write the fix split it: a disconnect before the decision must abort both shards, and one after it must commit both.

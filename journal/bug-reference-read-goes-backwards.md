@@ -33,3 +33,6 @@ with 0.4.0. Both checkers require linearizability of reference tables again, and
 `VALUES`, and still catches the removal of both of its rules.
 
 `test_no_check_or_stream_shows_a_key_that_a_serving_coordinator_lacks`, in the same file, has the later cases.
+
+With that wait, `hide_reference_write` caught neither of its two rules, since its client read only after the answer to its insert. A second
+client now reads while the insert waits.

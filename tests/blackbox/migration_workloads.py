@@ -8,6 +8,19 @@ from .schema import (MIGRATED_ROW_COUNT, SELECT_MIGRATIONS, format_migration_ste
                      format_rebuilt_table)
 
 
+def add_violated_check(steps, version):
+    """Inserts a step that adds a constraint which the row of `version` violates."""
+    table = random.choice(["migrated_rows", "reference_migrations", "plain_migrations"])
+    add_check = f"ALTER TABLE {table} ADD CHECK (version <> {version})"
+    index = random.randint(0, len(steps))
+    if table == "migrated_rows" and any(
+            step[-1].startswith("INSERT INTO migrated_rows") for step in steps[:index]):
+        # A table with pending checks cannot be altered, and they need the reference row to pass.
+        steps.append(["SET CONSTRAINTS ALL IMMEDIATE", add_check])
+    else:
+        steps.insert(index, [add_check])
+
+
 def run_migration(session):
     """Changes the schema and rows of every kind of table in one transaction, in a random order.
 
@@ -20,10 +33,9 @@ def run_migration(session):
          f"INSERT INTO migrated_rows VALUES ({MIGRATED_ROW_COUNT}, {version + 1})",
          "ROLLBACK TO undone"]]
     is_valid = random.random() < 0.8
-    if not is_valid:
-        table = random.choice(["migrated_rows", "reference_migrations", "plain_migrations"])
-        steps.append([f"ALTER TABLE {table} ADD CHECK (version <> {version})"])
     random.shuffle(steps)
+    if not is_valid:
+        add_violated_check(steps, version)
 
     def migrate(client):
         for statements in steps:

@@ -19,7 +19,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"backfill_rereads_rows", "interrupt_index_builds"},
       {"backup_awaits_prepared", "stall_commits_during_backup"},
       {"cancel_waiting_requests", "cancel_read_before_takeover"},
-      {"cascade_needs_snapshot", "delay_snapshot_reads"},
+      {"cascade_needs_snapshot", "hide_cascade_commit"},
       {"catch_up_before_activation", "kill_source_in_catch_up"},
       {"clock_follows_metadata", "hide_reference_write"},
       {"commit_at_decision_timestamp", "delay_snapshot_reads"},

@@ -122,6 +122,7 @@ void Simulation::HideReferenceWrite(const Cast& cast) {
   if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
   BackgroundClient primary_client(&cluster_, &verdict_, cast.primary);
   BackgroundClient client(&cluster_, &verdict_, cast.secondary);
+  BackgroundClient reader(&cluster_, &verdict_, cast.secondary);
   const int64_t tariff_id = scheduler_.now_us();
   primary_client.StartQuery(fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id));
   if (!WaitForProbe("metadata.schema_lock_granted", cast.primary, kSecondUs)) return;
@@ -132,9 +133,10 @@ void Simulation::HideReferenceWrite(const Cast& cast) {
   if (!primary_client.has_succeeded()) allowed_sqlstates.push_back(sqlstate::kForeignKeyViolation);
   client.StartQuery(fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id),
                     "unexpected row", allowed_sqlstates);
-  if (!RunUntil([&] { return client.is_finished(); }, kSecondUs)) return;
+  // The insert commits, but is not answered while its coordinator lacks the tariff.
+  RunUntil([&] { return client.is_finished(); }, 50 * kMillisecondUs);
   // current_setting() makes the coordinator read the reference table.
-  client.StartQuery(
+  reader.StartQuery(
       fmt::format("SELECT key, tariff_id FROM charges WHERE key = 100 AND tariff_id = {} "
                   "AND tariff_id NOT IN (SELECT tariff_id FROM tariffs "
                   "WHERE tariff_id::text <> current_setting('TimeZone'))",
@@ -142,7 +144,7 @@ void Simulation::HideReferenceWrite(const Cast& cast) {
       "dangling foreign key");
   RunFor(300 * kMillisecondUs);
   Heal();
-  RunUntil([&] { return client.is_finished(); }, 2 * kSecondUs);
+  RunUntil([&] { return client.is_finished() && reader.is_finished(); }, 2 * kSecondUs);
 }
 
 // One coordinator shows a reference write, and another with a valid lease has not heard of it.
@@ -205,6 +207,7 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
   BackgroundClient writer(&cluster_, &verdict_, cast.secondary);
   const Machine& third = FindThirdCoordinator(cluster_, cast);
   BackgroundClient reader(&cluster_, &verdict_, third);
+  BackgroundClient shard_reader(&cluster_, &verdict_, third);
   // Returns a function that heals these links before Heal() does.
   const auto cut_from_workers = [this](const Machine& sender) {
     Network& network = cluster_.network();
@@ -234,6 +237,13 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
                     "cascade is partly visible");
   if (!WaitForProbe("coordinator.snapshot_opened", third, kSecondUs)) return;
   const auto heal_reader = cut_from_workers(third);
+  // This would be one request without a snapshot, were no cascade pending.
+  shard_reader.StartQuery(
+      fmt::format(
+          "SELECT FROM accounts a JOIN tariffs t ON t.tariff_id = {} WHERE a.key = 100 AND NOT "
+          "EXISTS (SELECT FROM charges c WHERE c.key = a.key AND c.tariff_id = t.tariff_id)",
+          tariff_id),
+      "cascade is partly visible");
   heal_writer();
   if (!WaitForProbe("reference.cascade_executed", cast.secondary, 2 * kSecondUs)) return;
   cut_from_workers(cast.primary);

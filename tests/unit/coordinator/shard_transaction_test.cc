@@ -119,10 +119,20 @@ TEST_F(ShardTransactionTest, NeverAbortsWhileTheDecisionIsUnknown) {
 
 TEST_F(ShardTransactionTest, CompletesTheCommitAfterTheClientDisconnects) {
   WriteTwoShardsAndStartCommit();
-  tasks_.CancelAll();
   AnswerRequest(worker2_, rpc::PREPARE);
-  AnswerRequest(worker1_, rpc::COMMIT);
+  const rpc::Request decision = TakeRequest(worker1_, rpc::COMMIT);
+  tasks_.CancelAll();
+  worker1_.Respond(decision, rpc::Response());
   TakeRequest(worker2_, rpc::COMMIT_PREPARED);
+}
+
+TEST_F(ShardTransactionTest, AbortsIfTheClientDisconnectsBeforeTheDecisionIsSent) {
+  WriteTwoShardsAndStartCommit();
+  const rpc::Request preparation = TakeRequest(worker2_, rpc::PREPARE);
+  tasks_.CancelAll();
+  worker2_.Respond(preparation, rpc::Response());
+  TakeRequest(worker1_, rpc::ABORT);
+  TakeRequest(worker2_, rpc::ABORT);
 }
 
 TEST_F(ShardTransactionTest, DoesNotRepeatALaterWriteOnANewLeader) {
