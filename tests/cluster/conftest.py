@@ -1,22 +1,8 @@
 """Fixtures of the process tests. $KINTSUGI_BINARY selects the binary; see harness.py."""
 
-import contextlib
-
 import pytest
 
-from harness import Cluster, Postgres
-
-
-@contextlib.contextmanager
-def manage_clusters():
-    with contextlib.ExitStack() as stack:
-        def start(**options):
-            cluster = Cluster(**options)
-            stack.callback(cluster.destroy)
-            cluster.start()
-            return cluster
-
-        yield start
+from harness import Postgres, manage_clusters
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """Starts Kintsugi clusters and PostgreSQL servers for tests, and injects process faults."""
 
+import contextlib
 import json
 import os
 import random
@@ -246,6 +247,18 @@ class Cluster:
         lines = self.fetch_http(name, "/metrics").splitlines()
         samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
         return {metric: float(value) for metric, value in samples}
+
+
+@contextlib.contextmanager
+def manage_clusters():
+    with contextlib.ExitStack() as stack:
+        def start(**options):
+            cluster = Cluster(**options)
+            stack.callback(cluster.destroy)
+            cluster.start()
+            return cluster
+
+        yield start
 
 
 class Postgres:

@@ -7,7 +7,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from conftest import manage_clusters
+from harness import manage_clusters
 from limit_checks import MIB, start_pair
 from process_status import read_peak_memory_bytes
 

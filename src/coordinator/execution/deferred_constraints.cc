@@ -92,6 +92,7 @@ Task<Status> CheckDeferredConstraints(SessionState& session,
       std::move(shard_ids), [&](ShardId id) { return CheckShard(session, id, checks[id]); });
   const Status status = co_await visit;
   std::vector<sql::TableAccess> tables;
+  tables.reserve(table_ids.size());
   for (const TableId id : table_ids) tables.push_back({.table_id = id, .needs_insert = true});
   if ((status.ok() || MayRevealRows(status)) && MayHaveCheckedUnconfirmedKeys(session, tables)) {
     CO_RETURN_IF_ERROR(co_await ConfirmCheckedKeys(session, tables));

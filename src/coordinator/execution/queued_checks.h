@@ -26,6 +26,7 @@ class QueuedChecks {
 
  private:
   struct Check {
+    // NOLINTNEXTLINE(modernize-use-nullptr): it mistakes the 0 of a defaulted <=> for a pointer.
     auto operator<=>(const Check&) const = default;
 
     std::string written_table_name;

@@ -10,6 +10,7 @@
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/delivered_rows.h"
+#include "coordinator/schema/interruption.h"
 #include "io/event_loop.h"
 #include "io/working_set.h"
 #include "rpc/data.pb.h"
@@ -19,9 +20,6 @@ namespace kintsugi::coordinator {
 class ShardCall;
 class ShardClient;
 class WorkerConnection;
-
-// How long a cancelled write waits to learn its outcome. It covers one failover.
-inline constexpr int64_t kCancellationGraceUs = 800 * kMicrosecondsPerMillisecond;
 
 // The SQLSTATE of an internal outcome that no client may see: the statement needs a new snapshot.
 inline constexpr std::string_view kSnapshotLost = "KS020";

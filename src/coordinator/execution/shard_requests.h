@@ -8,8 +8,8 @@
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/loop_context.h"
-#include "coordinator/execution/wait_graph.h"
 #include "coordinator/schema/shard_runner.h"
+#include "coordinator/schema/wait_graph.h"
 #include "io/task.h"
 #include "rpc/data.pb.h"
 

@@ -8,7 +8,7 @@
 #include "coordinator/execution/session_state.h"
 #include "coordinator/execution/table_locks.h"
 #include "coordinator/execution/transaction_shards.h"
-#include "coordinator/execution/wait_graph.h"
+#include "coordinator/schema/wait_graph.h"
 #include "io/event_loop.h"
 #include "io/task.h"
 #include "sql/plan.h"

@@ -10,6 +10,9 @@
 
 namespace kintsugi::coordinator {
 
+// How long a cancelled write waits to learn its outcome. It covers one failover.
+inline constexpr int64_t kCancellationGraceUs = 800 * kMicrosecondsPerMillisecond;
+
 // Lets a cancel request end the waits that are safe to abandon.
 class Interruption {
  public:

@@ -7,9 +7,9 @@
 
 #include "common/log.h"
 #include "common/probe.h"
-#include "coordinator/execution/wait_graph.h"
 #include "coordinator/reference/workspace.h"
 #include "coordinator/schema/pending_commit.h"
+#include "coordinator/schema/wait_graph.h"
 #include "io/future.h"
 #include "sql/ddl/draft.h"
 #include "sql/ddl/staged_tables.h"

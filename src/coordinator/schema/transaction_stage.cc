@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "common/probe.h"
-#include "coordinator/execution/shard_call.h"
 #include "coordinator/schema/dry_run.h"
 #include "coordinator/schema/pending_commit.h"
 #include "io/future.h"

@@ -10,7 +10,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
-#include "coordinator/execution/wait_graph.h"
+#include "coordinator/schema/wait_graph.h"
 #include "coordinator/session/session_directory.h"
 #include "metadata/advisory_locks.h"
 

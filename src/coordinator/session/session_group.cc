@@ -4,7 +4,7 @@
 
 #include "common/log.h"
 #include "coordinator/execution/shard_client.h"
-#include "coordinator/execution/wait_graph.h"
+#include "coordinator/schema/wait_graph.h"
 #include "coordinator/session/authentication.h"
 #include "coordinator/session/session_directory.h"
 
