@@ -10,6 +10,7 @@ timeout, as a repair does. That alone passed the tester's script, but not the fi
 follower of a drained leader, so the swap waited for good. Swapping anyway would cut that coordinator off from the shard. Instead the follower
 moves to a reachable worker first, which costs one more copy. If no such worker exists, the drain waits for the link.
 
-**Two concurrent drains could leave one worker** (open). The check for two remaining workers reads the coordinator's snapshot.
+**Two concurrent drains could leave one worker**, because the check for two remaining workers read the coordinator's snapshot. The state machine now
+makes it, for commands with `min_remaining_worker_count`. Old entries lack the field, and replay unchanged.
 
-**Tests.** The tests of drains and of the larger rack in `tests/cluster/test_placement_choice.py`.
+**Tests.** The tests of drains and of the larger rack in `tests/cluster/test_placement_choice.py`, and `DrainTest`.

@@ -45,6 +45,19 @@ Status MakeUndefinedShardError(ShardId id) {
   return MakeError(sqlstate::kUndefinedObject, "shard {} does not exist", id);
 }
 
+Status CheckRemainingWorkers(const Snapshot& state, const MembershipChange& change) {
+  uint32_t remaining_count = 0;
+  state.nodes.Visit([&](const Node& other) {
+    remaining_count += other.role == NodeRole::kWorker && other.id != change.node_id() &&
+                       other.is_up && other.membership == MEMBER;
+  });
+  if (remaining_count >= change.min_remaining_worker_count()) return {};
+  return MakeError(
+      sqlstate::kInsufficientResources,
+      "cannot drain {}: each shard needs two other workers, and {} can receive placements",
+      state.GetNodeName(change.node_id()), remaining_count);
+}
+
 }  // namespace
 
 bool IsProposalValid(const Snapshot& state, NodeId proposer_id,
@@ -270,6 +283,7 @@ Status StateMachine::ChangeMembership(const MembershipChange& change) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                      "cannot remove {}: at least two coordinators must remain", node->name);
   }
+  RETURN_IF_ERROR(CheckRemainingWorkers(state_, change));
   const std::string name = node->name;
   if (node->role == NodeRole::kWorker && change.membership() == REMOVED) {
     size_t active_count = 0;

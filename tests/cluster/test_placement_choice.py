@@ -2,6 +2,9 @@
 
 import time
 from collections import Counter, defaultdict
+from contextlib import closing
+
+from psycopg.pq import DiagnosticField
 
 from harness import wait_until
 from node_proxy import NodeProxy
@@ -90,3 +93,17 @@ def test_drain_ends_although_one_coordinator_cannot_reach_a_target(start_cluster
     wait_until(lambda: count_active_placements(cluster, "worker-1") == 0)
     proxy.blocked_names.clear()
     assert cluster.query("SELECT count(*) FROM items", coordinator=isolated) == [(1000,)]
+
+
+def test_concurrent_drains_leave_two_workers(start_cluster):
+    cluster = start_cluster(workers=3)
+    create_items(cluster, 1)
+    with closing(cluster.connect(0)) as first, closing(cluster.connect(1)) as second:
+        for number, connection in enumerate((first, second), 1):
+            connection.pgconn.send_query(
+                b"SELECT kintsugi.drain_worker('worker-%d', wait => false)" % number)
+        sqlstates = {connection.pgconn.get_result().error_field(DiagnosticField.SQLSTATE)
+                     for connection in (first, second)}
+    assert sqlstates == {None, b"53000"}
+    assert cluster.query_value(
+        "SELECT count(*) FROM kintsugi.nodes WHERE membership = 'draining'") == 1

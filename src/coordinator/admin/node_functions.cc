@@ -56,18 +56,8 @@ Task<Status> WaitUntilLastWritesArchived(AdminCall& call, NodeId id) {
 
 Task<Result<RowBatch>> DrainWorker(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kWorker));
-  int remaining_count = 0;
-  call.context.snapshot()->nodes.Visit([&](const Node& other) {
-    remaining_count += other.role == NodeRole::kWorker && other.id != node.id && other.is_up &&
-                       other.membership == metadata::MEMBER;
-  });
-  if (remaining_count < 2) {
-    co_return MakeError(sqlstate::kInsufficientResources,
-                        "cannot drain {}: each shard needs two other workers, and {} can receive "
-                        "placements",
-                        node.name, remaining_count);
-  }
   metadata::Command command = MakeMembershipChange(node.id, metadata::DRAINING);
+  command.mutable_membership_change()->set_min_remaining_worker_count(2);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
   const bool waits = call.arguments[1].integer() != 0;
   while (waits && CountActivePlacements(*call.context.snapshot(), node.id) > 0) {
@@ -155,8 +145,8 @@ Task<Result<RowBatch>> DeclareCoordinatorLost(AdminCall call) {
   }
   const std::string loss = fmt::format(
       "A restarting coordinator stops waiting for {0}. If its own disk is old or empty, the schema "
-      "changes, reference writes and failovers that only it and {0} had stored are lost, "
-      "and sequences may repeat the values that they returned meanwhile.",
+      "changes, reference writes and failovers that only it and {0} had stored are lost. "
+      "Sequences skip values or require setval, and may repeat if millions were drawn meanwhile.",
       node.name);
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
   // The waiver restores the majority, if it is missing, and the command then outlives this process.

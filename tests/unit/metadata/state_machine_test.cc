@@ -373,6 +373,25 @@ TEST_F(StateMachineTest, LastActivePlacementIsNeitherEvictedNorRemoved) {
   EXPECT_EQ(Run(command).sqlstate(), sqlstate::kObjectInUse);
 }
 
+using DrainTest = StateFixture;
+
+TEST_F(DrainTest, RemainingWorkersAreCountedOnlyIfCommandHasMinimum) {
+  AddWorkers(3, 3);
+  Command command;
+  MembershipChange& change = *command.mutable_membership_change();
+  change.set_membership(DRAINING);
+  change.set_min_remaining_worker_count(2);
+  change.set_node_id(state().FindNode("w0")->id);
+  EXPECT_EQ(Run(command).message(), "");
+  EXPECT_EQ(Run(command).message(), "");
+  change.set_node_id(state().FindNode("w1")->id);
+  EXPECT_EQ(Run(command).sqlstate(), sqlstate::kInsufficientResources);
+  EXPECT_EQ(state().FindNode("w1")->membership, MEMBER);
+  change.clear_min_remaining_worker_count();  // As in the logs of version 0.4.
+  EXPECT_EQ(Run(command).message(), "");
+  EXPECT_EQ(state().FindNode("w1")->membership, DRAINING);
+}
+
 TEST_F(StateMachineTest, DroppingGroupCancelsRepairAndLeavesOlderSnapshotIntact) {
   RepairId id = StartRepair(kShardId);
   const State older = state();
