@@ -13,6 +13,9 @@ constexpr uint32_t kSkippedIdCount = 1 << 16;
 constexpr uint32_t kSkippedSessionIdCount = 1 << 14;
 constexpr uint32_t kSkippedSchemaVersionCount = 256;
 constexpr uint32_t kSkippedColumnIdCount = 32;
+// A sequence skips the larger of these, for a loss that no node has seen.
+constexpr int64_t kSkippedSequenceValueCount = 1 << 22;
+constexpr int64_t kSkippedCacheBlockCount = 1 << 10;
 
 void AdvanceCatalog(State& state) {
   catalog::CatalogData data = state.catalog->data();
@@ -43,6 +46,19 @@ void SkipSchemaVersions(Group& group) {
     AppendToHistory(std::move(change), *history);
   }
   group.schema_history = std::move(history);
+}
+
+// Sets `counter.needs_reset` instead if skipping would take over half of the remaining values.
+void SkipSequenceValues(const catalog::Sequence& sequence, SequenceCounter& counter) {
+  if (sequence.is_cyclic()) return;
+  const __int128_t skipped_count = std::max<__int128_t>(
+      kSkippedSequenceValueCount, __int128_t{sequence.cache_size()} * kSkippedCacheBlockCount);
+  const __int128_t limit = sequence.increment() > 0 ? sequence.maximum() : sequence.minimum();
+  if (2 * skipped_count > (limit - counter.last_value) / sequence.increment()) {
+    counter.needs_reset = true;
+    return;
+  }
+  counter.last_value += static_cast<int64_t>(skipped_count * sequence.increment());
 }
 
 void AdvanceEpoch(Shard& shard, LogIndex index) {
@@ -85,7 +101,11 @@ State MakeNextGeneration(const State& previous, LogIndex index) {
     if (!repair.has_ended()) state.repairs.Erase(repair.id);
   });
   previous.sequences.Visit([&](const SequenceCounter& counter) {
-    state.sequences.Edit(counter.id).reset_count = index;
+    SequenceCounter& edited = state.sequences.Edit(counter.id);
+    edited.reset_count = index;
+    if (const catalog::Sequence* sequence = state.catalog->FindSequence(counter.id)) {
+      SkipSequenceValues(*sequence, edited);
+    }
   });
   LossRecovery& recovery = state.loss_recovery;
   if (!recovery.is_confirming_shards()) recovery.Clear();

@@ -222,9 +222,9 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
   SequenceCounter& counter = state_.sequences.Edit(sequence->id());
   if (counter.needs_reset) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                     "sequence \"{}\" may have returned values after {} in metadata that was lost; "
+                     "sequence \"{}\" may have returned values in metadata that was lost; "
                      "call setval with the highest value in use",
-                     sequence->name(), counter.last_value);
+                     sequence->name());
   }
   const __int128_t increment = sequence->increment();
   if (reservation.skips_values_before_range()) {

@@ -177,9 +177,9 @@ def wait_for_deletion(cluster, names):
                                for name in names))
 
 
-def assert_unavailable(cluster):
+def assert_unavailable(cluster, timeout_ms=4000):
     """Waits for longer than the primary does for absent workers."""
-    with cluster.connect(options="-c statement_timeout=4000") as connection:
+    with cluster.connect(options=f"-c statement_timeout={timeout_ms}") as connection:
         with pytest.raises(psycopg.OperationalError):
             connection.execute("SELECT id FROM items")
 
@@ -425,24 +425,62 @@ def test_a_revoked_superuser_declares_no_voter_lost(start_cluster):
     cluster.query(declaration)
 
 
-@mark_open_bug("metadata-loss-forgets-inserts")
 def test_a_sequence_repeats_no_value_of_a_loss_that_no_worker_has_seen(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE SEQUENCE numbers; CREATE SEQUENCE descending AS int INCREMENT -3;"
+                  "CREATE SEQUENCE cached CACHE 10000000; CREATE SEQUENCE short AS smallint;"
+                  "CREATE SEQUENCE cyclic MAXVALUE 5 CYCLE")
+    draw = "SELECT nextval('numbers'), -nextval('descending'), nextval('cached')"
+    rows = []
+    lose_metadata(cluster, lambda: cluster.kill("worker-1", "worker-2"), "SELECT nextval('short')",
+                  lambda: rows.extend(cluster.query(draw, coordinator=n)[0] for n in range(3)))
+    for value, lost_values in zip(cluster.query(draw)[0], zip(*rows)):
+        assert value > max(lost_values)
+    assert cluster.query_value("SELECT nextval('cyclic')") == 1
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="call setval"):
+        cluster.query("SELECT nextval('short')")
+    cluster.query("SELECT setval('short', 1)")
+    assert cluster.query_value("SELECT nextval('short')") == 2
+
+
+@mark_open_bug("metadata-loss-forgets-inserts", is_strict=True)
+def test_a_sequence_repeats_no_value_beyond_those_that_it_skips(start_cluster):
     cluster = start_cluster(workers=2)
     cluster.query("CREATE SEQUENCE numbers")
     draw = "SELECT nextval('numbers')"
-    lose_metadata(cluster, lambda: cluster.kill("worker-1", "worker-2"), draw)
-    expect_fixed(try_query(cluster, draw) != [(1,)], "the value is repeated")
+    lose_metadata(cluster, lambda: cluster.kill("worker-1", "worker-2"),
+                  f"SELECT setval('numbers', {2**22})", draw)
+    expect_fixed(try_query(cluster, draw) != [(2**22 + 1,)], "the value is repeated")
+
+
+def lose_repair(cluster, target_name, *earlier_steps):
+    """Leaves row 2 only on `target_name`, which is down, and which the metadata does not list."""
+    first, second = list_active_names(cluster)
+    lose_metadata(cluster, *earlier_steps, lambda: cluster.kill(first),
+                  lambda: cluster.wait_for_redundancy(first), "SELECT kintsugi.pause_repairs()",
+                  lambda: cluster.kill(second), "INSERT INTO items VALUES (2)",
+                  stopped_names=[target_name])
+    cluster.start_node(first, second)
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_shard_waits_for_an_unlisted_worker_that_holds_its_only_current_copy(
+        start_cluster, is_removed):
+    cluster, _ = start_plain_shard(start_cluster, workers=3)
+    [third] = set(cluster.get_node_names("worker")) - set(list_active_names(cluster))
+    lose_repair(cluster, third)
+    assert_unavailable(cluster, timeout_ms=6000)
+    if is_removed:
+        cluster.query("SELECT kintsugi.remove_worker(%s)", [third])
+    else:
+        cluster.start_node(third)
+    assert cluster.query_value("SELECT count(*) FROM items") == (1 if is_removed else 2)
 
 
 @mark_open_bug("lost-move-empties-shards")
-def test_a_shard_waits_for_an_unlisted_worker_that_holds_its_only_current_copy(start_cluster):
-    cluster, _ = start_plain_shard(start_cluster, workers=3)
-    first, second = list_active_names(cluster)
-    [third] = set(cluster.get_node_names("worker")) - {first, second}
-    lose_metadata(cluster, lambda: cluster.kill(first), lambda: cluster.wait_for_redundancy(first),
-                  "SELECT kintsugi.pause_repairs()", lambda: cluster.kill(second),
-                  "INSERT INTO items VALUES (2)", stopped_names=[third])
-    cluster.start_node(first, second)
+def test_a_shard_waits_for_an_absent_worker_that_joined_in_the_lost_entries(start_cluster):
+    cluster, _ = start_plain_shard(start_cluster, workers=2)
+    lose_repair(cluster, "worker-3", lambda: cluster.add_worker("rack-x"))
     with cluster.connect(options="-c statement_timeout=6000") as connection:
         with contextlib.suppress(psycopg.OperationalError):
             rows = connection.execute("SELECT id FROM items").fetchall()

@@ -80,9 +80,9 @@ std::optional<ShardConfirmation> DecideConfirmation(const Snapshot& state, const
   confirmation.set_expected_epoch(shard.epoch);
   confirmation.mutable_holder_node_ids()->Add(holder_ids.begin(), holder_ids.end());
 
-  // A worker deletes its copy only once two others are active, and both may be absent.
-  const bool may_have_moved = active.is_any_deleted && (inventories.absent_worker_count >= 2 ||
-                                                        !HasUnlistedCopy(shard, inventories));
+  // Any absent worker may hold the newest copy. So may one that joined in the lost entries.
+  const bool may_have_moved = inventories.absent_worker_count > 0 ||
+                              (active.is_any_deleted && !HasUnlistedCopy(shard, inventories));
   // A placement that has restarted waits for its peer anyway, whose position may prove a loss.
   const bool must_wait = has_lost_entries ? active.is_any_absent || may_have_moved
                                           : active.is_any_absent && !active.is_any_unrestarted;

@@ -78,6 +78,7 @@ TEST_F(GenerationTest, PositionStaysLostAfterTheLogHasPassedItsIndex) {
   EXPECT_TRUE(state().sessions.empty());
   StartGeneration();
   EXPECT_FALSE(state().IsOutdated());
+  EXPECT_TRUE(state().loss_recovery.has_lost_entries());
   EXPECT_TRUE(state().sequences.Find(kSequenceId)->needs_reset);
 }
 
@@ -104,7 +105,7 @@ TEST_F(GenerationTest, NewerInactiveCopyIsAdoptedOnlyAfterProvenLoss) {
   StartGeneration();
   ConfirmShard();
   EXPECT_FALSE(GetShard(kShardId).IsActiveOn(spare_id_));
-  EXPECT_FALSE(state().sequences.Find(kSequenceId)->needs_reset);
+  EXPECT_FALSE(state().loss_recovery.has_lost_entries());
   StartGeneration();
   ReportPosition(lost_position);
   ConfirmShard();
