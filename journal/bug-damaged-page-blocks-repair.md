@@ -1,11 +1,26 @@
-# H17: One bad bit in a sole placement's index blocks its repair (open)
+# H17: One bad bit in a sole placement's index blocks its repair
 
-Known from the project's own limits, and reproduced by a model. It is open, and no fix was attempted for lack of time.
+**Found by** the project's own list of limits, and reproduced by a model.
 
-Cause: a copy sends pages, and stops at the first bad checksum, although the index could be rebuilt from the rows.
+**How it showed.** Every repair was abandoned with `XX001`, so the shard stayed on one copy. If the log had to be replayed into that page, the shard was unavailable.
+A damaged free page, or one of a dropped table, blocked the repair too.
 
-A peer that returns with its disk rejoins from the log, and the damaged placement is then [replaced](bug-known-damage-is-forgotten.md). Otherwise a fix must
-find the tree that owns the page, give an index a new root and rebuild it, and free the old pages. The damaged page cannot list its children, so those are the
-pages that no other tree or the freelist reaches.
+**Cause.** A copy sends pages, and stops at the first bad checksum, although none of those pages holds a row.
 
-**Expected to fail.** `test_a_sole_placement_with_a_damaged_index_is_repaired` in `tests/cluster/test_open_fault_issues.py`.
+**Fix.** Before a placement without a healthy peer clears its fault, `ShardFile::RecoverPages` reads the failed page again. If it still fails:
+
+1. It lists all unreadable pages, and rewrites those that a cache still holds.
+2. Each index whose tree cannot be walked gets an empty root.
+3. A lost page cannot list its children, so the freelist is rebuilt from the pages that no tree of the schema reaches.
+4. `REINDEX` fills those indexes.
+
+All of that is one commit with the same rows and state, like a compaction, so it needs no log entry. The placement stays [marked](bug-known-damage-is-forgotten.md),
+and is replaced once it has a peer. `accept_data_loss` tries the same before it skips an entry.
+
+Rejected: rebuilding only the image that the target gets. That pauses nothing, but cannot help a placement whose own replay needs the page.
+
+**Cost.** The shard pauses while its file is read two to three times and the indexes are built. A failed attempt is not repeated until a schema change or a restart.
+
+**What remains.** A table's lost page has no second copy, so it still stops the repair until that table is truncated or dropped.
+
+**Tests.** `tests/cluster/test_page_recovery.py`, and `ShardFileTest.EveryPageOutsideATableIsRecovered`, which damages each page of a file in turn.

@@ -27,10 +27,12 @@ digests of logged entries, and must be repeated for each kind of temporary B-tre
 
 By reading, NULL, `''` and `x''` also make 3-byte cells, but sort at an end of the tree, where no cell precedes a divider.
 
-Limit: an overflow page starts with a page number, which from 128 GiB on can look like an interior page's header. In a larger
-file, a page that an earlier version damaged may be left as it is.
+An overflow page starts with a page number, which from 128 GiB on can look like an interior page's header, so a read leaves such a page as it is.
+The wrapper of `sqlite3PagerWrite` corrects it before SQLite changes it, which is the only use that fails. There SQLite's `MemPage` says whether it is a B-tree page.
+That depends on three fields of the structure, under the same `static_assert`. `UnrepairedFileTest` checks it on a database whose reads correct nothing; no file of
+that size was run.
 
-Cost: a thread-local test in each page write, and one comparison in each page read. Not measured.
+Cost: two comparisons in each page write, and one comparison in each page read. Not measured.
 
 ## Tests
 

@@ -16,7 +16,11 @@ directory. It ignores a thread that is runnable, since a starved thread of low p
 
 **Cost.** Two atomic operations for each read that may block. One hung read removes all of the worker's placements that have a healthy peer.
 
-**Not covered.** A checkpoint whose write or sync hangs while the log's syncs return. A large checkpoint's sync may take long on a healthy disk.
+**Checkpoints.** A write or sync of a shard file that hung while the log's syncs returned was at first not detected, so the worker kept its placements and could never trim its log.
+Every `pwrite`, `fdatasync` and directory sync is now watched too. They may take seconds on a healthy, busy disk, so they get four stall timeouts, 12 s by default.
+Test: `test_leader_with_a_hung_checkpoint_is_replaced_and_rejoins`.
+
+**Not covered.** Calls that open, allocate, rename, truncate or remove a file. Freeing a large file has no bound on a healthy disk.
 
 **Test.** `tests/cluster/test_stalled_nodes.py`: `test_leader_with_a_hung_log_is_replaced_and_rejoins`,
 `test_follower_with_a_hung_replay_is_removed`, `test_leader_with_a_hung_read_is_replaced` and

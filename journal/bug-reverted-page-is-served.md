@@ -10,10 +10,22 @@ the shard file compares the two. So the damaged copy names itself before it answ
 
 Rejected: keeping the entries in memory, which takes 40 MB for each shard of 40 GB.
 
+**Files of 0.3 and 0.4** were at first covered only as their pages were written. `ChecksumBackfill` now completes each file after the start, in steps of 1 MiB between
+those of checkpoints. That costs one read of each file. Tests: `test_a_file_without_checksums_gets_them_before_it_is_written` and
+`ShardFileTest.ChecksumBackfillBetweenCheckpointStepsCoversEveryPage`.
+
 Left:
 
-- A page that 0.3 or 0.4 wrote, until it is written again or the shard is copied. A disk that loses both the page's write and the entry's.
-- A digest mismatch that no checksum explains still blames the follower. Its file is kept as `.quarantined`.
+- A page that was reverted before the backfill reached it. A disk that loses both the page's write and the entry's.
+- A digest mismatch that no checksum explains still replaces the follower.
+
+**Tried in vain: finding the wrong placement.** We reverted one page of a leader, and removed both checksum files. `verify_placements()` reported the difference, but
+`PRAGMA integrity_check` passed on both files. No rule can choose once the log is trimmed: "1 was changed to 2, and the leader lost that" and "2 was changed to 1, and
+the follower lost that" leave the same pair of pages. Refusing such shards would need a comparison of all data before an upgraded cluster serves.
+
+So the [runbook](../docs/operations.md#placements-differ) lets the operator choose; we ran its steps for a wrong leader. And the replaced file, which may be the right one, is now
+checkpointed before it becomes `.quarantined`. It used to lack its commits in memory, and could be in the middle of a checkpoint
+(`ShardFileTest.FileThatACopyReplacesIsQuarantinedWithItsLastCommit`).
 
 Cost, not measured: 0.1% more space, a second descriptor for each open shard, one more read from the page cache for each page read, and one more sync in each step of a checkpoint.
 

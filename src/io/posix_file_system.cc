@@ -180,6 +180,7 @@ class PosixFile final : public File {
 
   Status Write(uint64_t offset, std::string_view data) override {
     while (!data.empty()) {
+      const MonitoredWrite write;
       const ssize_t size =
           TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), data.data(), data.size(), offset));
       if (size < 0) return MakeFileError("write", path_);
@@ -191,6 +192,7 @@ class PosixFile final : public File {
 
   Status WriteUncached(uint64_t offset, std::string_view data) override {
     if (const FileDescriptor direct = Reopen(O_WRONLY | O_DIRECT); direct.is_open()) {
+      const MonitoredWrite write;
       const ssize_t size =
           TEMP_FAILURE_RETRY(pwrite(direct.get(), data.data(), data.size(), offset));
       if (size >= 0) return Write(offset + size, data.substr(size));
@@ -200,6 +202,7 @@ class PosixFile final : public File {
   }
 
   Status Sync() override {
+    const MonitoredWrite write;
     return fdatasync(descriptor_.get()) == 0 ? Status() : MakeFileError("sync", path_);
   }
 
@@ -323,6 +326,7 @@ class PosixFileSystem final : public FileSystem {
 
   Status SyncDirectory(const std::string& path) override {
     ASSIGN_OR_RETURN(FileDescriptor directory, OpenDescriptor(path, O_RDONLY | O_DIRECTORY));
+    const MonitoredWrite write;
     return fsync(directory.get()) == 0 ? Status() : MakeFileError("sync", path);
   }
 

@@ -21,8 +21,13 @@ struct alignas(64) Slot {
   std::atomic<uint64_t> read_id = 0;
 };
 
-std::array<Slot, kSlotCount> slots;
+std::array<Slot, kSlotCount> read_slots;
+std::array<Slot, kSlotCount> write_slots;
 thread_local bool is_thread_exempt = false;
+
+std::array<Slot, kSlotCount>& GetSlots(FileCallKind kind) {
+  return kind == FileCallKind::kRead ? read_slots : write_slots;
+}
 
 bool IsThreadRunnable(uint64_t thread_id) {
   std::string line;
@@ -34,7 +39,7 @@ bool IsThreadRunnable(uint64_t thread_id) {
 
 }  // namespace
 
-MonitoredRead::MonitoredRead() {
+MonitoredRead::MonitoredRead(FileCallKind kind) : kind_(kind) {
   if (is_thread_exempt) return;
   thread_local const uint64_t thread_id = gettid();
   thread_local uint32_t read_count = 0;
@@ -42,12 +47,13 @@ MonitoredRead::MonitoredRead() {
   for (int offset = 0; offset < kSlotCount && slot_index_ < 0; ++offset) {
     const auto index = static_cast<int>((thread_id + offset) % kSlotCount);
     uint64_t expected_id = 0;
-    if (slots[index].read_id.compare_exchange_strong(expected_id, read_id)) slot_index_ = index;
+    if (GetSlots(kind_)[index].read_id.compare_exchange_strong(expected_id, read_id))
+      slot_index_ = index;
   }
 }
 
 MonitoredRead::~MonitoredRead() {
-  if (slot_index_ >= 0) slots[slot_index_].read_id = 0;
+  if (slot_index_ >= 0) GetSlots(kind_)[slot_index_].read_id = 0;
 }
 
 void MonitoredRead::ExemptThread() { is_thread_exempt = true; }
@@ -55,7 +61,7 @@ void MonitoredRead::ExemptThread() { is_thread_exempt = true; }
 int64_t ReadMonitor::MeasureStallUs(int64_t now_us) {
   const std::map<uint64_t, int64_t> previous = std::exchange(first_seen_us_, {});
   int64_t stall_us = 0;
-  for (const Slot& slot : slots) {
+  for (const Slot& slot : GetSlots(kind_)) {
     const uint64_t read_id = slot.read_id;
     if (read_id == 0) continue;
     const auto found = previous.find(read_id);

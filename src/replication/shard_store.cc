@@ -42,6 +42,19 @@ bool MayReplayMassWrite(const ShardState& state) {
   return state.has_fragments() || HasLongPreparedTransaction(state);
 }
 
+// After a failure the placement still serves its other pages.
+Status RecoverPages(storage::ShardFile& file) {
+  const Result<uint64_t> page_count = file.RecoverPages();
+  if (!page_count.ok()) {
+    LOG_ERROR("cannot recover unreadable pages", "shard_id", file.shard_id(), "reason",
+              page_count.status().ToString());
+  } else if (*page_count != 0) {
+    LOG_WARNING("recovered unreadable pages", "shard_id", file.shard_id(), "page_count",
+                *page_count);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status ShardStore::Core::Reload(Function<Status(storage::ShardFile&)> change) {
@@ -111,6 +124,11 @@ void ShardStore::ReportFault(const Status& fault) {
   }
   needs_revert_ = true;
   host_.SchedulePoll(shard_id_);
+}
+
+void ShardStore::ClearFault() {
+  fault_ = {};
+  if (core_->file.NeedsPageRecovery()) needs_revert_ = needs_page_recovery_ = true;
 }
 
 void ShardStore::ReportRecoveryFault(const Status& fault, Lsn failed_lsn) {
@@ -392,6 +410,15 @@ void ShardStore::EvictPages(Function<void(uint64_t size_bytes)> done) {
       [size_bytes, done = std::move(done)]() mutable { done(*size_bytes); });
 }
 
+void ShardStore::BackfillChecksums(Function<void(Status)> done) {
+  constexpr int64_t kStepSizeBytes = 1 << 20;
+  auto status = std::make_shared<Status>();
+  host_.resources().RunSlice(
+      WorkClass::kMaintenance, {1, kStepSizeBytes},
+      [status, core = core_] { *status = core->file.BackfillChecksums(kStepSizeBytes); },
+      [status, done = std::move(done)]() mutable { done(*status); });
+}
+
 void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_finished)> done) {
   is_checkpointing_ = true;
   const bool is_first = checkpointing_lsn_ == 0;
@@ -597,22 +624,30 @@ void ShardStore::SetLogEnd(Epoch epoch, Lsn lsn, storage::SyncSequence sequence)
 void ShardStore::StartRevert() {
   KINTSUGI_PROBE("placement.revert");
   is_open_ = false;
-  RunJob([](Core& core) { return core.Reload({}); },
-         [this](const Status& status) {
-           if (PostponeOpen(status)) return;
-           if (!status.ok()) return ReportRecoveryFault(status, /*failed_lsn=*/0);
-           needs_revert_ = false;
-           if (failed_lsn_ == 0) recovery_fault_ = {};
-           AdoptFileState();
-           // The file was replaced by an older one, so it needs more of the log.
-           if (checkpointed_lsn_ > file_lsn_) {
-             checkpointed_lsn_ = file_lsn_;
-             UpdateTrimLsn();
-           }
-           // The file was unreadable when the placement was loaded, or a change of it has failed.
-           if (IsLogBehindFile()) ResetLog();
-           if (checkpointed_lsn_ < file_lsn_) host_.NoteCommit(shard_id_);
-         });
+  const bool recovers_pages = std::exchange(needs_page_recovery_, false);
+  // The recovery frees the dropped trees, so their scan must not continue.
+  if (recovers_pages) EndReclamation();
+  RunJob(
+      [recovers_pages](Core& core) {
+        return recovers_pages ? core.Reload(RecoverPages) : core.Reload({});
+      },
+      [this, recovers_pages](const Status& status) {
+        if (recovers_pages) host_.NoteCommit(shard_id_);
+        if (PostponeOpen(status)) return;
+        if (!status.ok()) return ReportRecoveryFault(status, /*failed_lsn=*/0);
+        needs_revert_ = needs_page_recovery_;
+        if (failed_lsn_ == 0) recovery_fault_ = {};
+        AdoptFileState();
+        // The file was replaced by an older one, so it needs more of the log.
+        if (checkpointed_lsn_ > file_lsn_) {
+          checkpointed_lsn_ = file_lsn_;
+          UpdateTrimLsn();
+        }
+        // The file was unreadable when the placement was loaded, or a change of it has failed.
+        if (IsLogBehindFile()) ResetLog();
+        if (checkpointed_lsn_ < file_lsn_) host_.NoteCommit(shard_id_);
+      },
+      ConnectionOwner::kStoreJob, recovers_pages ? std::optional(kReplayJobGroupId) : std::nullopt);
 }
 
 // With equal intervals, all shards would commit at the same moment, and take every core.

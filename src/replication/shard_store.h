@@ -54,7 +54,8 @@ class ShardStore {
   // The first storage fault or divergence since ClearFault().
   const Status& fault() const { return fault_; }
   void ReportFault(const Status& fault);
-  void ClearFault() { fault_ = {}; }
+  // For a placement without a healthy peer. It first recovers the unreadable pages that it can.
+  void ClearFault();
   // Whether a fault was XX001. That lasts through ClearFault() and restarts, until the file is
   // replaced.
   bool is_damaged() const { return is_damaged_; }
@@ -179,6 +180,8 @@ class ShardStore {
   void RunCheckpointStep(int64_t size_bytes, Function<void(bool is_finished)> done);
   // Runs PageStore::EvictPages in the background. `done` also runs if the store is destroyed.
   void EvictPages(Function<void(uint64_t size_bytes)> done);
+  // Runs one step of ShardFile::BackfillChecksums. `done` also runs if the store is destroyed.
+  void BackfillChecksums(Function<void(Status)> done);
   // Closes the connection unless it is in use, or was used since the last call. Otherwise its
   // commit is no longer deferred.
   bool TryClose();
@@ -286,6 +289,7 @@ class ShardStore {
   bool is_open_requested_ = false;
   bool was_used_ = false;
   bool needs_revert_ = false;
+  bool needs_page_recovery_ = false;  // It is part of the next revert.
   bool is_checkpointing_ = false;
   bool is_reclamation_job_due_ = false;  // It starts with the next Commit().
   std::unique_ptr<FrozenCommit> frozen_commit_;

@@ -23,7 +23,8 @@ bool ShardStore::Salvage(Epoch epoch) {
   }
   if (!std::exchange(is_salvaging_, true)) failed_lsn_ = skipped_lsn_ = 0;
   if (!fault_.ok()) {
-    const bool is_caused_by_entry = failed_lsn_ != 0 && !IsTransient(fault_);
+    const bool is_caused_by_entry =
+        failed_lsn_ != 0 && !IsTransient(fault_) && !core_->file.NeedsPageRecovery();
     if (is_caused_by_entry && std::exchange(skipped_lsn_, failed_lsn_) == failed_lsn_) {
       LOG_ERROR("discarding the end of a log", "shard_id", shard_id_, "first_lsn", failed_lsn_,
                 "last_lsn", last_lsn_, "reason", fault_.ToString());

@@ -11,6 +11,7 @@
 #include "storage/execution/dropped_trees.h"
 #include "storage/execution/pending_triggers.h"
 #include "storage/execution/sqlite_connection.h"
+#include "storage/page_recovery.h"
 #include "storage/pages/compaction.h"
 #include "storage/pages/database_header.h"
 #include "storage/pages/non_blocking_scope.h"
@@ -110,6 +111,26 @@ Result<std::unique_ptr<ImageWriter>> ShardDirectory::CreateImageWriter() {
                                        std::move(checksums));
 }
 
+ShardId ShardDirectory::FindIncompleteChecksumFile(ShardId previous_shard_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto next = incomplete_checksum_shard_ids_.upper_bound(previous_shard_id);
+  return next == incomplete_checksum_shard_ids_.end() ? ShardId(0) : *next;
+}
+
+int64_t ShardDirectory::CountIncompleteChecksumFiles() const {
+  const std::lock_guard lock(mutex_);
+  return std::ssize(incomplete_checksum_shard_ids_);
+}
+
+void ShardDirectory::SetChecksumFileIncomplete(ShardId shard_id, bool is_incomplete) {
+  const std::lock_guard lock(mutex_);
+  if (is_incomplete) {
+    incomplete_checksum_shard_ids_.insert(shard_id);
+  } else {
+    incomplete_checksum_shard_ids_.erase(shard_id);
+  }
+}
+
 ShardFile::ShardFile(std::shared_ptr<ShardDirectory> directory, ShardId shard_id)
     : directory_(std::move(directory)), shard_id_(shard_id) {}
 
@@ -127,6 +148,8 @@ Status ShardFile::Open() {
   if (!store) {
     ASSIGN_OR_RETURN(store, PageStore::Open(directory_->file_system_, ShardPaths(GetPathPrefix()),
                                             directory_->pool_));
+    store->ReportUnreadablePagesTo(unreadable_page_number_);
+    if (store->HasIncompleteChecksumFile()) directory_->SetChecksumFileIncomplete(shard_id_, true);
   }
   if (Status status = OpenConnection(store); !status.ok()) {
     database_.reset();
@@ -176,6 +199,33 @@ void ShardFile::Close() {
   DropStoreIfUnused();
 }
 
+Result<uint64_t> ShardFile::RecoverPages() {
+  KINTSUGI_CHECK(!is_open());
+  RETURN_IF_ERROR(Open());
+  const std::shared_ptr<PageStore> store = GetStore();
+  Close();
+  WorkMeter meter(/*budget=*/0, /*is_cancelled=*/nullptr);
+  meter.Attach();
+  std::set<PageNumber> page_numbers =
+      ListUnreadablePages(*store->CreateSnapshot(), unreadable_page_number_->exchange(0));
+  if (page_numbers.empty()) return 0;
+  const Status status = ReplaceUnreadablePages(pool(), store, page_numbers);
+  *unreadable_page_number_ = 0;
+  const std::lock_guard lock(mutex_);
+  if (!status.ok()) {
+    unrecoverable_page_numbers_.merge(page_numbers);
+    return status;
+  }
+  store_ = store;
+  return page_numbers.size();
+}
+
+bool ShardFile::NeedsPageRecovery() const {
+  const PageNumber page_number = *unreadable_page_number_;
+  const std::lock_guard lock(mutex_);
+  return page_number != 0 && !unrecoverable_page_numbers_.contains(page_number);
+}
+
 void ShardFile::DropStoreIfUnused() {
   if (!store_ || has_connection_ || store_->GetUncheckpointedPageCount() != 0 ||
       store_->GetFileExcess() != FileExcess::kNone) {
@@ -223,6 +273,11 @@ Status ShardFile::InspectHeader() {
   const uint32_t free_count = GetHeaderField(page, HeaderField::kFreePageCount);
   const uint32_t cookie = GetHeaderField(page, HeaderField::kSchemaCookie);
   const bool has_new_schema = std::exchange(schema_cookie_, cookie) != cookie;
+  if (has_new_schema) {
+    // The table that owned them may have been dropped.
+    const std::lock_guard lock(mutex_);
+    unrecoverable_page_numbers_.clear();
+  }
   const bool is_under_pressure = pool()->disk_budget().IsUnderPressure();
   has_dropped_trees_ = HasDroppedTrees(database_->connection().handle());
   needs_compaction_ = (has_new_schema || is_under_pressure) && !has_dropped_trees_ &&
@@ -374,6 +429,40 @@ EvictionSizes ShardFile::GetEvictionSizes() const {
   return store ? store->GetEvictionSizes() : EvictionSizes();
 }
 
+// A checkpoint writes an entry before its page, so a page without one is as the last checkpoint of
+// an earlier version left it.
+Status ShardFile::BackfillChecksums(uint64_t size_bytes) {
+  const std::lock_guard file_lock(file_mutex_);
+  if (directory_->FindIncompleteChecksumFile(shard_id_ - 1) != shard_id_) return {};
+  const ShardPaths paths(GetPathPrefix());
+  FileSystem* file_system = directory_->file_system_;
+  // Open() applies a redo file without file_mutex_.
+  ASSIGN_OR_RETURN(const bool has_redo_file, file_system->Exists(paths.GetRedo()));
+  if (has_redo_file && !GetStore()) {
+    return MakeError(sqlstate::kObjectInUse, "{} has not been applied", paths.GetRedo());
+  }
+  ASSIGN_OR_RETURN(const auto file,
+                   file_system->Open(paths.GetDatabase(), OpenMode::kReadWriteIfSpare));
+  ASSIGN_OR_RETURN(ChecksumFile checksums,
+                   ChecksumFile::Open(file_system, paths.GetDatabase(), OpenMode::kCreate));
+  std::string pages(size_bytes, '\0');
+  ASSIGN_OR_RETURN(
+      const size_t read_bytes,
+      ReadWithMode(*file, GetPageOffset(next_backfill_page_number_), pages, ReadMode::kOnce));
+  RETURN_IF_ERROR(checksums.StoreMissing(next_backfill_page_number_, {pages.data(), read_bytes}));
+  if (read_bytes == size_bytes) {
+    next_backfill_page_number_ += size_bytes / kPageSize;
+    return {};
+  }
+  next_backfill_page_number_ = 1;  // A failed sync may have dropped any entry.
+  RETURN_IF_ERROR(checksums.Sync());
+  RETURN_IF_ERROR(checksums.StoreOwner(paths.GetDatabase()));
+  RETURN_IF_ERROR(checksums.Sync());
+  RETURN_IF_ERROR(file_system->SyncDirectory(paths.GetDirectory()));
+  directory_->SetChecksumFileIncomplete(shard_id_, false);
+  return {};
+}
+
 Status ShardFile::MarkDamaged() {
   const std::lock_guard file_lock(file_mutex_);
   const ShardPaths paths(GetPathPrefix());
@@ -393,8 +482,11 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
   Status status = change(directory_->file_system_, paths);
   // A mark that reappears after a crash only costs another copy.
   if (status.ok()) status = directory_->file_system_->Remove(paths.GetDamageMark());
+  next_backfill_page_number_ = 1;
+  directory_->SetChecksumFileIncomplete(shard_id_, false);
   const std::lock_guard lock(mutex_);
   KINTSUGI_CHECK(!has_connection_);
+  unrecoverable_page_numbers_.clear();
   store_.reset();
   idle_store_.reset();
   closed_size_bytes_ = 0;
@@ -403,6 +495,8 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
 
 Status ShardFile::Install(std::unique_ptr<ImageWriter> image, bool quarantines) {
   RETURN_IF_ERROR(image->Finish());
+  // After a digest mismatch the old file may be the correct one, so it keeps its last commits.
+  if (quarantines) std::ignore = Checkpoint();
   return ChangeFiles([&](FileSystem* file_system, const ShardPaths& paths) {
     if (quarantines) RETURN_IF_ERROR(QuarantineFile(file_system, paths));
     return PageFile::Replace(file_system, paths, image->path_);

@@ -52,6 +52,10 @@ class ShardDirectory {
   const std::vector<ShardId>& initial_shard_ids() const { return initial_shard_ids_; }
   // Whether the shard had a damage mark at Open: see ShardFile::MarkDamaged.
   bool WasDamaged(ShardId shard_id) const { return damaged_shard_ids_.contains(shard_id); }
+  // Returns the first shard after `previous_shard_id` that has been opened and needs
+  // ShardFile::BackfillChecksums, or zero.
+  ShardId FindIncompleteChecksumFile(ShardId previous_shard_id) const;
+  int64_t CountIncompleteChecksumFiles() const;
 
   // Blocking.
   Result<std::unique_ptr<ImageWriter>> CreateImageWriter();
@@ -67,6 +71,8 @@ class ShardDirectory {
  private:
   friend class ShardFile;
 
+  void SetChecksumFileIncomplete(ShardId shard_id, bool is_incomplete);
+
   FileSystem* const file_system_;
   const std::string path_;
   const std::shared_ptr<PagePool> pool_;
@@ -77,6 +83,8 @@ class ShardDirectory {
   std::atomic<uint64_t> image_count_ = 0;
   std::atomic<int64_t> open_shard_count_ = 0;
   DescriptorShortage descriptor_shortage_;
+  mutable std::mutex mutex_;  // Guards the next field.
+  std::set<ShardId> incomplete_checksum_shard_ids_;
 };
 
 // One placement's data. Keep one object per shard, in a shared_ptr that background jobs hold too;
@@ -101,6 +109,10 @@ class ShardFile {
   // descriptor stays open, until a checkpoint has written them.
   void Close();
   bool is_open() const { return database_ != nullptr; }
+  // Blocking. If the page of the last failed read is still unreadable, replaces all such pages as a
+  // commit with the same rows and state: see page_recovery.h. Returns their count. Nothing has
+  // changed after a failure. Requires !is_open().
+  Result<uint64_t> RecoverPages();
 
   // The rest require is_open().
 
@@ -160,6 +172,10 @@ class ShardFile {
   // Blocking. See PageStore::EvictPages.
   uint64_t EvictPages();
   EvictionSizes GetEvictionSizes() const;
+  // Whether a page has failed a read, unless RecoverPages() has failed for it in this schema.
+  bool NeedsPageRecovery() const;
+  // Blocking. Adds the missing ChecksumFile entries of the next `size_bytes` of the file.
+  Status BackfillChecksums(uint64_t size_bytes);
   // Blocking. Durably notes that the shard is damaged, until its file is replaced or removed.
   Status MarkDamaged();
 
@@ -196,9 +212,13 @@ class ShardFile {
   bool needs_compaction_ = false;
   bool has_dropped_trees_ = false;
   bool may_scan_leaves_ = false;
+  // Of the last failed read, or zero. Stores outlive this object in their snapshots.
+  const std::shared_ptr<std::atomic<PageNumber>> unreadable_page_number_ =
+      std::make_shared<std::atomic<PageNumber>>();
 
   // Serializes the blocking methods.
   std::mutex file_mutex_;
+  PageNumber next_backfill_page_number_ = 1;  // Guarded by file_mutex_.
   // Guards the fields below.
   mutable std::mutex mutex_;
   std::shared_ptr<PageStore> store_;
@@ -207,6 +227,7 @@ class ShardFile {
   std::shared_ptr<const std::string> state_;
   bool has_connection_ = false;
   uint64_t closed_size_bytes_ = 0;
+  std::set<PageNumber> unrecoverable_page_numbers_;
 };
 
 }  // namespace kintsugi::storage

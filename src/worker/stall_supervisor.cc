@@ -13,6 +13,9 @@ namespace {
 
 // Longer than two heartbeats, so that a peer whose disk has recovered too can report that.
 constexpr int64_t kSelfTestDurationUs = kMicrosecondsPerSecond;
+// A healthy but busy disk may take seconds for a checkpoint's write or sync, and no statement waits
+// for one until the page pool is full. So those get this many stall timeouts.
+constexpr int64_t kWriteTimeoutFactor = 4;
 
 }  // namespace
 
@@ -55,7 +58,9 @@ void StallSupervisor::MeasureDiskStall() {
   if (overdue_us == 0) sync_current_at_us_ = now_us;
   const int64_t sync_stall_us = std::min(overdue_us, now_us - sync_current_at_us_);
   const int64_t read_stall_us = read_monitor_.MeasureStallUs(now_us);
-  const int64_t stall_us = std::max(sync_stall_us, read_stall_us);
+  const int64_t write_stall_us = write_monitor_.MeasureStallUs(now_us);
+  const int64_t stall_us =
+      std::max({sync_stall_us, read_stall_us, write_stall_us / kWriteTimeoutFactor});
   const int64_t timeout_us = health::GetStallTimeoutUs(host_.config());
   // A rise of the machine's load does not end a stall.
   const bool is_stalled = is_disk_stalled_
@@ -63,7 +68,8 @@ void StallSupervisor::MeasureDiskStall() {
                               : replication::HasPeerTimedOut(loop, stall_us, timeout_us);
   if (std::exchange(is_disk_stalled_, is_stalled) || !is_stalled) return;
   LOG_ERROR("the disk has stalled", "sync_ms", sync_stall_us / kMicrosecondsPerMillisecond,
-            "read_ms", read_stall_us / kMicrosecondsPerMillisecond);
+            "read_ms", read_stall_us / kMicrosecondsPerMillisecond, "write_ms",
+            write_stall_us / kMicrosecondsPerMillisecond);
 }
 
 bool StallSupervisor::IsListed(NodeId node_id) const {

@@ -32,6 +32,7 @@ class StallSupervisor {
   replication::Host& host_;
   PlacementTable& placements_;
   ReadMonitor read_monitor_;
+  ReadMonitor write_monitor_{FileCallKind::kWrite};
   int64_t sync_current_at_us_ = 0;  // When no log sync was overdue.
   bool is_disk_stalled_ = false;
 

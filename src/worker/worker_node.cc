@@ -69,6 +69,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
       shard_client_(*this, credentials_, control_),
       health_(*this, probe_loop, control_, peers_, placements_),
       scrubber_(*this, placements_),
+      checksum_backfill_(*this, directory_, placements_),
       standby_voter_(copy_loop, config, file_system, credentials_),
       server_(loop, credentials_),
       heartbeat_timer_(loop),

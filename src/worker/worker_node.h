@@ -10,6 +10,7 @@
 #include "replication/empty_shard_cache.h"
 #include "replication/snapshot_registry.h"
 #include "worker/checkpoint_scheduler.h"
+#include "worker/checksum_backfill.h"
 #include "worker/cluster_metadata.h"
 #include "worker/control_client.h"
 #include "worker/data_service.h"
@@ -112,6 +113,7 @@ class WorkerNode : public replication::Host {
   WorkerHealth health_;
   StallSupervisor stalls_{*this, placements_};
   Scrubber scrubber_;
+  ChecksumBackfill checksum_backfill_;
   backup::ShardArchiver archiver_{*this, file_system_,
                                   [this](ShardId id) { return placements_.Find(id); }};
   backup::ShardRestorer restorer_{*this, file_system_, directory_,

@@ -3,6 +3,8 @@
 //   fdatasync       blocks fdatasync
 //   slow-fdatasync  delays each fdatasync by 2 s
 //   pread           blocks the reads of shard files
+//   pwrite          blocks the writes of shard files
+//   shard-fdatasync blocks the syncs of shard files
 //   getaddrinfo     delays each lookup of ADDRESS.test, which is always ADDRESS, by 5.5 s
 //   recv-ADDRESS    discards what TCP peers at that IPv4 address send
 
@@ -35,6 +37,7 @@ static int IsShardFile(int descriptor) {
 
 int fdatasync(int descriptor) {
   while (HasFault("", "fdatasync")) usleep(10000);
+  while (HasFault("shard-", "fdatasync") && IsShardFile(descriptor)) usleep(10000);
   for (int i = 0; i < 200 && HasFault("slow-", "fdatasync"); ++i) usleep(10000);
   return (int)syscall(SYS_fdatasync, descriptor);
 }
@@ -42,6 +45,11 @@ int fdatasync(int descriptor) {
 ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
   while (HasFault("", "pread") && IsShardFile(descriptor)) usleep(10000);
   return syscall(SYS_pread64, descriptor, bytes, size, offset);
+}
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  while (HasFault("", "pwrite") && IsShardFile(descriptor)) usleep(10000);
+  return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
 }
 
 ssize_t preadv2(int descriptor, const struct iovec* ranges, int count, off_t offset, int flags) {

@@ -9,10 +9,8 @@ from harness import wait_until
 from open_bugs import expect_fixed, mark_open_bug
 from test_metadata_loss import try_query
 from test_open_outages import does_hold_soon, does_succeed
-from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, list_active_nodes,
-                              read_page, start_pair, wait_for_file)
-
-INDEX_LEAF_PAGE_TYPE = 10
+from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, read_page,
+                              start_pair, wait_for_file)
 
 
 @mark_open_bug("rollback-of-both-disks-and-coordinators")
@@ -52,33 +50,6 @@ def test_a_reverted_page_of_an_earlier_version_is_not_served(start_cluster):
     cluster.start_node(leader, follower)
     total = cluster.query_value(SUM_QUERY)
     expect_fixed(total == 2 * ROW_COUNT, f"the sum is {total}")
-
-
-def find_index_entry(path):
-    """Returns the offset of a key of the index on 'label-', or None before its checkpoint."""
-    content = path.read_bytes()
-    for offset in range(0, len(content), PAGE_SIZE):
-        page = content[offset:offset + PAGE_SIZE]
-        if page[0] == INDEX_LEAF_PAGE_TYPE and b"label-" in page:
-            return offset + page.index(b"label-")
-    return None
-
-
-@mark_open_bug("damaged-page-blocks-repair")
-def test_a_sole_placement_with_a_damaged_index_is_repaired(start_cluster):
-    cluster = start_pair(start_cluster, workers=3, racks=3)
-    shard_id, leader, follower = create_shard(cluster, row_count=1)
-    cluster.query("CREATE INDEX ON items (('label-' || id::text))")
-    cluster.query("INSERT INTO items SELECT n, 1, repeat(md5(n::text), 25) "
-                  "FROM generate_series(2, 6000) n")
-    path = wait_for_file(cluster, leader, shard_id)
-    offset = wait_until(lambda: find_index_entry(path), description="an index page")
-    with path.open("r+b") as file:
-        file.seek(offset)
-        file.write(b"m")
-    cluster.kill(follower)
-    expect_fixed(does_hold_soon(lambda: set(list_active_nodes(cluster, shard_id))
-                                - {leader, follower}), "the shard has no new placement")
 
 
 @mark_open_bug("dead-coordinator-blocks-healthy-shards")

@@ -194,6 +194,31 @@ def test_a_wrong_page_with_a_valid_checksum_is_not_served(start_cluster, source)
     assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
 
 
+def test_a_file_without_checksums_gets_them_before_it_is_written(start_cluster):
+    cluster = start_pair(start_cluster)
+    shard_id, leader, follower = create_shard(cluster)
+    path, offset = wait_for_file(cluster, leader, shard_id), 500 * PAGE_SIZE
+    old_page = read_page(path, offset)
+    cluster.query("UPDATE items SET amount = 2")
+    wait_until(lambda: read_page(path, offset) != old_page
+               and not path.with_suffix(".redo").exists() and not path.with_suffix(".tmp").exists(),
+               description="a checkpoint")
+    cluster.pause(leader, follower)
+    cluster.kill(leader, follower)
+    checksum_path = path.with_suffix(".db-checksums")
+    checksum_path.unlink()  # Versions 0.3 and 0.4 wrote none.
+    cluster.start_node(leader, follower)
+    wait_until(lambda: checksum_path.exists() and any(checksum_path.read_bytes()[:4]),
+               description="a complete checksum file")
+    cluster.pause(leader, follower)
+    cluster.kill(leader, follower)
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(old_page)
+    cluster.start_node(leader, follower)
+    assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+
+
 def test_a_start_with_an_empty_directory_deletes_no_copy(start_cluster, tmp_path):
     cluster = start_pair(start_cluster)
     shard_id, lost_name, name = create_shard(cluster, row_count=10)

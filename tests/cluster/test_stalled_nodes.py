@@ -164,6 +164,21 @@ def test_leader_with_a_hung_read_is_replaced(start_cluster):
         assert connection.execute(SCAN).fetchall() == [(6000,)]
 
 
+@pytest.mark.parametrize("call", ["pwrite", "shard-fdatasync"])
+def test_leader_with_a_hung_checkpoint_is_replaced_and_rejoins(start_cluster, call):
+    cluster, directories = start_with_slow_calls(start_cluster)
+    shard_id, leader, follower = create_shard(cluster)
+    wait_for_file(cluster, leader, shard_id)
+    (directories[leader] / call).touch()
+    cluster.query("UPDATE items SET amount = 3")
+    wait_until(lambda: list_active_nodes(cluster, shard_id) == [follower], timeout=150,
+               description="a failover")
+    run_update(cluster)
+    (directories[leader] / call).unlink()
+    cluster.wait_for_redundancy()
+    assert cluster.query_value("SELECT bool_and(is_consistent) FROM kintsugi.verify_placements()")
+
+
 def test_unreachable_sole_placement_shows_as_unavailable(start_cluster):
     cluster = start_cluster(coordinators=1, workers=1, racks=1, request_timeout_ms=3000)
     proxy = NodeProxy(cluster, "worker-1")

@@ -80,18 +80,40 @@ size_t MeasureAllocatedBytes(const uint8_t* page) {
   return size_bytes;
 }
 
+// Requires an interior page of an index. Returns the number of bytes that it has added.
+int CountLostFragments(uint8_t* page) {
+  const size_t allocated_bytes = MeasureAllocatedBytes(page);
+  const size_t allocated_end = LoadField(page, kContentStartOffset) + allocated_bytes;
+  if (allocated_bytes == 0 || allocated_end > kUsableSize) return 0;
+  const auto fragment_count = static_cast<int>(kUsableSize - allocated_end);
+  if (fragment_count <= page[kFragmentCountOffset] || fragment_count > UINT8_MAX) return 0;
+  return fragment_count - std::exchange(page[kFragmentCountOffset], fragment_count);
+}
+
+// The start of SQLite 3.40's MemPage. Only `is_initialized` is valid unless it is set, which it is
+// only for a page of a B-tree.
+struct MemPagePrefix {
+  uint8_t is_initialized;
+  std::array<uint8_t, 17> unused;
+  uint16_t cell_array_offset;
+  int free_bytes;  // Negative until SQLite computes it.
+};
+
+// Only a change of a damaged page fails, so this covers the pages that RepairFragmentCount() could
+// not tell from overflow pages.
+void RepairBeforeWrite(uint8_t* page, MemPagePrefix& state) {
+  if (state.is_initialized == 0 || state.cell_array_offset != kInteriorHeaderSize) return;
+  const int added_bytes = CountLostFragments(page);
+  if (state.free_bytes >= 0) state.free_bytes += added_bytes;
+}
+
 }  // namespace
 
 void RepairFragmentCount(char* page, PageNumber page_count) {
   auto* bytes = reinterpret_cast<uint8_t*>(page);
   // An overflow or freelist page starts with a page number.
-  if (bytes[0] != kIndexInterior || absl::big_endian::Load32(bytes) <= page_count) return;
-  const size_t allocated_bytes = MeasureAllocatedBytes(bytes);
-  const size_t allocated_end = LoadField(bytes, kContentStartOffset) + allocated_bytes;
-  if (allocated_bytes == 0 || allocated_end > kUsableSize) return;
-  const size_t fragment_count = kUsableSize - allocated_end;
-  if (fragment_count > bytes[kFragmentCountOffset] && fragment_count <= UINT8_MAX) {
-    bytes[kFragmentCountOffset] = static_cast<uint8_t>(fragment_count);
+  if (bytes[0] == kIndexInterior && absl::big_endian::Load32(bytes) > page_count) {
+    CountLostFragments(bytes);
   }
 }
 
@@ -102,6 +124,7 @@ extern "C" {
 int __real_sqlite3BtreeDelete(void* cursor, uint8_t flags);
 int __real_sqlite3PagerWrite(void* page);
 uint8_t* sqlite3PagerGetData(void* page);
+void* sqlite3PagerGetExtra(void* page);
 
 int __wrap_sqlite3BtreeDelete(void* cursor, uint8_t flags) {
   next_write = NextWrite::kPageOfDeletedCell;
@@ -115,8 +138,11 @@ int __wrap_sqlite3BtreeDelete(void* cursor, uint8_t flags) {
 int __wrap_sqlite3PagerWrite(void* page) {
   const NextWrite write = std::exchange(next_write, NextWrite::kOther);
   const int code = __real_sqlite3PagerWrite(page);
-  if (write == NextWrite::kOther || code != SQLITE_OK) return code;
+  if (code != SQLITE_OK) return code;
   uint8_t* bytes = sqlite3PagerGetData(page);
+  if (bytes[0] == kIndexInterior) {
+    RepairBeforeWrite(bytes, *static_cast<MemPagePrefix*>(sqlite3PagerGetExtra(page)));
+  }
   if (write == NextWrite::kPageOfDeletedCell && bytes[0] == kIndexInterior) {
     next_write = NextWrite::kLeafOfMovedCell;
   } else if (write == NextWrite::kLeafOfMovedCell && bytes[0] == kIndexLeaf) {

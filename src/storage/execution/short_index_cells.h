@@ -13,6 +13,7 @@ namespace kintsugi::storage {
 
 // Corrects the fragment count of an interior page that the fault has already damaged, and changes
 // no other page. Call it for each page that SQLite gets from a file of `page_count` pages.
+// From 128 GiB on it may leave such a page, which is then corrected when SQLite changes it.
 void RepairFragmentCount(char* page, PageNumber page_count);
 
 }  // namespace kintsugi::storage

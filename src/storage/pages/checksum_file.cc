@@ -20,6 +20,14 @@ uint32_t MakeOwnerEntry(std::string_view database_path) {
   return static_cast<uint32_t>(ComputeChecksum(name, 0)) | 1;
 }
 
+// Whether each byte of `entry` is zero or that of `expected_entry`.
+bool IsPartlyWritten(uint32_t entry, uint32_t expected_entry) {
+  for (uint32_t mask = 0xff; mask != 0; mask <<= 8) {
+    if ((entry & mask) != 0 && (entry & mask) != (expected_entry & mask)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<ChecksumFile> ChecksumFile::Open(FileSystem* file_system, const std::string& database_path,
@@ -37,6 +45,20 @@ Status ChecksumFile::Store(PageNumber first_page_number, std::string_view pages)
   return WriteEntries(first_page_number, entries);
 }
 
+Status ChecksumFile::StoreMissing(PageNumber first_page_number, std::string_view pages) {
+  std::vector<uint32_t> entries(pages.size() / kPageSize);
+  if (entries.empty()) return {};
+  RETURN_IF_ERROR(ReadEntries(first_page_number, entries, ReadMode::kCached));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const char* page = &pages[index * kPageSize];
+    if (IsPartlyWritten(entries[index], MakePageEntry(page)) &&
+        VerifyPageChecksum(first_page_number + index, page, path_).ok()) {
+      entries[index] = MakePageEntry(page);
+    }
+  }
+  return WriteEntries(first_page_number, entries);
+}
+
 Status ChecksumFile::StoreOwner(const std::string& database_path) {
   const uint32_t entry = MakeOwnerEntry(database_path);
   return WriteEntries(kOwnerIndex, {&entry, 1});
@@ -48,9 +70,10 @@ Status ChecksumFile::Verify(PageNumber page_number, const char* page, ReadMode m
   return VerifyEntry(page_number, page, entry);
 }
 
-Status ChecksumFile::VerifyOwner(const std::string& database_path) const {
+Status ChecksumFile::VerifyOwner(const std::string& database_path) {
   uint32_t entry = 0;
   RETURN_IF_ERROR(ReadEntries(kOwnerIndex, {&entry, 1}, ReadMode::kCached));
+  is_incomplete_ = entry == 0;
   if (entry == 0 || entry == MakeOwnerEntry(database_path)) return {};
   return MakeError(sqlstate::kDataCorrupted, "{} belongs to another shard", path_);
 }
@@ -66,6 +89,8 @@ Status ChecksumFile::ReadEntries(PageNumber first_page_number, std::span<uint32_
 
 Status ChecksumFile::VerifyEntry(PageNumber page_number, const char* page, uint32_t entry) const {
   if (entry == 0 || entry == MakePageEntry(page)) return {};
+  // A read is not atomic with a concurrent StoreMissing().
+  if (is_incomplete_ && IsPartlyWritten(entry, MakePageEntry(page))) return {};
   // A new shard's file was opened under its temporary name.
   return MakeError(sqlstate::kDataCorrupted,
                    "page {0} of {1}.db is not the version that {1}.db{2} records", page_number,

@@ -17,8 +17,9 @@ namespace kintsugi::storage {
 //
 // It is an array of little-endian 32-bit entries. Entry N is the low half of the checksum of page
 // N, and entry 0 that of the XXH3 of the database's file name, each with its lowest bit set. An
-// entry that is zero or missing accepts anything, so a file of an earlier version is covered as its
-// pages are written. Thread-safe, but an entry is undefined while its page is being written.
+// entry that is zero or missing accepts anything, which is how a file of an earlier version opens.
+// Entry 0 is set only once the others are. Thread-safe, but an entry is undefined while its page is
+// being written.
 class ChecksumFile {
  public:
   static constexpr std::string_view kSuffix = "-checksums";
@@ -32,12 +33,16 @@ class ChecksumFile {
 
   // Notes the checksums of consecutive pages.
   Status Store(PageNumber first_page_number, std::string_view pages);
+  // The same for those pages that have no entry and a valid checksum. Reads may run beside it.
+  Status StoreMissing(PageNumber first_page_number, std::string_view pages);
   Status StoreOwner(const std::string& database_path);
   Status Sync() { return file_->Sync(); }
 
   // These fail with XX001. Verify() may fail with kNotCachedCode in ReadMode::kOnlyCached.
   Status Verify(PageNumber page_number, const char* page, ReadMode mode) const;
-  Status VerifyOwner(const std::string& database_path) const;
+  Status VerifyOwner(const std::string& database_path);
+  // Whether VerifyOwner() has found no entry, so that pages may lack theirs too.
+  bool is_incomplete() const { return is_incomplete_; }
 
   // For verifying many pages with one read.
   Status ReadEntries(PageNumber first_page_number, std::span<uint32_t> entries,
@@ -52,6 +57,7 @@ class ChecksumFile {
 
   std::string path_;
   std::unique_ptr<File> file_;
+  bool is_incomplete_ = false;
 };
 
 }  // namespace kintsugi::storage

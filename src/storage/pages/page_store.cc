@@ -65,7 +65,20 @@ Status PageStore::ReadPage(PageNumber page_number, char* output, ReadMode mode) 
   const PageHandle page = FindPage(page_number);
   lock.unlock();
   // No checkpoint can write this page meanwhile, because the writer would have to commit it first.
-  return page ? page->Read(output, mode) : ReadFilePage(page_number, output, mode);
+  return page ? page->Read(output, mode)
+              : NoteReadStatus(page_number, ReadFilePage(page_number, output, mode));
+}
+
+Status PageStore::NoteReadStatus(PageNumber page_number, Status status) const {
+  if (!status.ok() && !status.HasCode(kNotCachedCode) && unreadable_page_number_) {
+    *unreadable_page_number_ = page_number;
+  }
+  return status;
+}
+
+bool PageStore::HasIncompleteChecksumFile() const {
+  const PageFile* file = GetFile();
+  return file != nullptr && file->checksums().is_incomplete();
 }
 
 Status PageStore::ReadFilePage(PageNumber page_number, char* output, ReadMode mode) const {
@@ -316,7 +329,7 @@ Status PageSnapshot::ReadPage(PageNumber page_number, char* output, ReadMode mod
     Status status = store_->ReadFilePage(page_number, output, mode);
     // A checkpoint may have overwritten the page meanwhile, but only after preserving it.
     RETURN_IF_ERROR(FindPages(page_number, {&page, 1}));
-    if (!page) return status;
+    if (!page) return store_->NoteReadStatus(page_number, std::move(status));
   }
   RETURN_IF_ERROR(page->Read(output, mode));
   return VerifyPageChecksum(page_number, output, store_->path());
@@ -329,7 +342,15 @@ Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> out
   const PageFile* file = store_->GetFile();
   std::vector<uint32_t> entries(pages.size());
   if (std::find(pages.begin(), pages.end(), nullptr) != pages.end()) {
-    RETURN_IF_ERROR(file->ReadPages(first_page_number, output, mode));
+    const bool has_failed = !file->ReadPages(first_page_number, output, mode).ok();
+    // Single reads locate a bad sector, and skip it if its page has been replaced.
+    for (size_t index = 0; has_failed && index < pages.size(); ++index) {
+      if (pages[index]) continue;
+      const PageNumber page_number = first_page_number + index;
+      RETURN_IF_ERROR(store_->NoteReadStatus(
+          page_number,
+          file->ReadPages(page_number, output.subspan(index * kPageSize, kPageSize), mode)));
+    }
     RETURN_IF_ERROR(file->checksums().ReadEntries(first_page_number, entries, mode));
     // A checkpoint may have overwritten pages during the read, but only after preserving them.
     RETURN_IF_ERROR(FindPages(first_page_number, pages));
@@ -337,9 +358,12 @@ Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> out
   for (size_t index = 0; index < pages.size(); ++index) {
     char* page = &output[index * kPageSize];
     if (pages[index]) RETURN_IF_ERROR(pages[index]->Read(page));
-    RETURN_IF_ERROR(VerifyPageChecksum(first_page_number + index, page, store_->path()));
-    if (pages[index]) continue;
-    RETURN_IF_ERROR(file->checksums().VerifyEntry(first_page_number + index, page, entries[index]));
+    const PageNumber page_number = first_page_number + index;
+    Status status = VerifyPageChecksum(page_number, page, store_->path());
+    if (status.ok() && !pages[index]) {
+      status = file->checksums().VerifyEntry(page_number, page, entries[index]);
+    }
+    RETURN_IF_ERROR(store_->NoteReadStatus(page_number, std::move(status)));
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -34,6 +35,14 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
                                                  std::shared_ptr<PagePool> pool);
   PageStore(FileSystem* file_system, ShardPaths paths, std::shared_ptr<PagePool> pool,
             std::unique_ptr<PageFile> file);
+
+  // `page_number` gets the number of each page that cannot be read from the file or fails a
+  // checksum. Call it before the store is shared.
+  void ReportUnreadablePagesTo(std::shared_ptr<std::atomic<PageNumber>> page_number) {
+    unreadable_page_number_ = std::move(page_number);
+  }
+  // As of Open().
+  bool HasIncompleteChecksumFile() const;
 
   // For the writer.
   Status ReadPage(PageNumber page_number, char* output, ReadMode mode) const;
@@ -76,6 +85,8 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   std::pair<PageHandle, bool> FindPrefetchSources(PageNumber page_number) const;
   // Reads and verifies the file's version of a page, through the caches.
   Status ReadFilePage(PageNumber page_number, char* output, ReadMode mode) const;
+  // Returns `status`, the result of reading or verifying that page.
+  Status NoteReadStatus(PageNumber page_number, Status status) const;
   // Caches a page whose read began after `checkpoint_count` checkpoints, unless it is outdated.
   void CachePage(PageNumber page_number, const char* page, ReadMode mode,
                  uint64_t checkpoint_count) const;
@@ -92,6 +103,7 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
   const std::string path_;
   const std::shared_ptr<PagePool> pool_;
   mutable PageLoader::FileState read_state_{pool_->loader()};
+  std::shared_ptr<std::atomic<PageNumber>> unreadable_page_number_;
 
   mutable std::mutex mutex_;
   std::unique_ptr<PageFile> file_;  // Null until the first checkpoint of a new shard.

@@ -22,7 +22,8 @@ Status TreeScan::ReadNextPages(PageSource& source, uint64_t max_page_count) {
   for (; max_page_count > 0 && !is_complete(); --max_page_count) {
     const auto [number, is_overflow] = pending_pages_.back();
     pending_pages_.pop_back();
-    if (number < 2 || number > page_count || is_found_[number]) {
+    const PageNumber min_number = root_page_numbers_.front() == 1 ? 1 : 2;
+    if (number < min_number || number > page_count || is_found_[number]) {
       return MakeError(sqlstate::kDataCorrupted, "invalid or repeated reference to page {} of {}",
                        number, page_count);
     }

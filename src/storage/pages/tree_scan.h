@@ -12,6 +12,7 @@ namespace kintsugi::storage {
 // as the trees do not change.
 class TreeScan {
  public:
+  // Only the first root may be page 1, that of sqlite_schema.
   explicit TreeScan(std::vector<PageNumber> root_page_numbers);
 
   // Blocking. Fails with XX001 if a page is malformed or has two references.

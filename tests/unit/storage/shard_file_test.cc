@@ -8,6 +8,7 @@
 
 #include "common/probe.h"
 #include "simulator/io/file_system.h"
+#include "storage/execution/dropped_trees.h"
 #include "storage/execution/hidden_index.h"
 #include "storage/execution/schema_steps.h"
 #include "storage/execution/sqlite_connection.h"
@@ -657,6 +658,89 @@ TEST_F(ShardFileTest, RevertedPageOfAnInstalledImageIsNeitherReadNorCopied) {
   ASSERT_OK(copy.Open());
   EXPECT_TRUE(copy.CreateSnapshot()->ReadImage(0, 1 << 20).status().HasCode("XX001"));
   EXPECT_EQ(Query(copy.database(), "SELECT sum(v + 0) FROM t NOT INDEXED"), "XX001");
+}
+
+TEST_F(ShardFileTest, ChecksumBackfillBetweenCheckpointStepsCoversEveryPage) {
+  ASSERT_OK(shard_.database().ExecuteScript("CREATE TABLE u AS SELECT * FROM t").status);
+  ASSERT_OK(shard_.Commit("0"));
+  ASSERT_OK(shard_.Checkpoint());
+  shard_.Close();
+  ASSERT_OK(node_.file_system.Remove("/shards/1.db-checksums"));
+  ASSERT_OK(shard_.Open());
+  ASSERT_EQ(node_.directory->FindIncompleteChecksumFile(0), 1);
+  bool is_finished = true;
+  for (int round = 1; node_.directory->CountIncompleteChecksumFiles() != 0; ++round) {
+    if (round < 4) ASSERT_OK(CommitRound(shard_, round));
+    is_finished = Unwrap(shard_.RunCheckpointStep(kPageSize, is_finished));
+    ASSERT_OK(shard_.BackfillChecksums(3 * kPageSize));
+  }
+  ASSERT_OK(shard_.Checkpoint());
+  shard_.Close();
+  ASSERT_OK(shard_.Open());
+  EXPECT_EQ(node_.directory->CountIncompleteChecksumFiles(), 0);
+  const auto snapshot = shard_.CreateSnapshot();
+  const auto file = Unwrap(node_.file_system.Open("/shards/1.db", OpenMode::kReadWrite));
+  for (uint64_t offset = 0; offset < snapshot->GetSizeBytes(); offset += kPageSize) {
+    std::string page = Unwrap(snapshot->ReadImage(offset, kPageSize));
+    ++page[2000];
+    SetPageChecksum(offset / kPageSize + 1, page.data());
+    ASSERT_OK(file->Write(offset, page));
+    EXPECT_TRUE(snapshot->ReadImage(offset, kPageSize).status().HasCode("XX001")) << offset;
+  }
+}
+
+TEST_F(ShardFileTest, FileThatACopyReplacesIsQuarantinedWithItsLastCommit) {
+  auto image = CopyImage(*shard_.CreateSnapshot(), *node_.directory);
+  ASSERT_OK(shard_.Checkpoint());
+  ASSERT_OK(CommitRound(shard_, 1));
+  shard_.Close();
+  ASSERT_OK(shard_.Install(std::move(image), /*quarantines=*/true));
+  ASSERT_OK(node_.file_system.Rename("/shards/1.quarantined", "/shards/2.db"));
+  ShardFile old_file(node_.directory, 2);
+  ASSERT_OK(old_file.Open());
+  EXPECT_TRUE(HoldsRound(old_file.database(), 1));
+}
+
+TEST_F(ShardFileTest, EveryPageOutsideATableIsRecovered) {
+  ASSERT_OK(shard_.database()
+                .ExecuteScript("CREATE TABLE w(k TEXT PRIMARY KEY, v) WITHOUT ROWID;"
+                               "INSERT INTO w SELECT k, k || hex(zeroblob(900)) FROM t LIMIT 12;"
+                               "CREATE UNIQUE INDEX overflowing ON w(v DESC);"
+                               "CREATE INDEX partial ON t(hex(padding) || k) WHERE k % 3 = 0;"
+                               "CREATE INDEX dropped ON t(padding);"
+                               "CREATE TABLE freed AS SELECT * FROM t; DROP TABLE freed")
+                .status);
+  ASSERT_EQ(DetachTrees(shard_.database().connection().handle(), "dropped"), SQLITE_OK);
+  ASSERT_OK(shard_.Commit("state"));
+  const auto snapshot = shard_.CreateSnapshot();
+  const uint64_t digest = Unwrap(snapshot->ComputeContentDigest());
+  // The first two pages hold the schema and the state.
+  for (PageNumber number = 3; GetPageOffset(number) < snapshot->GetSizeBytes(); ++number) {
+    SCOPED_TRACE(number);
+    ShardFile copy(node_.directory, 2);
+    ASSERT_OK(copy.Install(CopyImage(*snapshot, *node_.directory)));
+    const auto file = Unwrap(node_.file_system.Open("/shards/2.db", OpenMode::kReadWrite));
+    ASSERT_OK(file->Write(GetPageOffset(number), "damage"));
+    const auto scrub = [&] {
+      RETURN_IF_ERROR(copy.Open());
+      return copy.CreateSnapshot()->Scrub(0, 1 << 30);
+    };
+    ASSERT_TRUE(scrub().HasCode("XX001") && copy.NeedsPageRecovery());
+    copy.Close();
+    const bool is_in_table =
+        Query(shard_.database(), fmt::format("SELECT count(*) FROM dbstat JOIN sqlite_schema USING "
+                                             "(name) WHERE type = 'table' AND pageno = {}",
+                                             number)) == "1";
+    ASSERT_EQ(copy.RecoverPages().ok(), !is_in_table);
+    EXPECT_EQ(copy.GetUncheckpointedBytes() == 0, is_in_table);
+    ASSERT_OK(copy.Checkpoint());
+    EXPECT_EQ(scrub().ok(), !is_in_table);
+    EXPECT_FALSE(copy.NeedsPageRecovery());
+    if (is_in_table) continue;
+    EXPECT_EQ(copy.state(), "state");
+    EXPECT_EQ(Query(copy.database(), "PRAGMA integrity_check"), "ok");
+    EXPECT_EQ(Unwrap(copy.CreateSnapshot()->ComputeContentDigest()), digest);
+  }
 }
 
 TEST_F(ShardFileTest, SmallWritesAreRefusedOnlyWhileTheLogOutgrowsAFullDisk) {

@@ -1,5 +1,10 @@
 #include "storage/execution/short_index_cells.h"
 
+#include <absl/base/internal/endian.h>
+#include <sqlite3.h>
+
+#include <cstring>
+
 #include "simulator/io/file_system.h"
 #include "storage/shard_file.h"
 #include "unit/storage/test_support.h"
@@ -71,6 +76,51 @@ TEST(RepairFragmentCountTest, LeavesAPossibleOverflowPageAlone) {
   std::string page = MakeDamagedPage();
   RepairFragmentCount(page.data(), /*page_count=*/0x02000000);
   EXPECT_EQ(page, MakeDamagedPage());
+}
+
+// No page of an in-memory database passes RepairFragmentCount(), as in a file of over 128 GiB.
+class UnrepairedFileTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    // This configures SQLite for the process, which must precede its first connection.
+    ASSERT_OK(Database::OpenLocal().status());
+    ASSERT_EQ(sqlite3_open(":memory:", &connection_), SQLITE_OK);
+    int reserved_bytes = kPageChecksumSize;
+    sqlite3_file_control(connection_, "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved_bytes);
+  }
+  void TearDown() override { sqlite3_close(connection_); }
+
+  // Returns the last value, or the error message.
+  std::string RunSql(const std::string& sql) {
+    std::string value;
+    const auto store_value = [](void* output, int /*count*/, char** values, char** /*names*/) {
+      *static_cast<std::string*>(output) = values[0];
+      return 0;
+    };
+    const int code = sqlite3_exec(connection_, sql.c_str(), store_value, &value, nullptr);
+    return code == SQLITE_OK ? value : sqlite3_errmsg(connection_);
+  }
+
+  sqlite3* connection_ = nullptr;
+};
+
+TEST_F(UnrepairedFileTest, DamagedPageIsCorrectedBeforeItIsChanged) {
+  ASSERT_EQ(RunSql("CREATE TABLE t(k INTEGER, PRIMARY KEY (k)) WITHOUT ROWID;"
+                   "INSERT INTO t SELECT i FROM " +
+                   GenerateSeries(5000)),
+            "");
+  sqlite3_int64 size_bytes = 0;
+  unsigned char* image = sqlite3_serialize(connection_, "main", &size_bytes, 0);
+  unsigned char* content_start = image + kPageSize + 5;  // Of the table's root.
+  absl::big_endian::Store16(content_start, absl::big_endian::Load16(content_start) - 1);
+  ASSERT_EQ(sqlite3_deserialize(connection_, "main", image, size_bytes, size_bytes,
+                                SQLITE_DESERIALIZE_FREEONCLOSE | SQLITE_DESERIALIZE_RESIZEABLE),
+            SQLITE_OK);
+  ASSERT_NE(RunSql("PRAGMA integrity_check"), "ok");
+  EXPECT_EQ(
+      RunSql("INSERT INTO t SELECT 5000 + i * 7919 % 20000003 FROM " + GenerateSeries(200'000)),
+      "");
+  EXPECT_EQ(RunSql("PRAGMA integrity_check"), "ok");
 }
 
 }  // namespace

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "common/status.h"
+#include "storage/pages/page_store.h"
+
+// Replaces the unreadable pages of a shard file whose content can be derived from its other pages.
+// The functions block, and read the whole file. Private to src/storage.
+namespace kintsugi::storage {
+
+// Returns the pages that fail a read or a checksum. If `suspect_page_number` does not, the result
+// is empty and no other page is read.
+std::set<PageNumber> ListUnreadablePages(PageSnapshot& snapshot, PageNumber suspect_page_number);
+
+// Commits a new version of each page in `page_numbers`, and keeps all rows and the state. It copies
+// a page that a cache still holds, rebuilds each index that owns one of the others, and frees all
+// pages outside the schema's trees, including dropped trees. It fails, and changes nothing, if a
+// table owns one. Requires that `store` has no other writer.
+Status ReplaceUnreadablePages(const std::shared_ptr<PagePool>& pool,
+                              const std::shared_ptr<PageStore>& store,
+                              const std::set<PageNumber>& page_numbers);
+
+}  // namespace kintsugi::storage
