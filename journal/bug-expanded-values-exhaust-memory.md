@@ -14,6 +14,11 @@
 | `ALTER TYPE` of a reference table | The query had no context, which turns the limits off. | It has one. |
 | 15 million calls of `pg_advisory_unlock` | Each warning was appended to the output, which nothing flushed. | Before each call of a routine, the session flushes and waits for the client. |
 | Six empty tables of 64,000 shards on two workers | Only one group's shard count was limited. | The proposer refuses a group that takes a worker over 100,000 placements. Restores and repairs are exempt. |
+| `ADD COLUMN ... DEFAULT` of a reference table | All rows were extended before the change was measured. | That stops at the limit of 32 MiB. |
+| `CREATE TABLE` with 300 large defaults | Schema statements ran under no account. | They have one, which is checked after each expression. A catalog above its 64 MiB is refused at the statement, before it is copied. |
+| 300 views with a savepoint after each | Each savepoint kept a private catalog. | `EditMemory` charges those, and the transaction's statements. |
+
+**What remains.** No account counts the published reference rows and catalog, or the copies that one schema change makes. Their fixed limits bound them.
 
 **Cost.** The regular expression's bound is an overestimate, so a pattern with thousands of groups can be refused although it would fit.
 

@@ -15,7 +15,6 @@ constexpr int64_t kLeaseUsPerConfiguredMs = 980;
 constexpr int64_t kOpenIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kResendTimeoutUs = kMicrosecondsPerSecond;
 constexpr size_t kSlowestBytesPerUs = 10;
-constexpr size_t kMaxCommandBytes = size_t{64} << 20;
 constexpr size_t kMaxPendingBytes = size_t{96} << 20;
 
 Status MakeSessionEndedError() {

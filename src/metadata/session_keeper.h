@@ -10,6 +10,8 @@
 
 namespace kintsugi::metadata {
 
+inline constexpr size_t kMaxCommandBytes = size_t{64} << 20;
+
 // This coordinator's session. It opens and renews it through the log, and gets the session's
 // commands applied exactly once by sending them until it sees them applied.
 //

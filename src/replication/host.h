@@ -87,7 +87,7 @@ struct ClusterView {
   uint64_t reference_version = 0;
   // The last version that may have come with a schema change of a reference table.
   uint64_t reference_schema_version = 0;
-  // The number of received schema changes that drop a table.
+  // The number of received schema changes that drop a table, or may add pages.
   uint64_t table_drop_count = 0;
   std::shared_ptr<const storage::ReferenceSnapshot> references =
       std::make_shared<storage::ReferenceSnapshot>();

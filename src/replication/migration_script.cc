@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace kintsugi::replication {
 namespace {
@@ -83,6 +84,21 @@ bool MayFreePages(const rpc::SchemaChange& change) {
     return step.kind() == SchemaStep::DROP_TABLE || step.kind() == SchemaStep::DROP_REBUILT_TABLE ||
            step.kind() == SchemaStep::DROP_INDEX || step.kind() == SchemaStep::DROP_HIDDEN_INDEX;
   });
+}
+
+bool MayAddPages(const rpc::SchemaChange& change) {
+  std::set<std::string_view> new_table_names;
+  for (const SchemaStep& step : change.steps()) {
+    if (step.kind() == SchemaStep::COPY_ROWS) return true;
+    if (step.kind() == SchemaStep::CREATE_TABLE) new_table_names.insert(step.name());
+    if (step.kind() != SchemaStep::CREATE_INDEX) continue;
+    // CREATE INDEX <name> ON <table> (...)
+    constexpr std::string_view kSeparator = " ON ";
+    std::string_view rest = step.sql();
+    rest.remove_prefix(std::min(rest.find(kSeparator) + kSeparator.size(), rest.size()));
+    if (!new_table_names.contains(rest.substr(0, rest.find(' ')))) return true;
+  }
+  return false;
 }
 
 const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId colocation_id,

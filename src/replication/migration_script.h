@@ -35,6 +35,9 @@ std::optional<rpc::SchemaSteps> BuildReversalHistory(const ClusterView& cluster,
 
 // Whether `change` drops, truncates or rebuilds a table, or drops an index.
 bool MayFreePages(const rpc::SchemaChange& change);
+// Whether it copies rows or indexes an existing table. The free space was checked at its commit, so
+// a shard applies it without waiting for a request.
+bool MayAddPages(const rpc::SchemaChange& change);
 
 // Returns the hidden index `name` if it is declared at `version`, which must have arrived.
 const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId colocation_id,

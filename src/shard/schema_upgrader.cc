@@ -60,12 +60,14 @@ bool SchemaUpgrader::ApplyPendingDrops() {
              host_.cluster().FindSchemaChange(context_.colocation_id, inspected_version_ + 1)) {
     ++inspected_version_;
     if (replication::MayFreePages(*change)) last_dropping_version_ = inspected_version_;
+    if (replication::MayAddPages(*change)) last_growing_version_ = inspected_version_;
   }
-  if (last_dropping_version_ <= version || store_.GetSizeBytes() < kMinEagerDropShardBytes) {
-    return false;
-  }
+  const bool has_space_to_return = store_.GetSizeBytes() >= kMinEagerDropShardBytes;
+  const uint64_t target_version =
+      std::max(last_growing_version_, has_space_to_return ? last_dropping_version_ : 0);
+  if (target_version <= version) return false;
   KINTSUGI_PROBE("leader.drop_without_request");
-  UpgradeSchema(last_dropping_version_, nullptr);
+  UpgradeSchema(target_version, nullptr);
   return true;
 }
 

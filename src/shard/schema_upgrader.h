@@ -13,7 +13,8 @@ class SchemaUpgrader {
 
   // Returns a Step if the request cannot run at the current schema and reference versions.
   std::optional<Step> CheckVersions(PendingRequest& request);
-  // Applies a pending migration that drops a table, so that an idle shard returns its space too.
+  // Applies a pending migration that drops a table, so that an idle shard returns its space too, or
+  // that adds pages, while the disk still has room for them.
   // Returns whether it must be called again.
   bool ApplyPendingDrops();
 
@@ -30,7 +31,9 @@ class SchemaUpgrader {
   EntryWriter& writer_;
   Responder& responder_;
   uint64_t inspected_version_ = 0;
-  uint64_t last_dropping_version_ = 0;  // Of those up to inspected_version_.
+  // Of those up to inspected_version_.
+  uint64_t last_dropping_version_ = 0;
+  uint64_t last_growing_version_ = 0;
   Lifetime lifetime_;
 };
 

@@ -22,7 +22,8 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
     if (std::exchange(generation_, generation) != generation) schema_changes_.clear();
   }
   for (const rpc::SchemaChange& change : update.schema_changes()) {
-    table_drop_count += replication::MayFreePages(change) ? 1 : 0;
+    table_drop_count +=
+        replication::MayFreePages(change) || replication::MayAddPages(change) ? 1 : 0;
     schema_changes_.try_emplace({change.colocation_id(), change.version()}, change);
   }
   snapshots_.NoteMetadataIndex(update.metadata_index());

@@ -124,6 +124,9 @@ def test_a_write_that_cannot_be_split_is_charged(connection):
     "INSERT INTO depots SELECT -n, repeat('x', 100000) FROM generate_series(1, 4000) n",
     "ALTER TABLE depots ALTER name TYPE text USING repeat(name, 100000)",
     "ALTER TABLE depots ALTER name TYPE char(2), ADD note text DEFAULT repeat('x', 99000)",
+    "ALTER TABLE depots ADD note text DEFAULT repeat('x', 99000)",
+    "ALTER TABLE depots ADD note text DEFAULT repeat('x', 99000) CHECK (note <> '')",
+    "ALTER TABLE depots ADD note text DEFAULT repeat('x', 99000); TABLE depots",
 ])
 def test_a_large_reference_write_stops_early(connection, statement):
     connection.execute("DROP TABLE IF EXISTS depots")
@@ -143,6 +146,30 @@ def test_warnings_wait_for_the_client(connection):
     time.sleep(3)
     assert b"statement timeout" in connection.pgconn.get_result().error_message
     assert connection.pgconn.get_result() is None
+
+
+@pytest.mark.parametrize("clause", ["CREATE TABLE defaults ({})", "ALTER TABLE settings {}"])
+@pytest.mark.parametrize("option", ["DEFAULT repeat('x', 900000)",
+                                    "CHECK (value0 <> repeat('x', 900000))"])
+def test_the_constants_of_a_schema_statement_are_charged_together(connection, clause, option):
+    connection.execute("CREATE TABLE IF NOT EXISTS settings (id int)")
+    prefix = "ADD " if clause.startswith("ALTER") else ""
+    with assert_out_of_memory():
+        connection.execute(clause.format(", ".join(
+            f"{prefix}value{index} text {option}" for index in range(400))))
+
+
+def test_the_catalogs_of_savepoints_are_charged(connection):
+    def create_views(savepoint_sql):
+        for index in range(100):
+            connection.execute(f"CREATE VIEW view{index} AS SELECT '{'x' * 30_000}'::text")
+            connection.execute(savepoint_sql)
+
+    connection.execute("BEGIN")
+    with assert_out_of_memory():
+        create_views("SAVEPOINT step")
+    connection.execute("ROLLBACK; BEGIN")
+    create_views("SAVEPOINT step; RELEASE step")
 
 
 def test_a_large_index_entry_is_refused_before_the_migration_builds_it(connection):

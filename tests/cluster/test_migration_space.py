@@ -23,7 +23,18 @@ CHANGES = {
     "distribution": ([LOAD], [LARGE_INDEX, "SELECT create_distributed_table('notes', 'id')"]),
     "moved_initial_value": ([LOAD, "ALTER TABLE notes ADD note text DEFAULT repeat('x', 60000)"],
                             ["SELECT create_distributed_table('notes', 'id')"]),
+    "hidden_indexes": ([], [LOAD] + ["CREATE INDEX ON notes (body)"] * 40),
+    "staged_indexes": ([LOAD], ["CREATE UNIQUE INDEX ON notes (body)"] * 40
+                       + ["INSERT INTO notes VALUES (0, 'new')"]),
 }
+
+
+def try_create_index(connection):
+    try:
+        connection.execute("CREATE INDEX ON notes (id)")
+        return True
+    except errors.DiskFull:
+        return False
 
 
 @pytest.mark.parametrize("name", CHANGES)
@@ -45,4 +56,21 @@ def test_a_change_that_does_not_fit_is_refused(start_cluster, restart_on_volume,
                 connection.execute(statement)
         assert connection.execute("TABLE invoices").fetchall() == [(1,)]
         assert connection.execute("SELECT FROM notes WHERE id = 0").rowcount == 0
+        if name == "moved_initial_value":
+            # The rows that were moved before the failure are dropped in the background.
+            wait_until(lambda: try_create_index(connection), description="the return of the space")
+        else:
+            assert try_create_index(connection)
     assert cluster.list_placement_faults() == []
+
+
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE notes ALTER body TYPE text USING repeat(body, 40000)",
+    "INSERT INTO notes VALUES (0, 'x'); CREATE INDEX ON notes (repeat(body, 40000))"])
+def test_an_idle_shard_takes_the_space_that_was_checked_at_once(start_cluster, change):
+    cluster = start_pair(start_cluster)
+    cluster.query("CREATE TABLE notes (id int, body text)")
+    cluster.query("INSERT INTO notes SELECT n, 'x' FROM generate_series(1, 100) n")
+    cluster.query(change)
+    wait_until(lambda: cluster.query("SELECT FROM kintsugi.shards WHERE size_bytes > 3000000"),
+               description="a migration without a request")

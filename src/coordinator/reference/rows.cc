@@ -88,13 +88,15 @@ void PadRow(const catalog::Table& table, std::string* values) {
   }
 }
 
-void AppendPaddedRows(const catalog::Table& table, const storage::ReferenceSnapshot& references,
-                      std::string* change) {
+Status AppendPaddedRows(const catalog::Table& table, const storage::ReferenceSnapshot& references,
+                        std::string* change) {
   references.VisitRows(table.id(), [&](const storage::RowView& row) {
+    if (change->size() > kMaxReferenceChangeBytes) return;
     std::string values(row.values);
     PadRow(table, &values);
     storage::AppendUpsertedRow({row.row_id, values, table.id(), row.is_retiring}, change);
   });
+  return CheckReferenceChangeSize(change->size());
 }
 
 rpc::RowSet ExportRows(const catalog::Table& table, const storage::ReferenceSnapshot& references) {

@@ -44,9 +44,10 @@ std::string MergeEffects(std::span<const ReferenceEffect> effects);
 // Extends a row that predates some of the table's columns with their initial values.
 void PadRow(const catalog::Table& table, std::string* values);
 
-// Appends all the table's rows, padded, to the upserted rows of `*change`.
-void AppendPaddedRows(const catalog::Table& table, const storage::ReferenceSnapshot& references,
-                      std::string* change);
+// Appends all the table's rows, padded, to the upserted rows of `*change`. Stops with 54000 above
+// kMaxReferenceChangeBytes.
+Status AppendPaddedRows(const catalog::Table& table, const storage::ReferenceSnapshot& references,
+                        std::string* change);
 
 // Returns the table's rows, with one column for each column id.
 rpc::RowSet ExportRows(const catalog::Table& table, const storage::ReferenceSnapshot& references);

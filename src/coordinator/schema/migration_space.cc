@@ -84,7 +84,8 @@ std::optional<std::map<ShardId, int64_t>> ComputeSizeBounds(
 }  // namespace
 
 Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
-                                 std::span<const sql::ddl::SizeEstimate> estimates) {
+                                 std::span<const sql::ddl::SizeEstimate> estimates,
+                                 ShardScope scope) {
   // If even a bound from the files' sizes fits, no shard is scanned, or needs to be available.
   const int64_t reserve_bytes = service.config().min_free_disk_bytes;
   const auto bounds = ComputeSizeBounds(service, estimates);
@@ -93,9 +94,12 @@ Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
   }
   std::map<ShardId, int64_t> shard_sizes;
   for (const sql::ddl::SizeEstimate& estimate : estimates) {
-    Task<Status> visit = service.VisitShards(
-        service.ListShards(estimate.colocation_id),
-        [&](ShardId id) { return AddShardSize(&runner, id, estimate.sql, &shard_sizes[id]); });
+    std::vector<ShardId> shard_ids = service.ListShards(estimate.colocation_id);
+    if (scope == ShardScope::kParticipants)
+      std::erase_if(shard_ids, [&](ShardId id) { return !runner.IsParticipant(id); });
+    Task<Status> visit = service.VisitShards(std::move(shard_ids), [&](ShardId id) {
+      return AddShardSize(&runner, id, estimate.sql, &shard_sizes[id]);
+    });
     CO_RETURN_IF_ERROR(co_await visit);
   }
   co_return CheckWorkers(*service.metadata().snapshot(), shard_sizes, reserve_bytes);

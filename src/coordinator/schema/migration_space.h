@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 
 #include "common/status.h"
@@ -9,9 +10,12 @@
 
 namespace kintsugi::coordinator {
 
+enum class ShardScope : uint8_t { kAll, kParticipants };
+
 // Fails with 53100 if the migration would leave a worker with an active placement less than
 // min_free_disk_bytes, by its latest report. Runs the estimates on shards unless their bounds fit.
 Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
-                                 std::span<const sql::ddl::SizeEstimate> estimates);
+                                 std::span<const sql::ddl::SizeEstimate> estimates,
+                                 ShardScope scope = ShardScope::kAll);
 
 }  // namespace kintsugi::coordinator

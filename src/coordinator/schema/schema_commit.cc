@@ -81,7 +81,7 @@ class SchemaCommit {
     const std::vector<ddl::Validation> validations =
         ddl::ListNewValidations(previous_plan, MakePlan());
     if (validations.empty()) co_return false;
-    const ReferenceSnapshotPtr references = snapshot_->references->Apply(MakeReferenceChange());
+    CO_ASSIGN_OR_RETURN(const ReferenceSnapshotPtr references, MakeChangedReferences());
     for (const ddl::Validation& validation : validations) {
       const Status status = co_await interruption_.Run(Validate(validation, references));
       if (status.ok()) continue;
@@ -118,6 +118,9 @@ class SchemaCommit {
     // The staged objects change if a table that was unwritten is written.
     if (operation_id_ == 0 && dry_run_object_count_ != plan_.operation.objects_size()) {
       co_return co_await DryRun();
+    }
+    if (operation_id_ == 0 && checked_staging_estimates_ != plan_.staging_size_estimates) {
+      co_return co_await CheckStagingSpace();
     }
     if (finished_plan_.has_value() ? !plan_.IsSameWork(*finished_plan_) : plan_.HasWork()) {
       if (finished_plan_.has_value()) co_return co_await RollBack();
@@ -252,6 +255,14 @@ class SchemaCommit {
     co_return Status();
   }
 
+  // The other shards check their space while they build the hidden indexes.
+  Task<Status> CheckStagingSpace() {
+    checked_staging_estimates_ = plan_.staging_size_estimates;
+    Task<Status> check = CheckMigrationSpace(service_, locks_.shard_runner(),
+                                             checked_staging_estimates_, ShardScope::kParticipants);
+    co_return ConvertStageError(co_await interruption_.Run(std::move(check)));
+  }
+
   Task<Status> StageAndValidate() {
     locks_.ReleaseExclusive();
     if (plan_.is_staged()) {
@@ -294,7 +305,7 @@ class SchemaCommit {
     for (const ddl::TableMove& move : plan_.moves) {
       CO_RETURN_IF_ERROR(co_await MoveTable(service_, locks_, move, &moved_rows_));
     }
-    const ReferenceSnapshotPtr references = snapshot_->references->Apply(MakeReferenceChange());
+    CO_ASSIGN_OR_RETURN(const ReferenceSnapshotPtr references, MakeChangedReferences());
     for (const ddl::Validation& validation : plan_.validations) {
       CO_RETURN_IF_ERROR(co_await Validate(validation, references));
     }
@@ -324,7 +335,7 @@ class SchemaCommit {
   }
 
   // The transaction's writes, and what its edits do to reference rows.
-  std::string MakeReferenceChange() const {
+  Result<std::string> MakeReferenceChange() const {
     const catalog::Catalog& old_catalog = *snapshot_->catalog;
     std::string change;
     std::set<TableId> replaced_ids;
@@ -345,7 +356,8 @@ class SchemaCommit {
       storage::AppendClearedTable(id, &change);
       replaced_ids.insert(id);
       if (is_cleared) continue;
-      AppendPaddedRows(*new_table, *snapshot_->references->Apply(written_rows_), &change);
+      RETURN_IF_ERROR(
+          AppendPaddedRows(*new_table, *snapshot_->references->Apply(written_rows_), &change));
     }
     std::string writes = written_rows_ + moved_rows_;
     if (replaced_ids.empty()) return writes;
@@ -357,6 +369,11 @@ class SchemaCommit {
       if (!replaced_ids.contains(row.table_id)) storage::AppendUpsertedRow(row, &change);
     }
     return change;
+  }
+
+  Result<ReferenceSnapshotPtr> MakeChangedReferences() const {
+    ASSIGN_OR_RETURN(const std::string change, MakeReferenceChange());
+    return snapshot_->references->Apply(change);
   }
 
   ddl::MigrationOptions MakeMigrationOptions() const {
@@ -375,7 +392,7 @@ class SchemaCommit {
   // Returns it without its shards and its catalog.
   Result<catalog::PendingCommit> MakeCommit() const {
     catalog::PendingCommit commit;
-    commit.set_reference_change(MakeReferenceChange());
+    ASSIGN_OR_RETURN(*commit.mutable_reference_change(), MakeReferenceChange());
     RETURN_IF_ERROR(CheckReferenceChangeSize(commit.reference_change().size()));
     if (!commit.reference_change().empty()) {
       RETURN_IF_ERROR(
@@ -488,6 +505,7 @@ class SchemaCommit {
   std::string moved_rows_;
 
   std::optional<int> dry_run_object_count_;  // The staged objects of the last dry run.
+  std::vector<ddl::SizeEstimate> checked_staging_estimates_;
   bool is_published_ = false;
 };
 

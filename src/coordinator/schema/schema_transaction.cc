@@ -79,6 +79,9 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
     result.command_tag = sql::GetDdlCommandTag(*edit.statement->node);
     if (edit.statement->node->has_vacuum_stmt()) co_return result;
   }
+  CO_RETURN_IF_ERROR(CheckCatalogSize(edited.draft.catalog));
+  if (edit.statement.has_value()) edit_memory_.AddStatement(*edit.statement);
+  CO_RETURN_IF_ERROR(edit_memory_.CheckLimits(state.edited_catalog.get()));
   CO_RETURN_IF_ERROR(StartCounters(edited.draft, &state.sequences));
   edited.draft.sequence_restarts.merge(earlier_restarts);
   // SET ROLE and later edits keep the role's id.
@@ -243,12 +246,13 @@ EditedCatalog SchemaTransaction::Implementation::StartEditing() const {
   return edited;
 }
 
-std::shared_ptr<const EditedCatalog> SchemaTransaction::Implementation::Seal(
-    EditedCatalog edited) const {
+std::shared_ptr<const EditedCatalog> SchemaTransaction::Implementation::Seal(EditedCatalog edited) {
   catalog::CatalogData data = edited.draft.catalog;
   data.set_version(service_.AllocatePrivateCatalogVersion());
   edited.result = std::make_shared<const catalog::Catalog>(std::move(data));
-  return std::make_shared<const EditedCatalog>(std::move(edited));
+  auto sealed = std::make_shared<const EditedCatalog>(std::move(edited));
+  edit_memory_.AddCatalog(sealed);
+  return sealed;
 }
 
 void SchemaTransaction::Implementation::AdjustDraft(

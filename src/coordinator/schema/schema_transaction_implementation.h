@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "coordinator/schema/edit_memory.h"
 #include "coordinator/schema/private_state.h"
 #include "coordinator/schema/schema_commit.h"
 #include "coordinator/schema/schema_locks.h"
@@ -76,7 +77,7 @@ class SchemaTransaction::Implementation {
   sql::ddl::EditContext MakeEditContext(const DdlContext& context) const;
   // Returns the published catalog with no edits.
   EditedCatalog StartEditing() const;
-  std::shared_ptr<const EditedCatalog> Seal(EditedCatalog edited) const;
+  std::shared_ptr<const EditedCatalog> Seal(EditedCatalog edited);
   void AdjustDraft(std::function<void(sql::ddl::Draft*)> adjustment);
   // Moves the private state onto the published one, as READ COMMITTED requires. Fails if the
   // transaction has lost its locks.
@@ -163,6 +164,7 @@ class SchemaTransaction::Implementation {
   SchemaService& service_;
   SchemaLocks locks_;
   TransactionStage stage_;
+  EditMemory edit_memory_;
   // Those beyond State::effect_count were rolled back.
   std::vector<ReferenceEffect> effects_;
   // The tables that statements of the catalog `writable_version_` can write without more staging.

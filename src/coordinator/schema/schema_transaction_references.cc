@@ -116,7 +116,7 @@ Task<Status> SchemaTransaction::Implementation::PrepareReferenceTables(std::set<
     const catalog::CatalogPtr catalog = GetCatalog();
     if (catalog->FindTable(id) == nullptr) co_return MakeConcurrentSchemaChangeError();
     std::string change;
-    AppendPaddedRows(*catalog->FindTable(id), *GetReferences(), &change);
+    CO_RETURN_IF_ERROR(AppendPaddedRows(*catalog->FindTable(id), *GetReferences(), &change));
     CO_RETURN_IF_ERROR(AddPaddedRows(*catalog->FindTable(id), std::move(change)));
   }
   co_return Status();

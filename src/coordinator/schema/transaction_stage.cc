@@ -5,6 +5,7 @@
 
 #include "common/probe.h"
 #include "coordinator/schema/dry_run.h"
+#include "coordinator/schema/migration_space.h"
 #include "coordinator/schema/pending_commit.h"
 #include "io/future.h"
 #include "sql/ddl/editor.h"
@@ -208,6 +209,13 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
     co_return co_await LockAndFenceTables(table_ids);
   }
   if (HasPendingCommit(*catalog)) co_return co_await interruption_.Run(locks_.WaitForCommits());
+  std::vector<ddl::SizeEstimate> estimates = EstimateStaging(catalog, tables, written_table_ids);
+  if (!estimates.empty() && estimates != checked_estimates_) {
+    Task<Status> check = CheckMigrationSpace(service_, locks_.shard_runner(), estimates);
+    CO_RETURN_IF_ERROR(ConvertStageError(co_await interruption_.Run(std::move(check))));
+    checked_estimates_ = std::move(estimates);
+    co_return Status();
+  }
 
   catalog::CatalogData data = catalog->data();
   data.set_last_object_id(edited->draft.catalog.last_object_id());
@@ -237,9 +245,28 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
   if (!is_published) co_return Status();
   KINTSUGI_PROBE("schema.tables_staged");
   edited->PinIds();
+  checked_estimates_.clear();
   validated_tables_ = std::move(validated_tables);
   if (tables.empty()) co_return Status();
   co_return co_await MigrateParticipants();
+}
+
+std::vector<ddl::SizeEstimate> TransactionStage::EstimateStaging(
+    const catalog::CatalogPtr& catalog, const std::vector<catalog::Table>& tables,
+    const std::set<TableId>& written_table_ids) const {
+  std::vector<ddl::SizeEstimate> estimates;
+  catalog::CatalogPtr stored_catalog;
+  for (const catalog::Table& table : tables) {
+    if (table.kind() == catalog::TABLE_REFERENCE || IsEmpty(table.id(), written_table_ids))
+      continue;
+    if (stored_catalog == nullptr) stored_catalog = ddl::GetStoredCatalog(catalog);
+    const catalog::Table* stored_table = stored_catalog->FindTable(table.id());
+    if (stored_table == nullptr) continue;
+    const bool are_rows_stored = !written_table_ids.contains(table.id());
+    if (auto estimate = ddl::EstimateStagedIndexes(*stored_table, table, are_rows_stored))
+      estimates.push_back(std::move(*estimate));
+  }
+  return estimates;
 }
 
 Task<Status> TransactionStage::WriteRecord() {

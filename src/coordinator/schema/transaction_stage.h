@@ -13,6 +13,7 @@
 #include "coordinator/schema/schema_service.h"
 #include "coordinator/schema/session_shards.h"
 #include "io/task.h"
+#include "sql/ddl/size_query.h"
 
 namespace kintsugi::coordinator {
 
@@ -98,6 +99,10 @@ class TransactionStage {
                                 metadata::SchemaChange conditions);
   Task<Status> UpdateOperation(std::function<void(catalog::PendingOperation&)> update);
   Task<Status> DrainTables(std::set<TableId> table_ids, LockPurpose purpose);
+  // Estimates what shards add when `tables` are staged.
+  std::vector<sql::ddl::SizeEstimate> EstimateStaging(
+      const catalog::CatalogPtr& catalog, const std::vector<catalog::Table>& tables,
+      const std::set<TableId>& written_table_ids) const;
   Task<Status> MigrateParticipants();
   Status Fail(const Status& status);
 
@@ -115,6 +120,8 @@ class TransactionStage {
   std::set<TableId> unwritten_table_ids_;
   // See MakeValidatedCatalog.
   std::map<TableId, catalog::Table> validated_tables_;
+  // Those that were found to fit, for tables that are not staged yet.
+  std::vector<sql::ddl::SizeEstimate> checked_estimates_;
   ShardId record_shard_id_ = 0;
   bool has_interrupted_migration_ = false;
   bool has_record_ = false;

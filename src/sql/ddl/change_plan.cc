@@ -100,9 +100,7 @@ class ChangePlanner {
     if (IsRewritten(table)) {
       return "(" + RenderConvertedRows(GetOldTable(table), table, draft_.conversions) + ")";
     }
-    return fmt::format("(SELECT {} FROM {})",
-                       RenderProjection(table, GetOldTable(table).last_column_id(), ""),
-                       catalog::GetPhysicalTableName(table.id()));
+    return RenderStoredRows(table, GetOldTable(table).last_column_id());
   }
 
   // The table's rows, with its new columns, where the validation runs.
@@ -308,14 +306,14 @@ class ChangePlanner {
     const bool is_rebuilt = IsRebuilt(
         IsMoved(table) ? MakeStagedTable(old_table, table) : old_table, table, draft_.conversions);
     std::vector<const catalog::Index*> indexes;
+    std::vector<const catalog::Index*> hidden_indexes;
     for (const catalog::Index& index : table.indexes()) {
       if (index.is_primary()) continue;
       const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
       if (std::ranges::count(plan_.index_builds, index.id(), &IndexBuild::index_id) != 0) {
-        continue;
-      }
-      if (is_rebuilt || IsMoved(table) || old_index == nullptr ||
-          DescribeIndexRules(*old_index) != DescribeIndexRules(index)) {
+        hidden_indexes.push_back(&index);
+      } else if (is_rebuilt || IsMoved(table) || old_index == nullptr ||
+                 DescribeIndexRules(*old_index) != DescribeIndexRules(index)) {
         indexes.push_back(&index);
       }
     }
@@ -324,6 +322,10 @@ class ChangePlanner {
     if (is_rebuilt || !indexes.empty()) {
       plan_.size_estimates.push_back(
           MakeSizeEstimate(table, is_rebuilt, indexes, RenderRows(table), are_rows_stored));
+    }
+    if (is_written && !hidden_indexes.empty()) {
+      plan_.staging_size_estimates.push_back(MakeSizeEstimate(
+          table, /*includes_table=*/false, hidden_indexes, RenderRows(table), are_rows_stored));
     }
   }
 

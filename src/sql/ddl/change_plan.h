@@ -94,6 +94,8 @@ struct ChangePlan {
   std::vector<Validation> validations;   // Run after the moves.
   std::vector<IndexBuild> index_builds;  // Run after the validations.
   std::vector<SizeEstimate> size_estimates;
+  // For the hidden indexes that the transaction's own writes fill, as soon as they are staged.
+  std::vector<SizeEstimate> staging_size_estimates;
 };
 
 // `written_table_ids` are the tables whose rows the transaction may have changed.

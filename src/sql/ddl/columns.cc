@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "common/memory_account.h"
 #include "sql/ddl/edits.h"
 #include "sql/ddl/sqlite_text.h"
 #include "types/functions.h"
@@ -216,6 +217,7 @@ Status SetInitialValue(Editor& editor, const catalog::Table& table, catalog::Col
     return {};
   }
   ASSIGN_OR_RETURN(const types::Value value, editor.context().evaluate_constant(compiled.sql));
+  RETURN_IF_ERROR(AdmitMemory(value.view().bytes().size()));
   // The value is stored as text in the shard's schema, and SQLite misreads numbers below about
   // 1e-290.
   if (value.storage_class() == types::StorageClass::kReal && value.real() != 0 &&
@@ -231,6 +233,7 @@ Status SetDefault(Editor& editor, const catalog::Table& table, catalog::Column* 
                   const pg_query::Node& expression) {
   ASSIGN_OR_RETURN(const TableExpression compiled,
                    CompileTableExpression(expression, MakeDefaultOptions(editor, table, *column)));
+  RETURN_IF_ERROR(AdmitMemory(compiled.sql.size()));
   if (compiled.sequence_name.has_value()) {
     ASSIGN_OR_RETURN(const QualifiedName name, ParseQualifiedName(*compiled.sequence_name));
     ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));

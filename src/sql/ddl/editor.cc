@@ -5,6 +5,7 @@
 #include <array>
 #include <utility>
 
+#include "common/memory_account.h"
 #include "sql/lexer.h"
 #include "types/values/text.h"
 
@@ -235,6 +236,7 @@ Result<catalog::Expression> Editor::CompileExpression(const pg_query::Node& expr
   TableExpressionOptions options = MakeExpressionOptions(table, kind);
   options.is_stored = is_stored;
   ASSIGN_OR_RETURN(TableExpression compiled, CompileTableExpression(expression, options));
+  RETURN_IF_ERROR(AdmitMemory(compiled.sql.size()));
   catalog::Expression result;
   result.set_sql(compiled.sql);
   result.set_source(compiled.text);

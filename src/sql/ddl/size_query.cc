@@ -68,4 +68,19 @@ SizeEstimate MakeSizeEstimate(const catalog::Table& table, bool includes_table,
               is_bounded ? kMaxCopyGrowthFactor * std::max<int64_t>(copy_count, 2) : 0};
 }
 
+std::optional<SizeEstimate> EstimateStagedIndexes(const catalog::Table& stored_table,
+                                                  const catalog::Table& table,
+                                                  bool are_rows_stored) {
+  std::vector<const catalog::Index*> indexes;
+  for (const catalog::Index& index : table.indexes()) {
+    if (index.has_uniqueness_trigger() && !HasExpressions(index) &&
+        catalog::FindIndex(stored_table, index.id()) == nullptr) {
+      indexes.push_back(&index);
+    }
+  }
+  if (indexes.empty()) return std::nullopt;
+  return MakeSizeEstimate(table, /*includes_table=*/false, indexes,
+                          RenderStoredRows(table, stored_table.last_column_id()), are_rows_stored);
+}
+
 }  // namespace kintsugi::sql::ddl

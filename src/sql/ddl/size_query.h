@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -25,5 +26,10 @@ struct SizeEstimate {
 SizeEstimate MakeSizeEstimate(const catalog::Table& table, bool includes_table,
                               std::span<const catalog::Index* const> indexes,
                               const std::string& rows, bool are_rows_stored);
+
+// Estimates the indexes, if any, that shards build for the uniqueness triggers of a staged `table`.
+std::optional<SizeEstimate> EstimateStagedIndexes(const catalog::Table& stored_table,
+                                                  const catalog::Table& table,
+                                                  bool are_rows_stored);
 
 }  // namespace kintsugi::sql::ddl

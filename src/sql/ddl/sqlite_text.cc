@@ -97,6 +97,12 @@ std::string RenderProjection(const catalog::Table& new_table, catalog::ColumnId 
   return Join(columns);
 }
 
+std::string RenderStoredRows(const catalog::Table& new_table,
+                             catalog::ColumnId last_old_column_id) {
+  return fmt::format("(SELECT {} FROM {})", RenderProjection(new_table, last_old_column_id, ""),
+                     catalog::GetPhysicalTableName(new_table.id()));
+}
+
 Key RenderParameters(size_t count, size_t first) {
   Key key;
   for (size_t i = 0; i < count; ++i) key.push_back(fmt::format("?{}", first + i));

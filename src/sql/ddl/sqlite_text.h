@@ -41,6 +41,8 @@ Key RenderColumns(ColumnIdSpan column_ids, std::string_view prefix = "");
 // The new table's columns over a row of the old one, whose columns have the prefix `prefix`.
 std::string RenderProjection(const catalog::Table& new_table, catalog::ColumnId last_old_column_id,
                              std::string_view prefix);
+// The same for all rows of the stored table, as a relation.
+std::string RenderStoredRows(const catalog::Table& new_table, catalog::ColumnId last_old_column_id);
 // ?<first>, ?<first + 1>, ...
 Key RenderParameters(size_t count, size_t first = 1);
 

@@ -1,5 +1,6 @@
 #include "sql/ddl/statement.h"
 
+#include "common/memory_account.h"
 #include "sql/ddl/draft.h"
 #include "sql/ddl/dump_annotations.h"
 #include "sql/ddl/editor.h"
@@ -146,6 +147,9 @@ std::string GetDdlCommandTag(const Node& statement) {
 
 Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
                                                const EditContext& context, Draft* draft) {
+  // The editor is not exception-safe, so the account is checked only after each expression.
+  MemoryAccount account;
+  account.Attach();
   Editor editor(draft, context);
   RETURN_IF_ERROR(
       TranslateUndefinedType(editor, *statement.node, DispatchStatement(editor, statement)));

@@ -1,0 +1,58 @@
+#include "coordinator/schema/edit_memory.h"
+
+#include "metadata/session_keeper.h"
+
+namespace kintsugi::coordinator {
+namespace {
+
+// The draft and the result each have a copy of the catalog.
+int64_t MeasureBytes(const EditedCatalog& edited) {
+  return static_cast<int64_t>(2 * edited.draft.catalog.SpaceUsedLong() +
+                              edited.edits.capacity() * sizeof(SchemaEdit));
+}
+
+void RemoveExpiredEntries(auto& entries) {
+  std::erase_if(entries, [](const auto& entry) { return entry.object.expired(); });
+}
+
+}  // namespace
+
+Status CheckCatalogSize(const catalog::CatalogData& data) {
+  const size_t size_bytes = data.ByteSizeLong();
+  if (size_bytes <= metadata::kMaxCommandBytes) return {};
+  return MakeError(sqlstate::kProgramLimitExceeded,
+                   "the definitions of all objects are limited to {} bytes, and would have {}",
+                   metadata::kMaxCommandBytes, size_bytes);
+}
+
+void EditMemory::AddStatement(const sql::ParsedStatement& statement) {
+  const size_t size_bytes = statement.node->SpaceUsedLong() + statement.text.size();
+  statements_.push_back({statement.node, static_cast<int64_t>(size_bytes)});
+}
+
+void EditMemory::AddCatalog(const std::shared_ptr<const EditedCatalog>& edited) {
+  RemoveExpiredEntries(catalogs_);
+  catalogs_.push_back({edited});
+}
+
+Status EditMemory::CheckLimits(const EditedCatalog* current) {
+  RemoveExpiredEntries(statements_);
+  int64_t size_bytes = 0;
+  for (const auto& entry : statements_) size_bytes += entry.size_bytes;
+  for (auto& entry : catalogs_) {
+    const std::shared_ptr<const EditedCatalog> edited = entry.object.lock();
+    if (edited == nullptr || edited.get() == current) continue;
+    if (entry.size_bytes == 0) entry.size_bytes = MeasureBytes(*edited);
+    size_bytes += entry.size_bytes;
+  }
+  if (account_.SetUsage(size_bytes)) return {};
+  Error error = account_.failure().error();
+  error.detail = fmt::format(
+      "The transaction's schema statements and the catalogs of its savepoints count as one "
+      "statement, and need {} bytes.",
+      size_bytes);
+  error.hint = "Release savepoints, or use several transactions.";
+  return error;
+}
+
+}  // namespace kintsugi::coordinator

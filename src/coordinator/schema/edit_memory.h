@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/memory_account.h"
+#include "common/status.h"
+#include "coordinator/schema/private_state.h"
+
+namespace kintsugi::coordinator {
+
+// Fails with 54000 if no metadata command could hold the catalog.
+Status CheckCatalogSize(const catalog::CatalogData& data);
+
+// The memory that one transaction keeps for its edits: their statements, and the private catalogs
+// of its savepoints. It has the limits of one statement.
+class EditMemory {
+ public:
+  // Each argument counts for as long as it has an owner.
+  void AddStatement(const sql::ParsedStatement& statement);
+  void AddCatalog(const std::shared_ptr<const EditedCatalog>& edited);
+
+  // Fails with 53200. `current` does not count, so a large catalog can always be changed.
+  Status CheckLimits(const EditedCatalog* current);
+
+ private:
+  template <typename Object>
+  struct Entry {
+    std::weak_ptr<const Object> object;
+    int64_t size_bytes = 0;  // Zero until it is measured.
+  };
+
+  std::vector<Entry<pg_query::Node>> statements_;
+  std::vector<Entry<EditedCatalog>> catalogs_;
+  MemoryAccount account_;
+};
+
+}  // namespace kintsugi::coordinator
