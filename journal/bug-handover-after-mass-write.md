@@ -10,10 +10,11 @@
 **Fix.** It now serves on for up to `shutdown_timeout_ms` less 3 s.
 
 **What remains.** A longer replay, or a crash, still stops the shard until the replay ends. Closing that means acknowledging a mass
-write only after the follower has replayed it, or serving during the replay. We tried neither.
+write only after the follower has replayed it, or serving during the replay.
+After an `INSERT` of 1,000,000 indexed rows and a SIGKILL, a read waited 4.9 s on a busy machine, as long as the write had taken.
+A prototype that held each response until the follower had replayed it hung, and was not debugged. The second way was not tried.
 
 **Test.** The unit test `HandoverTest.UrgentHandoverAwaitsTheReplayForMostOfTheShutdownTimeout`. It sets a new input, so it cannot
 run on 0.4.0.
 
-What remains has no expected-failure test. The read is right in the end, so only its delay shows the bug, and that depends on the
-machine. A fault that stops the replay shows [a hung disk](bug-hung-disk-blocks-shard.md) instead.
+**Expected to fail.** `test_a_new_leader_serves_an_unchanged_row_right_after_a_mass_write` in `tests/cluster/test_open_failover_issues.py`. It may pass on a fast machine.

@@ -1,4 +1,4 @@
-# H43: unexplained observations, and digests that are not compared (open)
+# H43: unexplained observations (open)
 
 **Found by** the project's own tests and benchmarks of 0.4.0. None is known to have lost a write or given a wrong answer.
 
@@ -9,11 +9,7 @@
 | In [three rack losses](resource-scheduler.md), 112 or 113 shards lost a placement instead of 81. | Hardly more bytes were copied, so a live worker was probably [suspected](bug-false-suspicion-and-flapping.md) and rejoined. The logs were not examined. |
 | With [400 workers](many-coordinators.md#a-silent-rack-with-the-primary-at-120000-operationss), one shard was still degraded 45 s after a rack loss. | The run ended then, so it is unknown whether that repair was slow or stuck. |
 
-**A missing check.** If a shard [migrates while a transaction is prepared](migrations-and-prepared-transactions.md), that transaction's effect
-digests are not compared at its commit, because they cover the added columns. A placement that applied it differently would go
-unnoticed until a later write of those rows, or `kintsugi.verify_placements()`. No such difference has been seen.
+**Status.** We tried to reproduce only the second: 20 kills and restarts of a leader or follower, under four writers, all rejoined from the log. By design, a source copies if the
+target was faulty or damaged, if its log no longer reaches back, or if a replay would cost more. The missing digest of a migrated transaction is [fixed](bug-migrated-commit-not-compared.md).
 
-**Status.** No fix has been attempted in 0.5.0.
-
-**Why they have no test.** None of the four observations has been reproduced on purpose, and their causes are unknown. The missing
-check has no symptom without a second fault.
+**Why they have no test.** None of the four observations has been reproduced, and their causes are unknown.
