@@ -18,14 +18,16 @@ The pretty form drops the parentheses of an index key and of the operands of `AN
 | `relacl` was `text[]`. | It is `aclitem[]`. That type cannot be named in SQL. |
 | JDBC's `getPrimaryKeys`, `getIndexInfo` and `getBestRowIdentifier` were refused. | `_pg_expandarray` of an `int2vector` gives a pair, of which a query may only select the fields. |
 | `pg_locks` had no table locks. | A condition that asks for them is refused. |
+| `pg_stat_activity` and `pg_locks` showed no session that waits for a row or table lock. | They show the waits that the deadlock detector's graph has (`tests/cluster/test_lock_wait_views.py`). |
+| The pretty form kept the parentheses of arithmetic and casts. | `pretty_expression.cc` removes them. |
+| A view's result column had the OID and number of the underlying table's. | It has the view's. |
 
-**Not fixed.** `pg_locks` without such a condition still shows only advisory locks. Requiring `locktype = 'advisory'` would refuse `WHERE NOT granted`, and table
-locks are counters in each coordinator's threads that name no session. The pretty form of an expression keeps the parentheses of nested arithmetic and
-casts, which does not change its meaning; that was not attempted.
+**Not fixed.** `pg_locks` lacks granted row and table locks. The wait graph gave only the waits, without their objects, because it has no lock that nobody awaits. Refusing every query without
+`locktype = 'advisory'` would break `SELECT * FROM pg_locks`, which operators use for advisory locks.
 
-**Cost.** None.
+**Cost.** A read of `pg_locks` asks every coordinator, and waits up to 2 s for a silent one.
 
 **Test.** `test_catalog_functions_give_the_outcomes_of_postgres` in `tests/cluster/test_value_differences.py`, and `test_jdbc` in
 `tests/cluster/test_clients.py`.
 
-**Expected to fail.** `test_catalog_query_has_the_rows_of_postgres` in `tests/cluster/test_known_evaluation_differences.py`.
+**Expected to fail.** `test_pg_locks_has_granted_table_locks` in `tests/cluster/test_known_evaluation_differences.py`.

@@ -13,10 +13,10 @@ locks (`ValidateLastEdit`). `COMMIT` still decides. A type change resets the mod
 first version reported a false `23503` for a foreign key that `COMMIT` refuses with `0A000`; the random test found that.
 
 `QueuedChecks` later added the `55006`. The coordinator records each `INSERT`, `COPY` or `DELETE` that changed rows under a deferred foreign key, with
-savepoints and `SET CONSTRAINTS`, and refuses `ALTER TABLE`, `CREATE INDEX`, `TRUNCATE` and `DROP TABLE` of that table.
+savepoints and `SET CONSTRAINTS`, and refuses `ALTER TABLE`, `CREATE INDEX`, `TRUNCATE` and `DROP TABLE` of that table, and `DROP CONSTRAINT` of that key. It also records any write for which a shard reports a deferred violation.
 
 **What remains.** It records only what PostgreSQL certainly queues, since a false refusal would break a valid migration. After an `UPDATE`, an upsert, a
-cascade, a write in `WITH`, an insert into a self-referencing table or one with a subquery in its conflict clause, or a rename, the statement still succeeds, and `COMMIT` runs the checks. PostgreSQL queues an
+cascade, a write in `WITH`, an insert into a self-referencing table or one with a subquery in its conflict clause, or a rename, the statement still succeeds unless a shard has reported a violation, and `COMMIT` runs the checks. PostgreSQL queues an
 event for an updated row only if its key changed, and shards report only violations. docs/migrations.md lists the cases that only `COMMIT` validates.
 
 **Cost.** A transaction block scans the table twice for a new constraint, and sorts it once more for a unique index.

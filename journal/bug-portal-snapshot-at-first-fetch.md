@@ -14,9 +14,10 @@ data wait for the fetch.
 (`sql/plan_split.cc`). The reads run at Bind or `DECLARE`, and the rest at each fetch, with the spooled rows as constants. A query that reads a table after such a
 call cannot be split, and is refused. `FOR UPDATE` counts as a read, so it takes its locks at Bind.
 
-**Remains.** A cursor with `FOR UPDATE` returns a row that its own transaction has changed since it was opened, which PostgreSQL skips. The spool holds
-result values and no row identities, so a fetch cannot look the row up again. Refusing fetches after a write of the table would break the usual loop, which fetches a row and
-updates it. Starting such a portal at its Execute, as before, only trades this for rows that were inserted after Bind. Nothing else was tried.
+**A cursor with `FOR UPDATE`** returned a row that its own transaction had changed since it was opened, which PostgreSQL skips. The spool holds
+result values and no row identities. Refusing every fetch after a write of the table would break the usual loop, which fetches a row and
+updates it. So `LockedRowTracker` records the equality conditions of those writes, and a fetch gives `0A000` only at a row that they do not exclude. A loop that writes by a range, a join or an upsert is now
+refused, even if it changes only fetched rows. `tests/cluster/test_locking_cursors.py` has both kinds.
 
 **Cost.** A query that is bound in a transaction and never executed now runs.
 
@@ -26,4 +27,6 @@ updates it. Starting such a portal at its Execute, as before, only trades this f
 the new settings cannot both be had, so that now gives `0A000`: see `test_portal_gives_no_rows_of_earlier_settings`. The check now covers
 `DECLARE` and later fetches too, and only the parameters that the query may use.
 
-**Expected to fail.** `test_locking_cursor_skips_a_row_that_its_transaction_has_deleted` in `tests/cluster/test_known_evaluation_differences.py`.
+**More regressions,** which a model that tested clients independently found. A fetch after `DROP SEQUENCE` crashed the coordinator, because the deferred steps were taken to be
+independent of the catalog (`test_fetch_fails_after_its_sequence_is_dropped`). A fetch drew values after `SET TRANSACTION READ ONLY`. Each fetch now checks both. A table that an SQL cursor reads also could be
+altered, and now gives `55006`: see the script "a cursor obeys later changes of its transaction, and keeps its tables in use".

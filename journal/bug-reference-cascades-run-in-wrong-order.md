@@ -13,12 +13,12 @@ they precede what they cause. The workspace numbers the removals in the order of
 after the transaction's last action. The new test showed the same mistake on plain tables: outside a transaction block,
 a deferred check ran in queue order. It now runs after the statement's actions.
 
+In a transaction that wrote only reference tables, a deferred key between two shard tables was still checked within the statement whose cascade violated it, which gave a false `23503`.
+Each cascade now runs under its statement's `SET CONSTRAINTS` modes, and a shard's deferred checks follow its last cascade, or precede one for which the key is immediate. `COMMIT` reports a violation.
+
 **What remains.** Actions are ordered by foreign key, and in PostgreSQL by parent row, which can differ if one row's
-cascade removes the reference to another. In a transaction that writes only reference tables, a deferred key between two
-shard tables is checked within the statement whose cascade violates it. Both were reproduced later, and neither fix was attempted.
-For the first, a child row with two keys to two deleted parents was tried under all 16 pairs of actions. Only `CASCADE` beside `NO ACTION` or `RESTRICT` differed, and there
-PostgreSQL's own outcome reverses if the row's two references are swapped, so it depends on the order in which it meets the parents. The second is a false `23503` at `COMMIT`, with nothing applied:
-see `test_deferred_key_outlasts_the_cascade_of_one_reference_write` in `tests/cluster/test_known_evaluation_differences.py`, which is expected to fail.
+cascade removes the reference to another. A child row with two keys to two deleted parents was tried under all 16 pairs of actions. Only `CASCADE` beside `NO ACTION` or `RESTRICT` differed, and there
+PostgreSQL's own outcome reverses if the row's two references are swapped, so it depends on the order in which it meets the parents.
 
 **Cost.** Not measured. Each action still handles all its keys in one scan.
 

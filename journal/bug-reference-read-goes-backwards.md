@@ -19,8 +19,8 @@ coordinator, but costs a Raft round for each read during a long migration.
 A model that tested the fix showed that errors, such as a duplicate key, revealed writes early. They now wait too.
 Two more ways were closed later. A write to a table with a foreign key to a reference table, and its deferred check, wait for that
 table's last write before they answer (`key_check_visibility.h`); outside a block this follows the commit, so no row lock is held meanwhile.
-And a streamed result keeps its rows, 1 MiB at a time, until what they may show is confirmed. Only the written table's own foreign keys count:
-a key that a cascade checks in another table is not covered.
+And a streamed result keeps its rows, 1 MiB at a time, until what they may show is confirmed. The foreign keys of the tables
+that `ON UPDATE CASCADE` may write count too.
 
 **Cost.** Reads of a table, and writes that reference it, wait for about one more round trip among the coordinators just after it was written, and for up
 to `session_lease_ms` while one is silent.

@@ -34,3 +34,9 @@ write or in a shared WITH query runs only if it is read".
 
 Cursors have the script "a cursor reads its tables when it is declared, and makes its calls when it is fetched", and
 `test_portal_takes_only_the_locks_of_the_fetched_rows` in `tests/cluster/test_portals.py`.
+
+**Not fixed.** A cursor with `WITH HOLD`, or with `nextval` under `LIMIT` or a join, draws values for rows that are not fetched. No fix was attempted: the refusal that routines get
+would fail working queries only to avoid a gap in a sequence.
+
+**Expected to fail.** `test_cursor_with_a_limit_draws_values_only_for_fetched_rows` and `test_update_of_no_row_takes_no_advisory_lock` in
+`tests/cluster/test_known_evaluation_differences.py`.

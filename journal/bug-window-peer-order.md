@@ -10,7 +10,7 @@ by the same keys. A write also [added keys](bug-write-sorts-each-aggregate.md) t
 own. Within one, SQLite's sorts are stable. A volatile key is computed once below them, and a target that repeats it
 gets that value.
 
-**Other places.** A key that contains a subquery is bound for each call, and so counts as another ordering.
+**Other places.** A key that contains a subquery counted as another ordering for each call, until [equal subqueries matched](bug-equal-subqueries-do-not-match.md).
 
 **Cost.** The first fix made a join quadratic if one side had two windows: each nested window lowers SQLite's estimate of
 the rows, until it builds no index for the other side. The generator now raises the estimate of such a side.

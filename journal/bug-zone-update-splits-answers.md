@@ -11,10 +11,10 @@ admitted duplicates under the new rules, also after a restart.
 restart after an unattended update would split the answers again. The primary's `DefinitionRefresher` compiles the expressions that may depend on such rules every
 5 s. If the text differs, it renames a column and renames it back in one transaction, which rebuilds the index through the ordinary online path.
 
-**Remains.** Until that rebuild ends, a unique index enforces the old rules. If the rows have duplicates under the new ones, it keeps doing so, and the
-primary logs them: no rebuild can succeed until an operator removes one.
+Until that rebuild ended, a unique index still enforced the old rules, and for good if its rows had duplicates under the new ones. A plan now lists the zones of the
+unique indexes to which it may add entries (`sql/index_zones.h`), and each run fails with `55000` if the machine's rules differ from the stored ones. It is not `40001`, because
+clients would retry that without end if duplicates prevent the rebuild.
 
-**Tests.** `tests/cluster/test_time_zone_files.py`.
+**Cost.** Such a table takes no inserts from the update of its zone until the rebuild ends, or until an operator has deleted the duplicates.
 
-**Expected to fail.** `test_unique_index_with_duplicates_under_new_rules_admits_no_more` in
-`tests/cluster/test_time_zone_files.py`.
+**Tests.** `tests/cluster/test_time_zone_files.py`. The test of the rebuild now also waits through `55000`.

@@ -1,11 +1,13 @@
 #include "sql/compiler.h"
 
 #include "sql/generator/sql_generator.h"
+#include "sql/index_zones.h"
 #include "sql/planner/distributor.h"
 #include "sql/planner/explain.h"
 #include "sql/planner/normalize.h"
 #include "sql/planner/read_settings.h"
 #include "sql/planner/routine_calls.h"
+#include "sql/planner/row_changes.h"
 #include "sql/planner/step_builder.h"
 #include "sql/statement_compiler.h"
 #include "types/io.h"
@@ -45,6 +47,9 @@ std::vector<ResultColumn> DescribeColumns(const BoundQuery& query,
   for (const NamedValue& output : query.outputs) {
     const Variable& variable = context.GetVariable(output.value->id);
     columns.push_back({output.name, variable.type, variable.table_id, variable.column_id});
+    if (variable.view_id == 0) continue;
+    columns.back().table_id = variable.view_id;
+    columns.back().column_id = variable.view_column_id;
   }
   return columns;
 }
@@ -70,6 +75,25 @@ Plan DescribeStatement(const BoundStatement& statement, const StatementContext& 
           .has_unconverted_literals = statement.has_unconverted_literals,
           .unqualified_relation_name = statement.unqualified_relation_name,
           .select_checks = statement.select_checks};
+}
+
+Status DescribeWrite(const Relation& write, StepBuilder* builder, Plan* plan) {
+  AddIndexZones(write, &plan->index_zones);
+  const WriteAction& action = *write.write;
+  const bool is_insert = action.command == Command::kInsert;
+  if (is_insert && (!action.conflict || action.conflict->assignments.empty())) return {};
+  for (const catalog::Table* table : action.cascade_targets) {
+    plan->row_changes.push_back({.table_id = table->id(), .is_counted = action.is_counted});
+  }
+  plan->row_changes.push_back({.table_id = write.table->id(), .is_counted = action.is_counted});
+  if (is_insert) return {};
+  for (const auto& [column_id, keys] : FindChangedValues(write)) {
+    for (const ShardKey& key : keys) {
+      ASSIGN_OR_RETURN(ValueSource source, builder->GetValueSource(key.value));
+      plan->row_changes.back().values[column_id].push_back({std::move(source), key.is_array});
+    }
+  }
+  return {};
 }
 
 Result<Plan> PlanPreparedStatement(const BoundStatement& statement, StatementContext* context) {
@@ -111,13 +135,18 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   if (statement.command == Command::kSelect) {
     plan.call_order = FindCallOrder(*result);
     plan.setting_names = ListReadSettings(result);
+    if (statement.modifying_tables.empty()) plan.locked_scans = ListLockedScans(result, columns);
   }
+  StepBuilder builder(context, &distributor, &plan);
+  for (const RelationPtr& write : statement.modifying_tables) {
+    RETURN_IF_ERROR(DescribeWrite(*write, &builder, &plan));
+  }
+  if (statement.write != nullptr) RETURN_IF_ERROR(DescribeWrite(*statement.write, &builder, &plan));
   std::vector<RelationPtr> early_reads;
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));
   for (Relation* root : roots) MarkUsedVariables(root, {columns.begin(), columns.end()});
   for (Relation* check : checks) MarkUsedVariables(check, {check->definitions[0].variable});
-  StepBuilder builder(context, &distributor, &plan);
   for (const RelationPtr& read : early_reads) {
     if (read->is_pruned) RETURN_IF_ERROR(builder.AddSteps(*read));
   }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -161,6 +162,27 @@ struct SelectCheck {
   uint32_t role_id = 0;  // The owner of the enclosing view, or 0 for the current role.
 };
 
+// A table that a query reads with FOR UPDATE or one of its variants.
+struct LockedScan {
+  TableId table_id = 0;
+  std::map<uint32_t, size_t> result_indexes;  // Of the columns that the query returns, by id.
+};
+
+// A superset of the existing rows of one table that a statement updates or deletes.
+struct RowChange {
+  TableId table_id = 0;
+  // By column id: constants or parameters, of which each such row had one.
+  std::map<uint32_t, std::vector<KeySource>> values;
+  bool is_counted = false;  // There are no such rows if the count in the command tag is 0.
+};
+
+// A time zone whose rules a unique index stores: see index_zones.h.
+struct IndexZone {
+  std::string index_name;
+  std::string zone_name;
+  std::string expression_sql;
+};
+
 enum class Command { kSelect, kInsert, kUpdate, kDelete, kExplain };
 
 // When PostgreSQL makes a query's calls of nextval and of routines.
@@ -192,6 +214,9 @@ struct Plan {
   CallOrder call_order = CallOrder::kAtOnce;
   // The parameters on which its rows may depend. An empty name stands for any.
   std::set<std::string> setting_names;
+  std::vector<LockedScan> locked_scans;  // Of a SELECT without writes.
+  std::vector<RowChange> row_changes;
+  std::vector<IndexZone> index_zones;
   // A relation that the statement names without its schema, public. Empty if there is none.
   std::string unqualified_relation_name;
   std::vector<SelectCheck> select_checks;

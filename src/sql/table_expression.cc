@@ -165,6 +165,12 @@ Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
       options.kind == TableExpressionKind::kIndexPredicate) {
     generator.set_is_index_definition(true);
     RETURN_IF_ERROR(CheckIndexable(*evaluated, result, options));
+    ContainsNode(*evaluated, [&](const Expression& node) {
+      if (node.kind == Expression::Kind::kCall && types::TakesZoneName(*node.call.function)) {
+        result.zone_names.emplace_back(node.arguments[0]->value.view().bytes());
+      }
+      return false;
+    });
   }
   ASSIGN_OR_RETURN(result.sql, generator.GenerateExpression(evaluated, physical_names));
   return result;

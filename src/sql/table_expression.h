@@ -56,7 +56,8 @@ struct TableExpression {
   std::string text;
   types::Type type;
   types::Volatility volatility = types::Volatility::kImmutable;
-  std::vector<uint32_t> column_ids;  // The referenced columns, in order of first use.
+  std::vector<uint32_t> column_ids;     // The referenced columns, in order of first use.
+  std::vector<std::string> zone_names;  // For an index: the arguments of AT TIME ZONE.
   // For a default that is exactly nextval('name'): that name. `sql` is then empty.
   std::optional<std::string> sequence_name;
 };

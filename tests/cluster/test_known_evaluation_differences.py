@@ -23,14 +23,26 @@ def expect_same_outcome(sides, statement):
     expect_fixed(actual == expected, f"{actual}, where PostgreSQL has {expected}")
 
 
-@expect_difference("portal-snapshot-at-first-fetch")
-def test_locking_cursor_skips_a_row_that_its_transaction_has_deleted(sides):
+@expect_difference("routine-runs-for-unread-rows")
+def test_cursor_with_a_limit_draws_values_only_for_fetched_rows(sides):
     for side in sides:
-        side.execute("CREATE TABLE jobs (job_id int); INSERT INTO jobs VALUES (1)")
-        side.execute("BEGIN; DECLARE pending CURSOR FOR SELECT * FROM jobs FOR UPDATE;"
-                     "DELETE FROM jobs")
+        side.execute("CREATE SEQUENCE numbers")
+        side.execute("BEGIN; DECLARE pending CURSOR FOR SELECT nextval('numbers') "
+                     "FROM generate_series(1, 9) LIMIT 5 OFFSET 1; FETCH pending")
     try:
-        expect_same_outcome(sides, "FETCH pending")
+        expect_same_outcome(sides, "SELECT nextval('numbers')")
+    finally:
+        sides[0].execute("ROLLBACK")
+
+
+@expect_difference("routine-runs-for-unread-rows")
+def test_update_of_no_row_takes_no_advisory_lock(sides):
+    for side in sides:
+        side.execute("CREATE TABLE jobs (note text)")
+        side.execute("BEGIN; UPDATE jobs SET note = (SELECT pg_advisory_xact_lock(1)::text)")
+    try:
+        expect_same_outcome(sides, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' "
+                                   "AND pid = pg_backend_pid()")
     finally:
         sides[0].execute("ROLLBACK")
 
@@ -40,7 +52,7 @@ def test_alter_table_with_pending_checks_of_an_update_is_refused(sides):
     for side in sides:
         side.execute("CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children "
                      "(parent_id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED);"
-                     "INSERT INTO children VALUES (NULL)")
+                     "INSERT INTO parents VALUES (1); INSERT INTO children VALUES (NULL)")
         side.execute("BEGIN; UPDATE children SET parent_id = 1")
     try:
         expect_same_outcome(sides, "ALTER TABLE children ADD note text")
@@ -48,29 +60,6 @@ def test_alter_table_with_pending_checks_of_an_update_is_refused(sides):
         sides[0].execute("ROLLBACK")
 
 
-@expect_difference("reference-cascades-run-in-wrong-order")
-def test_deferred_key_outlasts_the_cascade_of_one_reference_write(sides):
-    for side in sides:
-        side.execute("CREATE TABLE depots (id int PRIMARY KEY);"
-                     "CREATE TABLE carriers (id int PRIMARY KEY)")
-    sides[0].execute("SELECT create_reference_table('depots'), create_reference_table('carriers')")
-    for side in sides:
-        side.execute("CREATE TABLE routes (id int PRIMARY KEY REFERENCES depots ON DELETE CASCADE);"
-                     "CREATE TABLE trips (route_id int REFERENCES routes INITIALLY DEFERRED, "
-                     "carrier_id int REFERENCES carriers ON DELETE CASCADE)")
-        for rows in ["depots VALUES (1)", "carriers VALUES (1)", "routes VALUES (1)",
-                     "trips VALUES (1, 1)"]:
-            side.execute(f"INSERT INTO {rows}")
-        side.execute("BEGIN; DELETE FROM depots; DELETE FROM carriers")
-    expect_same_outcome(sides, "COMMIT")
-
-
 @expect_difference("catalog-function-differences")
-@pytest.mark.parametrize("query", [
-    "SELECT count(*) > 0 FROM pg_locks",
-    "SELECT pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conname = 'drafts_id_check'"])
-def test_catalog_query_has_the_rows_of_postgres(sides, query):
-    for side in sides:
-        side.execute("CREATE UNLOGGED TABLE IF NOT EXISTS drafts "
-                     "(id int NOT NULL CHECK (id * 2 + 1 > 0))")
-    expect_same_outcome(sides, query)
+def test_pg_locks_has_granted_table_locks(sides):
+    expect_same_outcome(sides, "SELECT count(*) > 0 FROM pg_locks")

@@ -16,8 +16,12 @@ WRITES = [
     "INSERT INTO children VALUES (1, 1); SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
     "INSERT INTO children VALUES (1, 1); ALTER TABLE children RENAME TO old_children;"
     "CREATE TABLE children (id int)"]
+VIOLATING_SHARD_WRITES = [
+    "UPDATE children SET parent_id = 9", "UPDATE parents SET id = 9 WHERE id = 2",
+    "INSERT INTO children VALUES (2, 2) ON CONFLICT (id) DO UPDATE SET parent_id = 9"]
 CHANGES = ["ALTER TABLE children ADD note text", "ALTER TABLE parents ADD note text",
-           "CREATE INDEX ON children (id)", "TRUNCATE children", "DROP TABLE public.children"]
+           "CREATE INDEX ON children (id)", "TRUNCATE children", "DROP TABLE public.children",
+           "ALTER TABLE children DROP CONSTRAINT parent_key"]
 
 
 @pytest.mark.parametrize("table_kind", "pr")
@@ -42,7 +46,7 @@ def test_schema_change_after_a_write_has_the_outcome_of_postgres(module_cluster,
             side.execute("ROLLBACK")
             return outcome
 
-        for write in WRITES:
+        for write in WRITES + (VIOLATING_SHARD_WRITES if table_kind == "p" else []):
             for change in CHANGES:
                 assert (get_change_outcome(kintsugi, write, change) ==
                         get_change_outcome(postgres, write, change)), f"{write}; {change}"

@@ -227,3 +227,12 @@ def test_oversized_message_fails_only_its_request(module_cluster):
         for request in (encode_query(query), encode_statement(query) + SYNC):
             assert client.exchange(request) == [("E", "ERROR", "54000"), ("Z", b"I")]
         assert ("C", b"SELECT 1\0") in client.exchange(encode_query("SELECT 1"))
+
+
+def test_fetch_fails_after_its_sequence_is_dropped(module_cluster):
+    with module_cluster.connect() as connection:
+        connection.execute("CREATE SEQUENCE dropped_numbers")
+        connection.execute("BEGIN; DECLARE numbers CURSOR FOR SELECT nextval('dropped_numbers') "
+                           "FROM generate_series(1, 5); DROP SEQUENCE dropped_numbers")
+        with pytest.raises(errors.UndefinedTable):
+            connection.execute("FETCH 2 numbers")

@@ -133,3 +133,37 @@ def test_a_cascade_reaches_a_row_that_the_update_changes_later(module_cluster, p
         UPDATE nodes SET id = CASE id WHEN 1 THEN 10 ELSE id END, parent_id = nullif(id - 1, 0);
         TABLE nodes;
     """, kind)
+
+
+@pytest.mark.parametrize("mode, writes", [
+    ("INITIALLY DEFERRED", "DELETE FROM depots; DELETE FROM carriers"),
+    ("INITIALLY DEFERRED", "DELETE FROM depots; DELETE FROM carriers WHERE id = 1"),
+    ("INITIALLY DEFERRED", "DELETE FROM depots"),
+    ("INITIALLY DEFERRED", "SET CONSTRAINTS ALL IMMEDIATE; DELETE FROM depots; "
+                           "DELETE FROM carriers"),
+    ("INITIALLY DEFERRED", "DELETE FROM depots; SET CONSTRAINTS ALL IMMEDIATE; "
+                           "DELETE FROM carriers"),
+    ("DEFERRABLE", "DELETE FROM depots; DELETE FROM carriers"),
+    ("DEFERRABLE", "SET CONSTRAINTS ALL DEFERRED; DELETE FROM depots; DELETE FROM carriers")])
+def test_deferred_key_outlasts_the_cascade_of_one_reference_write(module_cluster, postgres_url,
+                                                                  mode, writes):
+    drop_all_objects(module_cluster)
+    compare_script(module_cluster, postgres_url, f"""
+        CREATE TABLE depots (id int PRIMARY KEY);
+        CREATE TABLE carriers (id int PRIMARY KEY);
+        SELECT 1 FROM create_reference_table('depots');
+        SELECT 1 FROM create_reference_table('carriers');
+        CREATE TABLE routes (id int PRIMARY KEY REFERENCES depots ON DELETE CASCADE);
+        DISTRIBUTE routes;
+        CREATE TABLE trips (id int, carrier_id int REFERENCES carriers ON DELETE CASCADE);
+        DISTRIBUTE trips;
+        ALTER TABLE trips ADD FOREIGN KEY (id) REFERENCES routes {mode};
+        INSERT INTO depots VALUES (1), (2);
+        INSERT INTO carriers VALUES (1), (2);
+        INSERT INTO routes VALUES (1), (2);
+        INSERT INTO trips VALUES (1, 1), (2, 2);
+        BEGIN; {writes}; COMMIT;
+        ROLLBACK;
+        TABLE trips;
+        TABLE depots;
+    """, "distributed")

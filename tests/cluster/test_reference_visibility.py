@@ -61,11 +61,15 @@ def stream_first_row(connection):
 @pytest.mark.parametrize("shows_key", [
     lambda connection: connection.execute("UPDATE items SET rate_id = 2 WHERE id = 1"),
     lambda connection: connection.execute("BEGIN; UPDATE items SET rate_id = 2; ROLLBACK"),
-    copy_child, stream_first_row], ids=["statement", "transaction", "copy", "stream"])
+    lambda connection: connection.execute("UPDATE tariffs SET id = 2"),
+    copy_child, stream_first_row], ids=["statement", "transaction", "cascade", "copy", "stream"])
 def test_no_check_or_stream_shows_a_key_that_a_serving_coordinator_lacks(start_cluster, shows_key):
     cluster = start_cluster(workers=2, racks=2, session_lease_ms=2000)
     create_tables(cluster)
     cluster.query("ALTER TABLE items ADD rate_id int REFERENCES rates")
+    cluster.query("CREATE TABLE tariffs (id int PRIMARY KEY); CREATE TABLE fees "
+                  "(id int REFERENCES tariffs ON UPDATE CASCADE REFERENCES rates)")
+    cluster.query("INSERT INTO tariffs VALUES (1); INSERT INTO fees VALUES (1)")
     primary = cluster.get_primary_name()
     paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
 

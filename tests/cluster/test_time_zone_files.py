@@ -1,6 +1,5 @@
 """Nodes follow the time zone files that their machine has now."""
 
-import contextlib
 import os
 import resource
 import shutil
@@ -10,7 +9,7 @@ import pytest
 from psycopg import errors
 
 from harness import wait_until
-from open_bugs import expect_fixed, mark_open_bug
+from sql_outcomes import get_outcome
 
 
 @pytest.fixture
@@ -54,7 +53,7 @@ def test_unique_index_is_rebuilt_with_the_new_rules(install_zone, start_cluster)
                 with connection.transaction(force_rollback=True):
                     connection.execute(f"INSERT INTO {table} VALUES ('{time_text}')")
                 return False
-            except errors.SerializationFailure:
+            except (errors.SerializationFailure, errors.ObjectNotInPrerequisiteState):
                 return None
             except errors.UniqueViolation:
                 return True
@@ -78,20 +77,30 @@ def test_unique_index_is_rebuilt_with_the_new_rules(install_zone, start_cluster)
     cluster.assert_placements_match()
 
 
-@mark_open_bug("zone-update-splits-answers")
 def test_unique_index_with_duplicates_under_new_rules_admits_no_more(install_zone, start_cluster):
     cluster = start_cluster(coordinators=1, workers=1, racks=1)
     log_file = Path(cluster.get_node("coordinator-1")["log_file"])
-    local_date = "(at AT TIME ZONE 'Europe/Berlin')::date"
-    cluster.query("CREATE TABLE reports (at timestamptz); "
-                  f"CREATE UNIQUE INDEX ON reports (({local_date}))")
-    cluster.query("INSERT INTO reports VALUES ('2026-01-01 22:30Z'), ('2026-01-02 12:00Z'), "
-                  "('2026-02-01 22:30Z')")
-    install_zone("Europe/Helsinki")
-    wait_until(lambda: "keep their former rules" in log_file.read_text())
-    with contextlib.suppress(errors.UniqueViolation, errors.SerializationFailure):
-        cluster.query("INSERT INTO reports VALUES ('2026-02-02 12:00Z')")
-        expect_fixed(False, "a second row of 2026-02-02 was inserted")
+    create_index = ("CREATE UNIQUE INDEX daily ON reports "
+                    "(((at AT TIME ZONE 'Europe/Berlin')::date))")
+    insert = "INSERT INTO reports VALUES (%s)"
+    with cluster.connect() as connection:
+        connection.execute(f"CREATE TABLE reports (at timestamptz, note text); {create_index}")
+        for time_text in ("2026-01-01 22:30Z", "2026-01-02 12:00Z", "2026-02-01 22:30Z"):
+            connection.execute(insert, [time_text], prepare=True)
+        install_zone("Europe/Helsinki")
+        connection.execute("SELECT pg_sleep(0.01)")
+        with pytest.raises(errors.ObjectNotInPrerequisiteState):
+            connection.execute(insert, ["2026-02-02 12:00Z"], prepare=True)
+        wait_until(lambda: "keep their former rules" in log_file.read_text())
+        with pytest.raises(errors.ObjectNotInPrerequisiteState):
+            connection.execute("UPDATE reports SET at = '2026-02-02 9:00Z' WHERE at < '2026-01-02'")
+        with pytest.raises(errors.ObjectNotInPrerequisiteState), \
+                connection.cursor().copy("COPY reports (at) FROM STDIN") as copy:
+            copy.write_row(["2026-02-02 12:00Z"])
+        connection.execute("UPDATE reports SET note = 'checked'")
+        connection.execute("DELETE FROM reports WHERE at = '2026-01-02 12:00Z'")
+        wait_until(lambda: get_outcome(connection, insert % "'2026-02-02 12:00Z'")[0] == b"23505")
+        connection.execute(insert, ["2026-02-01 12:00Z"], prepare=True)
 
 
 def test_shortage_of_descriptors_fails_only_the_lookups_during_it(start_cluster):

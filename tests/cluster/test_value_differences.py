@@ -127,3 +127,31 @@ def test_catalog_functions_give_the_outcomes_of_postgres(module_cluster, postgre
         assert outcome == b"0A000"
         for query in REFUSED_CATALOG_QUERIES:
             assert get_outcome(kintsugi, query)[0] == b"0A000", query
+
+
+PRETTY_CHECKS = [
+    "a * 2 + 1 > 0", "a * (b + 1) - (a - b) - 1 > a / (b * 2) % 3", "-a + -(a + b) < 0",
+    "NOT (a > 0 AND b > 0) OR NOT a > b", "(a > 0 OR b > 0) AND a IS NOT NULL",
+    "a > 0 AND b IN (1, 2)", "abs(a + b) > coalesce(a * 2, b)",
+    "(a + b) IS NULL OR (a & b) + 1 = 0",
+    "a::bigint <> (a + b)::bigint", "(a > 0) = (b > 0)", "\"x (y\" || ') AND (' <> 'it''s'",
+    "tags[1] + (array_append(tags, a + 1))[b] > 0", "a + 1 = ANY (ARRAY[b * 2, 3])"]
+
+
+def test_pretty_expressions_and_view_columns_are_those_of_postgres(module_cluster, postgres_url):
+    with module_cluster.connect() as kintsugi, \
+            psycopg.connect(postgres_url, autocommit=True) as postgres:
+        checks = ", ".join(f"CONSTRAINT pretty_{index} CHECK ({check})"
+                           for index, check in enumerate(PRETTY_CHECKS))
+
+        def describe_objects(side):
+            side.execute(f'CREATE TABLE pairs (a int, b int, "x (y" text, tags int[], {checks});'
+                         "CREATE VIEW sums AS SELECT b, a + b AS total, a FROM pairs")
+            result = side.pgconn.exec_(b"SELECT sums.*, pairs.b FROM sums, pairs")
+            origins = [(side.execute(f"SELECT {result.ftable(index)}::regclass::text").fetchone(),
+                        result.ftablecol(index)) for index in range(result.nfields)]
+            return origins + side.execute(
+                "SELECT pg_get_constraintdef(oid, true) FROM pg_constraint "
+                "WHERE conname LIKE 'pretty%' ORDER BY conname").fetchall()
+
+        assert describe_objects(kintsugi) == describe_objects(postgres)

@@ -13,6 +13,7 @@
 #include "coordinator/execution/session_state.h"
 #include "coordinator/execution/transaction_control.h"
 #include "sql/ddl/unique_violation.h"
+#include "sql/index_zones.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -76,6 +77,11 @@ class Executor::Implementation {
   // commit, because that of a schema transaction releases them even if it fails.
   bool IsRetryable() const {
     return session.shard_transaction != nullptr && !session.schema_transaction.is_active();
+  }
+
+  std::span<const ShardTransaction::PendingCheck> GetPendingChecks() const {
+    if (session.shard_transaction == nullptr) return {};
+    return session.shard_transaction->pending_checks();
   }
 
   // Whether the outcome `status` of the plan must pass through ConfirmOutcome().
@@ -189,6 +195,10 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
     const Status status = co_await self.control.Admit(plan, catalog_version);
     if (!status.ok()) co_return self.control.FailStatement(status);
   }
+  if (!plan.index_zones.empty()) {
+    const Status status = sql::CheckIndexZones(plan);
+    if (!status.ok()) co_return self.control.FailStatement(status);
+  }
   if (!self.session.is_in_transaction && HasSideEffects(plan)) {
     const Result<uint64_t> count = co_await self.RunAndCommit(plan, parameters, sink);
     co_return count.ok() ? count : sql::TranslateUniqueViolation(count.status(), *GetCatalog());
@@ -197,12 +207,17 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   ClientSink client_sink(self.session, sink);
   RowSink* const rows_sink = plan.returns_rows ? &client_sink : nullptr;
   PlanRun run(self.session, plan, parameters);
+  const size_t earlier_check_count = self.GetPendingChecks().size();
   Status status = co_await run.RunAllSteps(rows_sink);
   if (run.has_written() || self.session.UsesTransactionSnapshot()) self.control.RetainTables();
   if (self.NeedsConfirmation(plan, status)) status = co_await self.ConfirmOutcome(plan, status);
   if (status.ok() && run.changed_row_count() > 0) {
     self.session.queued_checks.RecordWrite(plan, *GetCatalog(),
                                            self.session.constraint_modes.get());
+  }
+  for (size_t i = earlier_check_count; status.ok() && i < self.GetPendingChecks().size(); ++i) {
+    self.session.queued_checks.RecordViolation(plan, *GetCatalog(),
+                                               self.GetPendingChecks()[i].check.constraint_id());
   }
   if (status.ok()) co_return plan.counted_step ? run.changed_row_count() : client_sink.row_count();
   if (run.has_written() || run.has_called_routine() || client_sink.row_count() > 0) {
@@ -268,6 +283,7 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   Implementation& self = *implementation_;
   self.session.SetWaitingForClient(false);
   Status status = self.session.statement.cancellation().reason();
+  if (status.ok()) status = sql::CheckIndexZones(self.copy->plan);
   if (status.ok()) status = co_await self.WriteAndCommitCopy();
   if (self.NeedsConfirmation(self.copy->plan, status))
     status = co_await self.ConfirmOutcome(self.copy->plan, status);

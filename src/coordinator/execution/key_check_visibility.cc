@@ -1,5 +1,7 @@
 #include "coordinator/execution/key_check_visibility.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -8,17 +10,34 @@
 namespace kintsugi::coordinator {
 namespace {
 
+using TableIds = absl::InlinedVector<TableId, 4>;
+
+void AddUpdatedTables(const catalog::Catalog& catalog, TableId table_id, TableIds* table_ids) {
+  if (std::ranges::count(*table_ids, table_id) > 0) return;
+  table_ids->push_back(table_id);
+  for (const auto& [child, key] : catalog.GetReferencingConstraints(table_id)) {
+    if (key->on_update() != catalog::ACTION_CASCADE) continue;
+    AddUpdatedTables(catalog, child->id(), table_ids);
+  }
+}
+
 // Returns the highest unconfirmed index of the reference tables that the written tables on shards
-// reference, or nullopt if there is no such table.
+// reference, or nullopt if there is no such table. ON UPDATE CASCADE writes tables too.
 std::optional<metadata::LogIndex> FindReferencedIndex(const SessionState& session,
                                                       std::span<const sql::TableAccess> tables) {
   const catalog::CatalogPtr private_catalog = session.schema_transaction.GetPrivateCatalog();
   const catalog::Catalog& catalog =
       private_catalog != nullptr ? *private_catalog : *session.context.snapshot()->catalog;
   std::optional<metadata::LogIndex> index;
+  TableIds written_ids;
   for (const sql::TableAccess& access : tables) {
-    if (!access.needs_insert && !access.needs_update) continue;
-    const catalog::Table* table = catalog.FindTable(access.table_id);
+    if (access.needs_update) AddUpdatedTables(catalog, access.table_id, &written_ids);
+  }
+  for (const sql::TableAccess& access : tables) {
+    if (access.needs_insert) written_ids.push_back(access.table_id);
+  }
+  for (const TableId table_id : written_ids) {
+    const catalog::Table* table = catalog.FindTable(table_id);
     if (table == nullptr || table->kind() == catalog::TABLE_REFERENCE) continue;
     for (const catalog::Constraint& constraint : table->constraints()) {
       if (constraint.referenced_table_id() == 0) continue;

@@ -6,6 +6,21 @@
 
 namespace kintsugi::coordinator {
 
+std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& statement) {
+  std::map<std::string, std::string_view> tables;
+  tables[statement.alter_table_stmt().relation().relname()] = "ALTER TABLE";
+  tables[statement.index_stmt().relation().relname()] = "CREATE INDEX";
+  for (const pg_query::Node& table : statement.truncate_stmt().relations()) {
+    tables[table.range_var().relname()] = "TRUNCATE";
+  }
+  tables.erase("");
+  if (statement.drop_stmt().remove_type() != pg_query::OBJECT_TABLE) return tables;
+  for (const pg_query::Node& name : statement.drop_stmt().objects()) {
+    tables[sql::GetNames(name.list().items()).back()] = "DROP TABLE";
+  }
+  return tables;
+}
+
 // An UPDATE or upsert queues events only for rows whose keys change, which shards do not report.
 void QueuedChecks::RecordWrite(const sql::Plan& plan, const catalog::Catalog& catalog,
                                const rpc::TransactionState* modes) {
@@ -34,6 +49,20 @@ void QueuedChecks::RecordWrite(const sql::Plan& plan, const catalog::Catalog& ca
   }
 }
 
+void QueuedChecks::RecordViolation(const sql::Plan& plan, const catalog::Catalog& catalog,
+                                   catalog::ObjectId constraint_id) {
+  const auto [child, key] = catalog.FindConstraint(constraint_id);
+  if (child == nullptr) return;
+  std::set<TableId> written_ids;
+  for (const sql::Step& step : plan.steps) written_ids.insert(step.written_table_id);
+  for (const sql::RowChange& change : plan.row_changes) written_ids.insert(change.table_id);
+  // If the statement writes both tables, the event may belong to either.
+  const catalog::Table* parent = catalog.FindTable(key->referenced_table_id());
+  const bool writes_child = written_ids.contains(child->id());
+  if (parent != child && writes_child == written_ids.contains(parent->id())) return;
+  checks_.insert({(writes_child ? child : parent)->name(), child->name(), key->name()});
+}
+
 void QueuedChecks::Remove(std::span<const catalog::ObjectId> constraint_ids,
                           const catalog::Catalog& catalog) {
   if (constraint_ids.empty()) checks_.clear();
@@ -49,14 +78,18 @@ void QueuedChecks::Remove(std::span<const catalog::ObjectId> constraint_ids,
 Status QueuedChecks::AdmitStatement(const pg_query::Node& statement) {
   // A name may then stand for another object.
   if (statement.has_rename_stmt()) checks_.clear();
-  RETURN_IF_ERROR(CheckTable(statement.alter_table_stmt().relation().relname(), "ALTER TABLE"));
-  RETURN_IF_ERROR(CheckTable(statement.index_stmt().relation().relname(), "CREATE INDEX"));
-  for (const pg_query::Node& table : statement.truncate_stmt().relations()) {
-    RETURN_IF_ERROR(CheckTable(table.range_var().relname(), "TRUNCATE"));
+  for (const auto& [name, command] : ListAlteredTables(statement)) {
+    RETURN_IF_ERROR(CheckTable(name, command));
   }
-  if (statement.drop_stmt().remove_type() != pg_query::OBJECT_TABLE) return {};
-  for (const pg_query::Node& name : statement.drop_stmt().objects()) {
-    RETURN_IF_ERROR(CheckTable(sql::GetNames(name.list().items()).back(), "DROP TABLE"));
+  // Dropping a foreign key also alters the table that it references.
+  for (const pg_query::Node& node : statement.alter_table_stmt().cmds()) {
+    if (node.alter_table_cmd().subtype() != pg_query::AT_DropConstraint) continue;
+    for (const Check& check : checks_) {
+      if (check.child_table_name == statement.alter_table_stmt().relation().relname() &&
+          check.constraint_name == node.alter_table_cmd().name()) {
+        return CheckTable(check.written_table_name, "ALTER TABLE");
+      }
+    }
   }
   return {};
 }

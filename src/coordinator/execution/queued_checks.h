@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -12,6 +13,10 @@
 
 namespace kintsugi::coordinator {
 
+// Returns the tables that PostgreSQL requires to be unused for the schema change `statement`, each
+// with the name of the command.
+std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& statement);
+
 // The tables on which PostgreSQL would certainly have pending trigger events for deferred foreign
 // keys. It refuses to alter those. They are known by name, since a migration may renumber them.
 class QueuedChecks {
@@ -19,6 +24,9 @@ class QueuedChecks {
   // Call it if the counted step of `plan` has changed rows. `modes` may be null.
   void RecordWrite(const sql::Plan& plan, const catalog::Catalog& catalog,
                    const rpc::TransactionState* modes);
+  // Call it if a shard has deferred a violation of `constraint_id` by a write of `plan`.
+  void RecordViolation(const sql::Plan& plan, const catalog::Catalog& catalog,
+                       catalog::ObjectId constraint_id);
   // For SET CONSTRAINTS ... IMMEDIATE. An empty `constraint_ids` means all.
   void Remove(std::span<const catalog::ObjectId> constraint_ids, const catalog::Catalog& catalog);
   // Fails with 55006 if the schema change `statement` needs a table to have no pending events.

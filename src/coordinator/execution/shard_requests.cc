@@ -9,6 +9,7 @@
 #include "coordinator/execution/fan_out.h"
 #include "coordinator/execution/shard_transaction.h"
 #include "io/future.h"
+#include "rpc/deferred_checks.h"
 #include "types/context.h"
 
 namespace kintsugi::coordinator {
@@ -57,11 +58,28 @@ class RunnerTransaction final : public ShardRunner::Transaction {
 
   Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
     CO_RETURN_IF_ERROR(co_await Begin());
-    // No later statement could repair a violation.
-    statement.mutable_transaction_state()->set_defers_all(false);
     rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
     co_return co_await CallShardInTransaction(context_, *transaction_, std::move(request),
                                               process_id_);
+  }
+
+  Task<Status> RunDeferredChecks(ShardId shard_id, const rpc::TransactionState& modes,
+                                 const std::string& reference_change) override {
+    // Writes to other shards may append to the checks meanwhile.
+    // NOLINTNEXTLINE(modernize-loop-convert)
+    for (size_t i = 0; i < transaction_->pending_checks().size(); ++i) {
+      const ShardTransaction::PendingCheck& pending = transaction_->pending_checks()[i];
+      if (pending.shard_id != shard_id || rpc::FindDeferredConstraint(modes, pending.check.sql())) {
+        continue;
+      }
+      rpc::Statement statement = rpc::MakeCheckStatement(pending.check);
+      statement.mutable_transaction_state()->set_reference_change(reference_change);
+      rpc::Request request = MakeRequest(rpc::READ, shard_id, std::move(statement));
+      transaction_->AttachRead(request);
+      const Result<rpc::Response> response = co_await CallShard(context_, std::move(request));
+      CO_RETURN_IF_ERROR(response.status());
+    }
+    co_return Status();
   }
 
   Task<Status> Commit() override {

@@ -29,6 +29,7 @@ struct ReferenceEffect {
   std::set<TableId> table_ids;       // Of its rows.
   std::vector<KeyRemoval> removals;  // In the order in which PostgreSQL starts their actions.
   rpc::StatementContext context;
+  rpc::TransactionState constraint_modes;
   std::vector<rpc::DeferredCheck> deferred_checks;  // Between reference tables.
 };
 

@@ -124,6 +124,7 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::ExecuteAndCollect(
   RETURN_IF_ERROR(CheckReferenceChangeSize(outcome.effect.change.size()));
   for (auto& entry : removals) outcome.effect.removals.push_back(std::move(entry.second));
   outcome.effect.context = statement.context();
+  outcome.effect.constraint_modes = statement.transaction_state();
   const storage::ReferenceChangeView change(outcome.effect.change);
   outcome.effect.deferred_checks = std::move(outcome.result.deferred_checks);
   outcome.effect.table_ids = change.ListTableIds();

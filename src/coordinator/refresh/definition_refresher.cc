@@ -20,7 +20,9 @@ namespace kintsugi::coordinator {
 namespace {
 
 constexpr int64_t kCheckIntervalUs = 5 * kMicrosecondsPerSecond;
-// An attempt that the table's rows refuse has scanned them.
+// An attempt that the table's rows refuse has scanned them. After a duplicate, writes are refused
+// until the next attempt, so that follows after this multiple of the last one's duration.
+constexpr int64_t kDuplicateRetryFactor = 10;
 constexpr int64_t kViolationRetryIntervalUs = 3600 * kMicrosecondsPerSecond;
 // Other statements on the table queue behind a schema change that waits for its lock.
 constexpr int64_t kLockTimeoutMs = 1000;
@@ -212,12 +214,16 @@ Task<> DefinitionRefresher::RefreshExpressions(TableId table_id) {
     co_return;
   }
   LOG_INFO("rebuilding indexes and checks whose rules have changed", "table", table->name());
+  const int64_t start_time_us = context_.loop().GetMonotonicTimeUs();
   Task<Status> refresh = RenameColumnsAndBack(context_, *table, std::move(stale.column_ids));
   const Status status = co_await refresh;
   const bool is_violation = !status.ok() && status.error().sqlstate.starts_with("2");
-  attempt = {std::move(stale.new_sql),
-             context_.loop().GetMonotonicTimeUs() +
-                 (is_violation ? kViolationRetryIntervalUs : kRetryIntervalUs)};
+  const int64_t end_time_us = context_.loop().GetMonotonicTimeUs();
+  int64_t interval_us = is_violation ? kViolationRetryIntervalUs : kRetryIntervalUs;
+  if (status.HasCode(sqlstate::kUniqueViolation)) {
+    interval_us = std::min(interval_us, kDuplicateRetryFactor * (end_time_us - start_time_us));
+  }
+  attempt = {std::move(stale.new_sql), end_time_us + interval_us};
   if (status.ok()) co_return;
   LOG_WARNING("indexes or checks keep their former rules", "table", table->name(), "error",
               status.ToString());

@@ -141,8 +141,10 @@ class ReferenceCommit {
   void CompileStatements(const catalog::Catalog& catalog, const std::string& unmarked_rows) {
     statements_.clear();
     const auto add_statements = [&](std::span<const KeyRemoval> removals, const std::string& change,
-                                    const rpc::StatementContext& context) {
-      for (auto& [group_id, statements] : CompileRemovals(catalog, removals, change, context)) {
+                                    const ReferenceEffect& effect) {
+      for (auto& [group_id, statements] :
+           CompileRemovals(catalog, removals, change, effect.context)) {
+        statements.action.mutable_transaction_state()->MergeFrom(effect.constraint_modes);
         statements_[group_id].push_back(std::move(statements));
       }
     };
@@ -157,9 +159,9 @@ class ReferenceCommit {
       }
       const bool writes_new_keys = std::ranges::any_of(
           removals, [&](const KeyRemoval& removal) { return WritesNewKeys(catalog, removal); });
-      add_statements(removals, writes_new_keys ? MergeEffects(changes) : "", effect.context);
+      add_statements(removals, writes_new_keys ? MergeEffects(changes) : "", effect);
     }
-    add_statements(deferred_removals, change_, effects_.back().context);
+    add_statements(deferred_removals, change_, effects_.back());
   }
 
   Task<Status> FinishOperation() {
@@ -290,6 +292,8 @@ class ReferenceCommit {
       writes.push_back(statements.action);
     }
     for (rpc::Statement& write : writes) {
+      CO_RETURN_IF_ERROR(
+          co_await transaction_->RunDeferredChecks(shard_id, write.transaction_state(), change_));
       // A resolver that searched the shard before this transaction locked it drops `table_name`.
       // The lock then needed the resolver's schema version, so the takeover is visible here.
       if (KINTSUGI_SAFETY_RULE("cascade_stops_after_takeover"))
@@ -297,7 +301,9 @@ class ReferenceCommit {
       const Result<std::string> rows = co_await transaction_->Write(shard_id, std::move(write));
       CO_RETURN_IF_ERROR(rows.status());
     }
-    co_return Status();
+    rpc::TransactionState commit_modes;
+    commit_modes.set_defers_all(false);
+    co_return co_await transaction_->RunDeferredChecks(shard_id, commit_modes, change_);
   }
 
   SchemaService& service_;

@@ -174,9 +174,15 @@ Status SchemaTransaction::Implementation::CheckPlan(const sql::Plan& plan) const
   const catalog::Catalog& published_catalog = *GetPublishedCatalog();
   for (const sql::Step& step : plan.steps) {
     if (step.route == sql::Route::kNextSequenceValue &&
-        !owner_.IsPrivateSequence(step.sequence_id) &&
-        !catalog::HaveSameValues(*published_catalog.FindSequence(step.sequence_id),
-                                 *GetCatalog()->FindSequence(step.sequence_id))) {
+        !owner_.IsPrivateSequence(step.sequence_id)) {
+      const catalog::Sequence* published = published_catalog.FindSequence(step.sequence_id);
+      const catalog::Sequence* edited = GetCatalog()->FindSequence(step.sequence_id);
+      // A cursor's plan can be older than both catalogs.
+      if (published == nullptr || edited == nullptr) {
+        return MakeError(sqlstate::kUndefinedTable, "sequence with OID {} does not exist",
+                         step.sequence_id);
+      }
+      if (catalog::HaveSameValues(*published, *edited)) continue;
       return sql::MakeUnsupportedError(
           "using a sequence in the transaction that changes its range or increment without "
           "RESTART");

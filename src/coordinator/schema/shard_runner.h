@@ -27,6 +27,10 @@ class ShardRunner {
     virtual Task<Status> Lock(std::vector<ShardId> shard_ids, uint32_t timeout_ms) = 0;
     // Calls for different shards may be in flight together.
     virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) = 0;
+    // Fails if a deferred violation remains on the shard, of a key that is immediate in `modes`.
+    // `reference_change` holds the uncommitted rows that the checks see.
+    virtual Task<Status> RunDeferredChecks(ShardId shard_id, const rpc::TransactionState& modes,
+                                           const std::string& reference_change) = 0;
     // Fails with 08007 if the outcome is unknown.
     virtual Task<Status> Commit() = 0;
   };

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <map>
 
 #include "common/log.h"
 #include "coordinator/session/session_directory.h"
@@ -29,13 +30,24 @@ Cell MakeTimeCell(int64_t time_us) {
   return KeepIf(time_us != 0, types::ConvertUnixToTimestamp(time_us));
 }
 
+// Returns, by process id, PostgreSQL's type of the row or table lock for which a session waits.
+std::map<int64_t, std::string_view> FindLockWaits(const rpc::WaitGraph& graph) {
+  std::map<int64_t, std::string_view> lock_types;
+  for (const rpc::WaitGraph::Edge& edge : graph.edges()) {
+    lock_types[edge.source()] = edge.target() > INT32_MAX ? "relation" : "transactionid";
+  }
+  return lock_types;
+}
+
+// `lock_type` is empty unless the backend waits for a lock.
 void AddActivityRow(const SessionContext& session, const std::string& coordinator_name,
-                    const Description& backend, RowBuilder& rows) {
+                    const Description& backend, std::string_view lock_type, RowBuilder& rows) {
   const catalog::Role* role = session.catalog->FindRole(backend.role_id());
   const bool is_visible =
       session.catalog->HasPrivilegesOfRole(session.role_id(), backend.role_id());
   const Description& details = is_visible ? backend : Description::default_instance();
   const bool is_idle = details.state() != Description::ACTIVE;
+  const bool is_blocked = is_visible && !is_idle && !lock_type.empty();
   const size_t separator = details.client_address().rfind(':');
   std::string host = details.client_address().substr(0, separator);
   std::erase_if(host, [](char byte) { return byte == '[' || byte == ']'; });
@@ -45,8 +57,10 @@ void AddActivityRow(const SessionContext& session, const std::string& coordinato
             role != nullptr ? Cell(role->name()) : Cell(nullptr), backend.application_name(),
             KeepIfNotEmpty(host), KeepIf(has_port, port), MakeTimeCell(details.backend_start_us()),
             MakeTimeCell(details.transaction_start_us()), MakeTimeCell(details.query_start_us()),
-            MakeTimeCell(details.state_change_us()), KeepIf(is_idle, "Client"),
-            KeepIf(is_idle, "ClientRead"), KeepIf(is_visible, kStateNames[details.state()]),
+            MakeTimeCell(details.state_change_us()),
+            is_blocked ? Cell("Lock") : KeepIf(is_idle, "Client"),
+            is_blocked ? Cell(lock_type) : KeepIf(is_idle, "ClientRead"),
+            KeepIf(is_visible, kStateNames[details.state()]),
             is_visible ? Cell(details.query()) : Cell("<insufficient privilege>"),
             KeepIf(is_visible, "client backend"), coordinator_name});
 }
@@ -105,11 +119,38 @@ Task<Result<RowBatch>> ReadActivity(SessionContext& session) {
   RowBuilder rows(*FindSystemRelation(kActivityRelationOid));
   for (const SessionDirectory::Answer& answer : answers) {
     if (!answer.status.ok()) session.SendWarning(kWarningCode, DescribeFailure(answer));
+    auto lock_types = FindLockWaits(answer.response.wait_graph());
+    for (const auto& lock : session.context.snapshot()->locks) {
+      if (lock->mode == metadata::LOCK_ADVISORY && lock->grant_index == 0) {
+        lock_types[lock->advisory.process_id()] = "advisory";
+      }
+    }
     for (const Description& backend : answer.response.sessions()) {
-      AddActivityRow(session, answer.coordinator_name, backend, rows);
+      AddActivityRow(session, answer.coordinator_name, backend, lock_types[backend.backend_pid()],
+                     rows);
     }
   }
   co_return rows.TakeRows();
+}
+
+Task<Status> AppendLockWaits(SessionContext& session, RowBatch& locks) {
+  const rpc::SessionRequest request;
+  CO_ASSIGN_OR_RETURN(const auto answers, co_await SendRequest(session, request));
+  RowBuilder rows(*FindSystemRelation(kLocksRelationOid));
+  for (const SessionDirectory::Answer& answer : answers) {
+    if (!answer.status.ok()) session.SendWarning(kWarningCode, DescribeFailure(answer));
+    auto lock_types = FindLockWaits(answer.response.wait_graph());
+    for (const Description& backend : answer.response.sessions()) {
+      const std::string_view type = lock_types[backend.backend_pid()];
+      if (type.empty()) continue;
+      rows.Add({type, nullptr, nullptr, nullptr, backend.backend_pid(),
+                KeepIf(type == "transactionid", "ShareLock"), false});
+    }
+  }
+  const RowBatch waits = rows.TakeRows();
+  locks.rows += waits.rows;
+  locks.row_count += waits.row_count;
+  co_return Status();
 }
 
 Task<Result<Value>> SignalBackend(SessionContext& session,

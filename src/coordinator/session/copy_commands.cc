@@ -199,6 +199,7 @@ Task<Result<uint64_t>> CopyToClient(SessionContext& session, const CompiledState
   CO_ASSIGN_OR_RETURN(const uint64_t row_count,
                       co_await session.executor.Execute(statement.plan(), statement.catalog_version,
                                                         no_parameters, sender));
+  session.portals.RecordChanges(statement.plan(), no_parameters, row_count);
   CO_RETURN_IF_ERROR(sender.Finish());
   co_return row_count;
 }

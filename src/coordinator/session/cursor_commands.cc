@@ -85,6 +85,9 @@ Task<Result<std::shared_ptr<PendingRows>>> SpoolQuery(SessionContext& session,
 void SuspendPortal(SessionContext& session, const sql::Plan& plan,
                    std::shared_ptr<PendingRows> rows, Portal& portal) {
   portal.state = Portal::State::kSuspended;
+  if (!plan.locked_scans.empty()) {
+    rows->locked_rows = std::make_unique<LockedRowTracker>(plan, session.memory);
+  }
   portal.pending_rows = std::move(rows);
   portal.start_settings = plan.setting_names.empty() ? nullptr : session.settings.CreateSavepoint();
   portal.setting_names = plan.setting_names;
@@ -112,6 +115,9 @@ Task<Result<uint64_t>> FetchRows(SessionContext& session, const Portal& portal,
   while (rows->calls != nullptr && row_count < max_row_count) {
     CO_RETURN_IF_ERROR(cancellation.reason());
     const std::shared_ptr<DeferredCalls> calls = rows->calls;
+    if (rows->locked_rows != nullptr && calls->input != nullptr && calls->input->HasUnreadRows()) {
+      CO_RETURN_IF_ERROR(rows->locked_rows->CheckUnchanged());
+    }
     const std::shared_ptr<PendingRows> output =
         calls->IsPerRow() ? std::make_shared<PendingRows>(session.context, rows->columns) : rows;
     const Result<bool> has_more_input =
@@ -120,13 +126,11 @@ Task<Result<uint64_t>> FetchRows(SessionContext& session, const Portal& portal,
     if (status.ok() && output->spool.row_count() > max_row_count) {
       status = CheckPartialFetch(calls->plan.calls);
     }
-    if (!status.ok() || !*has_more_input) rows->calls = nullptr;
     if (!status.ok()) {
-      // After ROLLBACK TO, a fetch would otherwise skip the rows of these calls.
-      rows->next_batch_index = rows->spool.GetBatchCount();
-      rows->error = MakeError(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run");
+      rows->Invalidate();
       co_return status;
     }
+    if (!*has_more_input) rows->calls = nullptr;
     if (output == rows) break;
     CO_ASSIGN_OR_RETURN(const uint64_t count, co_await writer.SendPendingRows(
                                                   output, kNoRowLimit, skips_rows, cancellation));
@@ -164,6 +168,7 @@ Task<Result<CommandTag>> ExecuteDeclareCursor(SessionContext& session,
       session.portals.Open(declaration.portalname(), session.transaction.savepoint_count()));
   SuspendPortal(session, statement.plan(), std::move(rows), *cursor);
   cursor->is_holdable = is_holdable;
+  cursor->tables = statement.plan().tables;
   co_return CommandTag{"DECLARE CURSOR"};
 }
 

@@ -22,6 +22,19 @@ Status AppendConstants(RowBatchView rows, sql::RowSource& destination) {
   return {};
 }
 
+// The transaction may have changed since the cursor was opened.
+Status CheckSequences(const SessionContext& session, const sql::Plan& plan) {
+  for (const sql::Step& step : plan.steps) {
+    if (step.route != sql::Route::kNextSequenceValue) continue;
+    if (session.executor.GetCatalog()->FindSequence(step.sequence_id) == nullptr) {
+      return MakeError(sqlstate::kUndefinedTable, "sequence with OID {} does not exist",
+                       step.sequence_id);
+    }
+    RETURN_IF_ERROR(session.CheckWritable("nextval()"));
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Result<bool>> DeferredCalls::Run(SessionContext& session, uint64_t max_input_count,
@@ -45,8 +58,9 @@ Task<Result<bool>> DeferredCalls::Run(SessionContext& session, uint64_t max_inpu
     } while (!IsPerRow() && rows.row_count > 0);
     if (IsPerRow() && rows.row_count == 0) co_return false;
   }
-  // The steps do not depend on the catalog.
+  // The steps depend on no other part of the catalog than their sequences.
   for (int attempt = 1; attempt <= kMaxCompilationAttemptCount; ++attempt) {
+    CO_RETURN_IF_ERROR(CheckSequences(session, calls));
     const Result<uint64_t> row_count = co_await session.executor.Execute(
         calls, session.executor.GetCatalogVersion(), parameters, output);
     if (row_count.status().HasCode(kCatalogChanged)) continue;

@@ -92,6 +92,7 @@ Task<Result<CommandTag>> ExecuteExplainAnalyze(SessionContext& session,
   CO_ASSIGN_OR_RETURN(const uint64_t row_count,
                       co_await session.executor.Execute(analysis.plan, statement.catalog_version,
                                                         parameters, profiler));
+  session.portals.RecordChanges(analysis.plan, parameters, row_count);
   const RowBatch report = profiler.MakeReport(row_count);
   CO_RETURN_IF_ERROR(writer.Start(statement.plan().result_columns));
   const Status status = writer.AppendRows(report.view());

@@ -122,6 +122,26 @@ void PortalTable::Close(std::string_view name) {
   }
 }
 
+bool PortalTable::HasCursorOn(TableId table_id) const {
+  return std::ranges::any_of(named_, [table_id](const auto& entry) {
+    return !entry.second->is_held &&
+           std::ranges::count(entry.second->tables, table_id, &sql::TableAccess::table_id) > 0;
+  });
+}
+
+void PortalTable::RecordChanges(const sql::Plan& plan, std::span<const types::Value> parameters,
+                                uint64_t row_count) {
+  for (const sql::RowChange& change : plan.row_changes) {
+    if (change.is_counted && row_count == 0) continue;
+    const auto record = [&](const Portal& portal) {
+      if (portal.pending_rows == nullptr || portal.pending_rows->locked_rows == nullptr) return;
+      portal.pending_rows->locked_rows->RecordChange(change, parameters);
+    };
+    record(*unnamed_);
+    for (const auto& [name, portal] : named_) record(*portal);
+  }
+}
+
 template <typename Predicate>
 void PortalTable::CloseIf(Predicate predicate) {
   if (predicate(*unnamed_)) MarkClosed(*unnamed_);

@@ -45,7 +45,8 @@ struct Portal {
   SessionMemory::Charge charge;               // Without its rows.
   // The settings under which `pending_rows` were computed. Null if they depend on none.
   Settings::Savepoint start_settings;
-  std::set<std::string> setting_names;  // Of the plan.
+  std::set<std::string> setting_names;   // Of the plan.
+  std::vector<sql::TableAccess> tables;  // Of a cursor.
   // The number of savepoints at creation, less those released since.
   size_t savepoint_count = 0;
   bool is_holdable = false;
@@ -81,6 +82,11 @@ class PortalTable {
   void CloseAll();
   void AddToWorkingSet(WorkingSet& set) const;
   bool has_named_portals() const { return !named_.empty(); }
+  // Whether a cursor of the open transaction reads the table.
+  bool HasCursorOn(TableId table_id) const;
+  // Call it after `plan` has run. `row_count` is the count in its command tag.
+  void RecordChanges(const sql::Plan& plan, std::span<const types::Value> parameters,
+                     uint64_t row_count);
 
   void EndTransaction(bool is_committed);
   // For the savepoint with the 0-based `index`.

@@ -35,6 +35,13 @@ Task<Result<RowBatchView>> PendingRows::Take(uint64_t max_row_count) {
   co_return TakeRows(std::min(unread.row_count, max_row_count), unread);
 }
 
+void PendingRows::Invalidate() {
+  calls = nullptr;
+  unread = {};
+  next_batch_index = spool.GetBatchCount();
+  error = MakeError(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run");
+}
+
 void DescribeColumns(std::span<const sql::ResultColumn> columns, pgwire::FormatCodes formats,
                      std::string& output) {
   absl::InlinedVector<pgwire::FieldDescription, 16> fields;
@@ -129,6 +136,11 @@ Task<Result<uint64_t>> ResultWriter::SendPendingRows(std::shared_ptr<PendingRows
     CO_ASSIGN_OR_RETURN(const RowBatchView taken,
                         co_await rows->Take(max_row_count - moved_row_count));
     if (taken.row_count == 0) break;
+    if (const Status status = rows->locked_rows ? rows->locked_rows->CheckRows(taken) : Status();
+        !status.ok()) {
+      rows->Invalidate();
+      co_return status;
+    }
     moved_row_count += taken.row_count;
     if (skips_rows) continue;
     CO_RETURN_IF_ERROR(AppendRows(taken));

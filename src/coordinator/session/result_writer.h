@@ -10,6 +10,7 @@
 #include "coordinator/execution/row_sink.h"
 #include "coordinator/execution/row_spool.h"
 #include "coordinator/session/client_stream.h"
+#include "coordinator/session/locked_row_tracker.h"
 #include "coordinator/session/session_memory.h"
 #include "pgwire/client_messages.h"
 #include "sql/plan.h"
@@ -41,6 +42,8 @@ struct PendingRows {
   // Removes up to `max_row_count` rows of one batch, which are valid until the next call. Returns
   // none, or `error`, after the last row.
   Task<Result<RowBatchView>> Take(uint64_t max_row_count);
+  // Makes later fetches fail. After ROLLBACK TO, they would skip the rows of a failed one.
+  void Invalidate();
 
   std::vector<sql::ResultColumn> columns;
   RowSpool spool;
@@ -50,6 +53,7 @@ struct PendingRows {
   Status error;         // The result of fetching beyond these rows.
   // If set, `spool` is empty, and the rows are computed when they are fetched.
   std::shared_ptr<DeferredCalls> calls;
+  std::unique_ptr<LockedRowTracker> locked_rows;  // Set if the query has FOR UPDATE.
   SessionMemory::Charge charge;
 };
 

@@ -119,13 +119,17 @@ Task<> SessionDirectory::ServeChannel(EventLoop& loop, std::unique_ptr<rpc::Chan
 Task<rpc::SessionResponse> SessionDirectory::ApplyLocally(EventLoop& loop,
                                                           rpc::SessionRequest request) {
   rpc::SessionResponse response;
-  if (request.action() == rpc::SessionRequest::LIST_WAITS) {
+  const bool lists_only_waits = request.action() == rpc::SessionRequest::LIST_WAITS;
+  if (lists_only_waits ||
+      (request.action() == rpc::SessionRequest::DESCRIBE && !request.has_backend_pid())) {
+    rpc::SessionRequest wait_request;
+    wait_request.set_action(rpc::SessionRequest::LIST_WAITS);
     for (SessionGroup* group : server_.groups) {
-      const auto future = PostToGroup(loop, *group, request, {});
+      const auto future = PostToGroup(loop, *group, wait_request, {});
       const SessionGroup::RequestResult result = co_await future;
       response.MergeFrom(result.response);
     }
-    co_return response;
+    if (lists_only_waits) co_return response;
   }
   std::vector<int32_t> process_ids(1, request.backend_pid() % ProcessTable::kProcessIdLimit);
   if (!request.has_backend_pid()) process_ids = server_.processes.ListProcessIds();

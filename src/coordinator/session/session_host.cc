@@ -55,7 +55,12 @@ Task<Result<RowBatch>> SessionHost::ReadSystemRelation(uint32_t relation_id) {
     co_return sql::MakeUnsupportedError(
         "reading a sequence as a table in a transaction that has created or restarted one");
   }
-  co_return co_await ReadSystemRows(relation_id, GetSystemContext(), session_.context);
+  Result<RowBatch> rows =
+      co_await ReadSystemRows(relation_id, GetSystemContext(), session_.context);
+  if (rows.ok() && relation_id == kLocksRelationOid) {
+    CO_RETURN_IF_ERROR(co_await AppendLockWaits(session_, *rows));
+  }
+  co_return rows;
 }
 
 Result<Value> SessionHost::Call(std::string_view name, std::span<const ValueView> arguments) {

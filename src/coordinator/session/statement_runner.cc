@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/execution/queued_checks.h"
 #include "coordinator/session/copy_commands.h"
 #include "coordinator/session/cursor_commands.h"
 #include "coordinator/session/explain_analyze.h"
@@ -31,6 +32,7 @@ Task<Result<CommandTag>> RunPlan(SessionContext& session, const CompiledStatemen
   if (!row_count.ok() && !row_count.status().HasCode(kRowLimitReached)) {
     co_return row_count.status();
   }
+  if (row_count.ok()) session.portals.RecordChanges(plan, parameters, *row_count);
   writer.Finish();
   co_return MakePlanTag(plan.command, row_count.ok() ? *row_count : writer.row_count());
 }
@@ -38,6 +40,14 @@ Task<Result<CommandTag>> RunPlan(SessionContext& session, const CompiledStatemen
 Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatement& statement) {
   if (!statement.node->has_vacuum_stmt()) {
     CO_RETURN_IF_ERROR(session.CheckWritable(sql::GetDdlCommandTag(*statement.node)));
+  }
+  for (const auto& [name, command] : ListAlteredTables(*statement.node)) {
+    const catalog::Table* table = session.catalog->FindTable(name);
+    if (table == nullptr || !session.portals.HasCursorOn(table->id())) continue;
+    co_return MakeError(
+        sqlstate::kObjectInUse,
+        "cannot {} \"{}\" because it is being used by active queries in this session", command,
+        name);
   }
   session.transaction.MarkQueryRun();
   CO_ASSIGN_OR_RETURN(DdlResult result,

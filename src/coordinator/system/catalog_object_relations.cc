@@ -79,10 +79,8 @@ void ReadClasses(const SystemContext& context, RowBuilder& rows) {
               MakeOptionArray(view.query().is_security_invoker() ? "security_invoker=true" : "")});
   }
   for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
-    const Table* owner = context.catalog.FindTable(sequence.owner_table_id());
-    const bool is_unlogged = sequence.is_unlogged() || (owner != nullptr && owner->is_unlogged());
     rows.Add({sequence.id(), sequence.name(), kPublicSchema.oid, sequence.access().owner_role_id(),
-              0, false, is_unlogged ? "u" : "p", "S", 3, 0, false, false, "n",
+              0, false, sequence.is_unlogged() ? "u" : "p", "S", 3, 0, false, false, "n",
               FormatAccessList(context.catalog, sequence.access(), "s"), nullptr});
   }
 }

@@ -108,9 +108,10 @@ void ReadAdvisoryLocks(const SystemContext&, const metadata::Snapshot& snapshot,
   for (const auto& lock : snapshot.locks) {
     if (lock->mode != metadata::LOCK_ADVISORY) continue;
     const metadata::AdvisoryLock& advisory = lock->advisory;
-    rows.Add({static_cast<uint32_t>(advisory.key() >> 32), static_cast<uint32_t>(advisory.key()),
-              advisory.is_key_pair() ? 2 : 1, advisory.process_id(),
-              advisory.is_shared() ? "ShareLock" : "ExclusiveLock", lock->grant_index != 0});
+    rows.Add({"advisory", static_cast<uint32_t>(advisory.key() >> 32),
+              static_cast<uint32_t>(advisory.key()), advisory.is_key_pair() ? 2 : 1,
+              advisory.process_id(), advisory.is_shared() ? "ShareLock" : "ExclusiveLock",
+              lock->grant_index != 0});
   }
 }
 
@@ -158,8 +159,8 @@ constexpr RelationDefinition kRelations[] = {
      "query_id int8=null, query text, backend_type text, coordinator_name text"},
     {1261, "pg_auth_members", "roleid oid, member oid, grantor oid=10, admin_option bool=f",
      ReadMemberships},
-    {12073, "pg_locks",
-     "locktype text=advisory, database oid=5, relation oid=null, page int4=null, tuple int2=null, "
+    {kLocksRelationOid, "pg_locks",
+     "locktype text, database oid=5, relation oid=null, page int4=null, tuple int2=null, "
      "virtualxid text=null, transactionid xid=null, classid oid, objid oid, objsubid int2, "
      "pid int4, mode text, granted bool, fastpath bool=f",
      nullptr, nullptr, ReadAdvisoryLocks},

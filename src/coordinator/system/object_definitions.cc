@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/system/object_names.h"
+#include "coordinator/system/pretty_expression.h"
 #include "coordinator/system/setting_definitions.h"
 #include "sql/lexer.h"
 #include "sql/view_query.h"
@@ -86,48 +87,6 @@ std::string FormatConstants(std::string_view source, types::IntervalStyle style)
   return text.append(source.substr(copied_size));
 }
 
-// The parts of an expression between AND or OR, outside parentheses and CASE.
-struct Operands {
-  std::vector<std::string_view> texts;
-  std::string_view separator;     // Empty if there is one part.
-  bool is_parenthesized = false;  // One pair of parentheses encloses all of the expression.
-};
-
-Operands SplitOperands(std::string_view source) {
-  Operands operands{.is_parenthesized = source.starts_with('(') && source.ends_with(')')};
-  size_t start = 0;
-  int depth = 0;
-  sql::Lexer lexer(source);
-  for (sql::Token token = lexer.ReadToken(); token.kind != sql::Token::Kind::kEnd;
-       token = lexer.ReadToken()) {
-    depth += int{token.IsSymbol('(') || token.text == "CASE"} -
-             int{token.IsSymbol(')') || token.text == "END"};
-    if (depth > 0) continue;
-    if (token.offset + 1 < source.size()) operands.is_parenthesized = false;
-    if (token.text != "AND" && token.text != "OR") continue;
-    operands.texts.push_back(source.substr(start, token.offset - 1 - start));
-    operands.separator = token.text;
-    start = token.offset + token.text.size() + 1;
-  }
-  operands.texts.push_back(source.substr(start));
-  return operands;
-}
-
-// `outer_separator` is AND or OR if `source` is an operand of that.
-std::string RemoveParentheses(std::string_view source, std::string_view outer_separator) {
-  if (!SplitOperands(source).is_parenthesized) return std::string(source);
-  const Operands operands = SplitOperands(source.substr(1, source.size() - 2));
-  if (operands.separator.empty()) return std::string(operands.texts[0]);
-  std::vector<std::string> texts;
-  texts.reserve(operands.texts.size());
-  for (const std::string_view text : operands.texts) {
-    texts.push_back(RemoveParentheses(text, operands.separator));
-  }
-  const std::string text =
-      fmt::format("{}", fmt::join(texts, fmt::format(" {} ", operands.separator)));
-  return operands.separator == "OR" && outer_separator == "AND" ? "(" + text + ")" : text;
-}
-
 }  // namespace
 
 types::Oid GetCollationOid(types::Oid type) {
@@ -171,7 +130,7 @@ std::string FormatExpression(const SystemContext& context, std::string_view sour
                              bool is_pretty) {
   const std::string text =
       FormatConstants(source, *ParseIntervalStyle(*context.settings.GetSetting("IntervalStyle")));
-  return is_pretty ? RemoveParentheses(text, "") : text;
+  return is_pretty ? RemoveParentheses(text) : text;
 }
 
 std::string FormatIndexKey(const SystemContext& context, const catalog::Table& table,

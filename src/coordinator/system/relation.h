@@ -34,6 +34,8 @@ inline constexpr Schema kSchemas[] = {kCatalogSchema, kPublicSchema, kInformatio
 
 // Of pg_stat_activity, whose rows the session collects.
 inline constexpr types::Oid kActivityRelationOid = 12222;
+// Of pg_locks, to whose advisory locks the session adds the other waits.
+inline constexpr types::Oid kLocksRelationOid = 12073;
 
 inline constexpr types::Oid kClassOid = 1259;
 inline constexpr types::Oid kConstraintOid = 2606;

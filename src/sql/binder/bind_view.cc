@@ -53,6 +53,7 @@ Result<ScopeItem> Binder::BindView(const catalog::Table& view) {
       .columns = std::move(query->outputs), .relation = query->relation, .definition = &view};
   for (int i = 0; i < view.columns_size(); ++i) {
     item.columns[i].name = item.field_names.emplace_back(view.columns(i).name());
+    context_->SetViewColumn(item.columns[i].value->id, view.id(), view.columns(i).id());
   }
   return item;
 }

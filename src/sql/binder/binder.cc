@@ -151,6 +151,7 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   RETURN_IF_ERROR(CheckSequenceCallOrder());
   RETURN_IF_ERROR(setting_order_.Check(*context_));
   if (statement.write != nullptr) statement.write->write->is_counted = true;
+  context_->ClearSubqueries();
   RETURN_IF_ERROR(HideWriteOrder(*options_.catalog, statement, context_));
   return statement;
 }

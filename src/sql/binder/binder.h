@@ -118,6 +118,9 @@ class Binder {
   Result<ExpressionPtr> BindSystemExpression(std::string_view text,
                                              const ExpressionList& arguments);
 
+  // equal_subqueries.cc
+  Result<ExpressionPtr> BindComparableSubquery(const pg_query::SubLink& node, const Clause& clause);
+
   // bind_coercion.cc
   // Requires that the cast exists. A `type` without a modifier keeps the value's modifier.
   Result<ExpressionPtr> Coerce(ExpressionPtr value, types::Type type,

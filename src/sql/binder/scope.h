@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -64,6 +65,7 @@ struct Scope {
   std::vector<Definition> windows;
   std::vector<Definition> set_calls;
   std::vector<StepCall> step_calls;
+  std::map<std::string, ExpressionPtr> subqueries;  // The first of each syntax.
   // The expression that is being bound is evaluated only where all of these are true.
   ExpressionList branch_conditions;
 };

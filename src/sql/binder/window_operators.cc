@@ -80,6 +80,7 @@ bool HaveSameOrdering(const Expression& left, const Expression& right, Statement
 }
 
 // Returns definitions for the volatile keys of `calls`, and makes the calls and `values` read them.
+// Keys with a subquery count too, because SQLite takes no two of those for equal.
 std::vector<Definition> ExtractVolatileKeys(std::vector<Definition>* calls,
                                             const std::vector<ExpressionPtr*>& values,
                                             StatementContext* context) {
@@ -94,7 +95,8 @@ std::vector<Definition> ExtractVolatileKeys(std::vector<Definition>* calls,
   for (Definition& call : *calls) {
     ExpressionList arguments = call.expression->arguments;
     for (size_t i = call.expression->clauses.GetPartitionIndex(); i < arguments.size(); ++i) {
-      if (!IsVolatile(*arguments[i]) || replace_by_key(&arguments[i])) continue;
+      if (!IsVolatile(*arguments[i]) && !ContainsSubquery(*arguments[i])) continue;
+      if (replace_by_key(&arguments[i])) continue;
       arguments[i] = context->MakeReference(context->AddDefinition(arguments[i], &keys));
     }
     call.expression = ReplaceArguments(call.expression, std::move(arguments));

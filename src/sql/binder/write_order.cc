@@ -11,18 +11,6 @@ namespace {
 using Kind = Relation::Kind;
 using TableSet = std::set<const catalog::Table*>;
 
-// Whether `write` may change one of these columns in an existing row.
-bool AssignsAny(const Relation& write, ddl::ColumnIdSpan column_ids) {
-  const WriteAction& action = *write.write;
-  return std::ranges::any_of(column_ids, [&](catalog::ColumnId column_id) {
-    if (!action.conflict) {
-      return action.command == Command::kUpdate && action.values.contains(column_id);
-    }
-    return std::ranges::any_of(action.conflict->assignments,
-                               [&](const auto& item) { return item.first == column_id; });
-  });
-}
-
 bool ChangesRows(catalog::ReferentialAction action) {
   return action == catalog::ACTION_CASCADE || action == catalog::ACTION_SET_NULL;
 }
@@ -129,6 +117,17 @@ Status PostponeChecks(const catalog::Catalog& catalog, const WriteEffect& earlie
 
 }  // namespace
 
+bool AssignsAny(const Relation& write, std::span<const catalog::ColumnId> column_ids) {
+  const WriteAction& action = *write.write;
+  return std::ranges::any_of(column_ids, [&](catalog::ColumnId column_id) {
+    if (!action.conflict) {
+      return action.command == Command::kUpdate && action.values.contains(column_id);
+    }
+    return std::ranges::any_of(action.conflict->assignments,
+                               [&](const auto& item) { return item.first == column_id; });
+  });
+}
+
 Status HideWriteOrder(const catalog::Catalog& catalog, const BoundStatement& statement,
                       StatementContext* context) {
   std::vector<RelationPtr> writes = statement.modifying_tables;
@@ -142,6 +141,9 @@ Status HideWriteOrder(const catalog::Catalog& catalog, const BoundStatement& sta
   for (const RelationPtr& write : writes) {
     WriteEffect effect{write};
     AddCascadeTargets(catalog, *write->table, write.get(), &effect.cascade_targets);
+    std::vector<const catalog::Table*>& targets = write->write->cascade_targets;
+    targets.assign(effect.cascade_targets.begin(), effect.cascade_targets.end());
+    std::ranges::sort(targets, {}, &catalog::Table::id);
     MarkEarlyReads(effect, relations);
     for (const WriteEffect& earlier : effects) {
       RETURN_IF_ERROR(RefuseOverlap(earlier, effect));

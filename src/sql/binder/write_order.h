@@ -4,6 +4,9 @@
 
 namespace kintsugi::sql {
 
+// Whether `write` may change one of these columns in an existing row.
+bool AssignsAny(const Relation& write, std::span<const catalog::ColumnId> column_ids);
+
 // All parts of a PostgreSQL statement see the tables as they were at its start, and foreign keys
 // are checked and acted on at its end. A step, however, sees the writes and referential actions of
 // earlier steps, and checks its own foreign keys.

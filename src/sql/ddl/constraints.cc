@@ -108,6 +108,10 @@ Status AddForeignKey(Editor& editor, catalog::Table* table,
   RETURN_IF_ERROR(CheckConstraintNameIsFree(*table, constraint.name()));
   ASSIGN_OR_RETURN(const catalog::Table* referenced_table,
                    editor.ResolveTable(definition.pktable()));
+  if (referenced_table->is_unlogged() && !table->is_unlogged()) {
+    return MakeError(sqlstate::kInvalidTableDefinition,
+                     "constraints on permanent tables may reference only permanent tables");
+  }
   RETURN_IF_ERROR(
       ResolveForeignKeyColumns(*table, definition.fk_attrs(), constraint.mutable_column_ids()));
   RETURN_IF_ERROR(ResolveReferencedKey(*referenced_table, definition.pk_attrs(), &constraint));

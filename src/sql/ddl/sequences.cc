@@ -221,6 +221,7 @@ Result<catalog::Sequence*> CreateOwnedSequence(Editor& editor, const catalog::Ta
       AddSequence(editor, name, column.type_oid(), table.access().owner_role_id());
   RETURN_IF_ERROR(ApplyOptions(editor, options, true, sequence));
   sequence->set_owner_table_id(table.id());
+  sequence->set_is_unlogged(table.is_unlogged());
   sequence->set_owner_column_id(column.id());
   return sequence;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/ddl/index_plan.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/unique_violation.h"
 #include "sql/generator/sql_generator.h"
@@ -63,6 +64,19 @@ std::string RenderTypedKey(const catalog::Table& table) {
   return fmt::format("{}, {}", column.type_oid(), catalog::GetPhysicalColumnName(column.id()));
 }
 
+// SQLite computes each index's key as it checks that index, and starts with the conflict targets.
+// This clause makes it skip a duplicate before the expression of another index can fail on it.
+std::string RenderEarlyConflict(const catalog::Table& table) {
+  if (std::ranges::none_of(table.indexes(), ddl::HasExpressions)) return "";
+  for (const catalog::Index& index : table.indexes()) {
+    if (!index.is_unique() || ddl::HasExpressions(index)) continue;
+    std::vector<std::string> keys;
+    for (const catalog::IndexKey& key : index.keys()) keys.push_back(RenderIndexKey(key));
+    return fmt::format(" ON CONFLICT ({}) DO NOTHING", fmt::join(keys, ", "));
+  }
+  return "";
+}
+
 }  // namespace
 
 std::string RenderSkippedCount(const catalog::Table& table) {
@@ -87,6 +101,7 @@ std::string SqlGenerator::RenderConflictClause(const Relation& write) {
                            ddl::RenderRaise(MakeUniqueViolation(table, *index)));
   }
   if (conflict.assignments.empty()) {
+    if (conflict.keys.empty()) sql = RenderEarlyConflict(table) + sql;
     if (failures.empty()) return sql + " DO NOTHING";
     return fmt::format("{0} DO UPDATE SET {1} = {1} WHERE CASE{2} END", sql,
                        GetPhysicalName(table, 0), failures);

@@ -22,6 +22,8 @@ class StepBuilder {
   Status AddSteps(const Relation& relation);
   // Adds steps of which the last returns `columns`.
   Status AddResult(const Relation& relation, const std::vector<VariableId>& columns);
+  // Adds no step for a constant or a parameter.
+  Result<ValueSource> GetValueSource(const ExpressionPtr& value);
 
   // The constants of a statement template that the plan takes as its parameters.
   const ExpressionList& template_parameters() const { return template_parameters_; }
@@ -33,7 +35,6 @@ class StepBuilder {
     std::vector<VariableId> columns;
   };
 
-  Result<ValueSource> GetValueSource(const ExpressionPtr& value);
   // Adds steps that evaluate expressions of no variables into one row. Returns its first column.
   Result<ValueSource> AddEvaluation(const ExpressionList& values);
   // Evaluates the computed keys in one step, where GetValueSource() would add a step for each.

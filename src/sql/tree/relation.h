@@ -90,6 +90,8 @@ struct WriteAction {
   std::string sql_prefix;     // Names the foreign keys whose checks it postpones.
   // Queries that check, after the last write, the foreign keys that earlier writes postponed.
   std::vector<RelationPtr> final_checks;
+  // The tables that its referential actions may change, by id.
+  std::vector<const catalog::Table*> cascade_targets;
 
   // Set by the planner. Unless rows of the source are split over the shards by
   // `partition_variable`, the write runs with its whole source at `location`.

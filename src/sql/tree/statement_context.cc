@@ -25,9 +25,24 @@ const types::Value& StatementContext::ReadConstant(const Expression& constant) {
   return constant.value;
 }
 
+bool StatementContext::MatchSubqueries(const Expression& left, const Expression& right) {
+  if (!subqueries_.contains(&left) || !subqueries_.contains(&right)) return false;
+  const SubquerySyntax& left_syntax = subqueries_.at(&left).second;
+  const SubquerySyntax& right_syntax = subqueries_.at(&right).second;
+  if (left_syntax.first != right_syntax.first ||
+      left_syntax.literal_indexes.size() != right_syntax.literal_indexes.size() ||
+      GetFreeVariables(left) != GetFreeVariables(right)) {
+    return false;
+  }
+  for (size_t i = 0; i < left_syntax.literal_indexes.size(); ++i) {
+    equal_literals_.emplace(left_syntax.literal_indexes[i], right_syntax.literal_indexes[i]);
+  }
+  return true;
+}
+
 bool StatementContext::Match(const Expression& left, const Expression& right,
-                             ConstantPairs* pairs) const {
-  if (&left == &right) return true;
+                             ConstantPairs* pairs) {
+  if (&left == &right || MatchSubqueries(left, right)) return true;
   if (left.kind != right.kind || left.type != right.type || left.id != right.id ||
       left.text != right.text || left.call.function != right.call.function ||
       left.clauses != right.clauses || left.relation != right.relation ||

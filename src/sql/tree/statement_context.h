@@ -20,6 +20,14 @@ struct Variable {
   TableId table_id = 0;
   uint32_t column_id = 0;
   std::optional<bool> has_c_collation;  // If absent, the collation is that of the type.
+  // The column of the outermost view that returns the variable, or zeros.
+  TableId view_id = 0;
+  uint32_t view_column_id = 0;
+};
+
+struct SubquerySyntax {
+  ExpressionPtr first;  // The first subquery of the same scope that has the same syntax.
+  std::vector<size_t> literal_indexes;  // Of a statement template, ascending.
 };
 
 // The state that all passes over one statement share.
@@ -33,6 +41,10 @@ class StatementContext {
   // Adds a variable whose collation derives from `inputs`.
   VariableId AddVariable(types::Type type, const ExpressionList& inputs);
   const Variable& GetVariable(VariableId id) const { return variables_[id]; }
+  void SetViewColumn(VariableId id, TableId view_id, uint32_t column_id) {
+    variables_[id].view_id = view_id;
+    variables_[id].view_column_id = column_id;
+  }
   ExpressionPtr MakeReference(VariableId id) const { return MakeVariable(id, variables_[id].type); }
   // Appends a definition of a new variable as `expression`, and returns the variable.
   VariableId AddDefinition(ExpressionPtr expression, std::vector<Definition>* definitions);
@@ -41,6 +53,12 @@ class StatementContext {
   // constraints. So a pass may branch on a constant's value only through these two functions.
   const types::Value& ReadConstant(const Expression& constant);
   bool AreEqual(const Expression& left, const Expression& right);
+
+  // Subqueries with the same syntax are equal until ClearSubqueries(), which must precede planning.
+  void AddSubquery(const ExpressionPtr& value, SubquerySyntax syntax) {
+    subqueries_[value.get()] = {value, std::move(syntax)};
+  }
+  void ClearSubqueries() { subqueries_.clear(); }
 
   // Records a conversion that can fail for other literals, even if the plan does not use it.
   void AddLiteralCheck(ExpressionPtr constant) { literal_checks_.push_back(std::move(constant)); }
@@ -53,10 +71,12 @@ class StatementContext {
   using ConstantPairs = std::vector<std::pair<const Expression*, const Expression*>>;
 
   // Whether the expressions are equal apart from the values of the constants in `*pairs`.
-  bool Match(const Expression& left, const Expression& right, ConstantPairs* pairs) const;
+  bool Match(const Expression& left, const Expression& right, ConstantPairs* pairs);
+  bool MatchSubqueries(const Expression& left, const Expression& right);
   void RequireEqualConstants(const Expression& left, const Expression& right);
 
   std::vector<Variable> variables_{1};  // No variable has id 0.
+  std::map<const Expression*, std::pair<ExpressionPtr, SubquerySyntax>> subqueries_;
   std::set<size_t> fixed_literals_;
   std::set<std::pair<size_t, size_t>> equal_literals_;
   ExpressionList literal_checks_;

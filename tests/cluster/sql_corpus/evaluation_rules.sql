@@ -491,3 +491,55 @@ BEGIN;
 DECLARE held CURSOR WITH HOLD FOR SELECT pg_try_advisory_lock(job_id) FROM jobs; -- refused
 ROLLBACK;
 DROP SEQUENCE counter;
+
+-- a repeated subquery matches in GROUP BY, DISTINCT, ORDER BY and windows
+CREATE TABLE owners (id int PRIMARY KEY, amount int);
+CREATE TABLE pets (id int PRIMARY KEY, owner_id int, age int);
+INSERT INTO owners SELECT n, n * 153 % 107 FROM generate_series(1, 60) n;
+INSERT INTO pets SELECT n, n % 50, n % 4 FROM generate_series(1, 90) n;
+SELECT (SELECT max(age) + 1 FROM pets WHERE owner_id = o.id), count(*) FROM owners o GROUP BY (SELECT max(age) + 1 FROM pets WHERE owner_id = o.id) ORDER BY 1;
+SELECT (SELECT max(age) + 2 FROM pets WHERE owner_id = o.id), count(*) FROM owners o GROUP BY (SELECT max(age) + 2 FROM pets WHERE owner_id = o.id) ORDER BY 1;
+SELECT (SELECT max(age) + 2 FROM pets WHERE owner_id = o.id), count(*) FROM owners o GROUP BY (SELECT max(age) + 3 FROM pets WHERE owner_id = o.id) ORDER BY 1; -- fails
+SELECT NOT EXISTS (SELECT FROM pets WHERE owner_id = o.id), count(*) FROM owners o GROUP BY EXISTS (SELECT FROM pets WHERE owner_id = o.id)
+  HAVING EXISTS (SELECT FROM pets WHERE owner_id = o.id);
+SELECT id IN (SELECT owner_id FROM pets), count(*) FROM owners GROUP BY id IN (SELECT owner_id FROM pets) ORDER BY 1;
+SELECT DISTINCT id, (SELECT max(age) FROM pets WHERE owner_id = o.id) FROM owners o ORDER BY (SELECT max(age) FROM pets WHERE owner_id = o.id), id;
+SELECT DISTINCT id % (SELECT max(age) FROM pets) FROM owners ORDER BY id % (SELECT max(age) FROM pets);
+SELECT DISTINCT ON ((SELECT max(age) FROM pets WHERE owner_id = o.id)) id FROM owners o ORDER BY (SELECT max(age) FROM pets WHERE owner_id = o.id), id;
+WITH x AS (SELECT id, lag(id) OVER w AS previous_id, rank() OVER (ORDER BY amount), lead(id) OVER w AS next_id
+  FROM owners o WINDOW w AS (ORDER BY (SELECT max(age) FROM pets WHERE owner_id = o.id)))
+  SELECT count(a.rank) FROM x a JOIN x b ON b.id = a.next_id WHERE b.previous_id IS DISTINCT FROM a.id;
+
+-- a cursor obeys later changes of its transaction, and keeps its tables in use
+CREATE TABLE jobs (id int PRIMARY KEY);
+CREATE SEQUENCE job_numbers;
+INSERT INTO jobs VALUES (1), (2);
+BEGIN;
+DECLARE pending CURSOR FOR SELECT nextval('job_numbers') FROM jobs;
+SET TRANSACTION READ ONLY;
+FETCH 1 pending; -- fails
+ROLLBACK;
+BEGIN;
+DECLARE pending CURSOR FOR SELECT id FROM jobs;
+SAVEPOINT opened;
+TRUNCATE jobs; -- fails
+ROLLBACK TO opened;
+CLOSE pending;
+ALTER TABLE jobs ADD note text;
+ROLLBACK;
+DROP SEQUENCE job_numbers;
+
+-- DO NOTHING computes no index expression for a row that it skips
+CREATE TABLE codes (id int PRIMARY KEY, code text, label text, UNIQUE (id, label));
+INSERT INTO codes VALUES (1, '1');
+CREATE INDEX ON codes ((code::int));
+INSERT INTO codes VALUES (1, 'x'), (2, '2') ON CONFLICT DO NOTHING RETURNING id;
+INSERT INTO codes VALUES (3, 'x') ON CONFLICT DO NOTHING; -- fails
+SELECT id FROM codes WHERE code::int = 2;
+
+-- only serial columns inherit UNLOGGED, and no permanent table references such a table
+CREATE UNLOGGED TABLE drafts (id serial PRIMARY KEY);
+CREATE SEQUENCE drafts_numbers OWNED BY drafts.id;
+SELECT relname, relpersistence FROM pg_class WHERE relname LIKE 'drafts%';
+CREATE TABLE IF NOT EXISTS notes (id int REFERENCES drafts); -- fails
+DROP TABLE drafts;

@@ -1,0 +1,87 @@
+#include "sql/index_zones.h"
+
+#include "sql/binder/write_order.h"
+#include "sql/table_expression.h"
+#include "sql/tree/table_layout.h"
+#include "types/context.h"
+
+namespace kintsugi::sql {
+namespace {
+
+// Returns the literal with which a new index would store the zone, or "" if it has no rules.
+std::string RenderZoneRules(const std::string& zone_name) {
+  const Result<types::TimeZone> zone = types::FindTimeZone(zone_name);
+  const std::string rules = zone.ok() ? zone->GetRules() : "";
+  return rules.empty() ? "" : types::RenderLiteral(types::ValueView::Blob(rules));
+}
+
+void AddExpressionZones(const catalog::Table& table, const catalog::Index& index,
+                        const catalog::Expression& expression, std::vector<IndexZone>* zones) {
+  // The length of x' and of the magic number in hexadecimal, with which all rules start.
+  constexpr size_t kRulesPrefixLength = 10;
+  if (expression.source().find("timezone") == std::string::npos) return;
+  TableExpressionOptions options{.kind = TableExpressionKind::kIndexExpression, .is_stored = true};
+  for (const catalog::Column& column : table.columns()) {
+    options.columns.push_back({column.id(), column.name(), GetColumnType(column)});
+  }
+  const Result<TableExpression> compiled = CompileTableExpression(expression.source(), options);
+  if (!compiled.ok()) return;
+  for (const std::string& zone_name : compiled->zone_names) {
+    const std::string rules = RenderZoneRules(zone_name);
+    // An abbreviation such as CET is a fixed offset, and an index of version 0.3 stores no rules.
+    if (!rules.empty() && compiled->sql.find(rules) != std::string::npos &&
+        expression.sql().find(rules.substr(0, kRulesPrefixLength)) != std::string::npos) {
+      zones->push_back({index.name(), zone_name, expression.sql()});
+    }
+  }
+}
+
+std::vector<catalog::ColumnId> ListReadColumns(const catalog::Index& index) {
+  const auto& predicate_ids = index.predicate().column_ids();
+  std::vector<catalog::ColumnId> ids(predicate_ids.begin(), predicate_ids.end());
+  for (const catalog::IndexKey& key : index.keys()) {
+    const auto& expression_ids = key.expression().column_ids();
+    ids.insert(ids.end(), expression_ids.begin(), expression_ids.end());
+    ids.push_back(key.column_id());
+  }
+  return ids;
+}
+
+// If `update` is not null, skips the indexes whose columns it does not assign.
+void AddTableZones(const catalog::Table& table, const Relation* update,
+                   std::vector<IndexZone>* zones) {
+  for (const catalog::Index& index : table.indexes()) {
+    if (!index.is_unique() || (update != nullptr && !AssignsAny(*update, ListReadColumns(index)))) {
+      continue;
+    }
+    AddExpressionZones(table, index, index.predicate(), zones);
+    for (const catalog::IndexKey& key : index.keys()) {
+      AddExpressionZones(table, index, key.expression(), zones);
+    }
+  }
+}
+
+}  // namespace
+
+void AddIndexZones(const Relation& write, std::vector<IndexZone>* zones) {
+  const WriteAction& action = *write.write;
+  if (action.command == Command::kDelete) return;
+  AddTableZones(*write.table, action.command == Command::kUpdate ? &write : nullptr, zones);
+  for (const catalog::Table* table : action.cascade_targets) AddTableZones(*table, nullptr, zones);
+}
+
+Status CheckIndexZones(const Plan& plan) {
+  for (const IndexZone& zone : plan.index_zones) {
+    if (zone.expression_sql.find(RenderZoneRules(zone.zone_name)) != std::string::npos) continue;
+    return Error{
+        .sqlstate = std::string(sqlstate::kObjectNotInPrerequisiteState),
+        .message = fmt::format("unique index \"{}\" was built with other rules of time zone \"{}\"",
+                               zone.index_name, zone.zone_name),
+        .hint =
+            "Retry when the primary coordinator has rebuilt it. That needs the same tzdata on "
+            "all nodes, and the deletion of any duplicates that the primary's log names."};
+  }
+  return {};
+}
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "common/status.h"
+#include "sql/plan.h"
+
+// An index stores the rules of its time zones. After an update of tzdata, a unique one would admit
+// rows that are duplicates under the new rules, and refuse others, until it is rebuilt.
+namespace kintsugi::sql {
+
+struct Relation;
+
+// Appends the zones of the unique indexes to which `write` may add entries.
+void AddIndexZones(const Relation& write, std::vector<IndexZone>* zones);
+
+// Fails with 55000 if this machine has other rules for one of plan.index_zones than its index.
+Status CheckIndexZones(const Plan& plan);
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,70 @@
+#include "sql/planner/row_changes.h"
+
+#include <algorithm>
+
+#include "catalog/catalog.h"
+#include "sql/planner/key_restriction.h"
+#include "sql/tree/table_layout.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+
+constexpr size_t kMaxValueCount = 10'000;
+
+const Relation* FindTargetFilter(const Relation& write) {
+  const std::vector<VariableId>& target_variables = write.write->target_variables;
+  for (const Relation* filter : ListRelations(write.children[0].get())) {
+    if (filter->kind != Kind::kFilter || filter->children[0]->kind != Kind::kTable) continue;
+    if (std::ranges::count(target_variables, filter->children[0]->variables[0]) > 0) return filter;
+  }
+  return nullptr;
+}
+
+bool IsKnownBeforeExecution(const ShardKey& key) {
+  return key.value->kind == Expression::Kind::kParameter ||
+         key.value->kind == Expression::Kind::kConstant;
+}
+
+}  // namespace
+
+std::vector<LockedScan> ListLockedScans(Relation* query, const std::vector<VariableId>& columns) {
+  std::vector<LockedScan> scans;
+  for (const Relation* scan : ListRelations(query)) {
+    if (scan->kind != Kind::kTable || !scan->is_locked) continue;
+    scans.push_back({.table_id = scan->table->id()});
+    for (int i = 0; i < scan->table->columns_size(); ++i) {
+      const auto column = std::ranges::find(columns, scan->variables[i]);
+      if (column == columns.end()) continue;
+      scans.back().result_indexes[scan->table->columns(i).id()] = column - columns.begin();
+    }
+  }
+  return scans;
+}
+
+std::map<uint32_t, std::vector<ShardKey>> FindChangedValues(const Relation& write) {
+  std::map<uint32_t, std::vector<ShardKey>> values;
+  const Relation* filter = FindTargetFilter(write);
+  if (filter == nullptr) return values;
+  VariableSet tested_variables;
+  for (const ExpressionPtr& condition : filter->conditions) {
+    tested_variables.merge(GetFreeVariables(*condition));
+  }
+  for (int i = 0; i < write.table->columns_size(); ++i) {
+    const VariableId variable = filter->children[0]->variables[i];
+    if (!tested_variables.contains(variable)) continue;
+    const catalog::Column& column = write.table->columns(i);
+    Location location{.kind = Location::Kind::kShards,
+                      .key_type = GetColumnType(column),
+                      .key_variables = {{variable, true}}};
+    RestrictKeys(*filter, &location);
+    if (!location.keys.empty() && location.keys.size() <= kMaxValueCount &&
+        std::ranges::all_of(location.keys, IsKnownBeforeExecution)) {
+      values[column.id()] = std::move(location.keys);
+    }
+  }
+  return values;
+}
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "sql/plan.h"
+#include "sql/tree/relation.h"
+
+// What a session needs to tell whether a write has changed a row that a locking cursor has yet to
+// return. These functions require that conditions are pushed down.
+namespace kintsugi::sql {
+
+// `columns` are the variables of the result of `query`.
+std::vector<LockedScan> ListLockedScans(Relation* query, const std::vector<VariableId>& columns);
+
+// Returns, by column id, constants and parameters of which each row that the UPDATE or DELETE
+// `write` changes has one.
+std::map<uint32_t, std::vector<ShardKey>> FindChangedValues(const Relation& write);
+
+}  // namespace kintsugi::sql

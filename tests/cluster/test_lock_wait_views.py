@@ -1,0 +1,27 @@
+"""pg_stat_activity and pg_locks show which sessions wait for locks."""
+
+import pytest
+
+from background_session import open_sessions
+from harness import wait_until
+
+
+@pytest.mark.parametrize("holding_statement, waiting_statement, lock_type", [
+    ("UPDATE items SET value = 1", "UPDATE items SET value = 2", "transactionid"),
+    ("UPDATE items SET value = 1", "BEGIN; SELECT FROM items FOR UPDATE; COMMIT", "transactionid"),
+    ("UPDATE items SET value = 1", "ALTER TABLE items ADD note text", "relation"),
+    ("SELECT pg_advisory_xact_lock(1)", "SELECT pg_advisory_xact_lock(1)", "advisory")])
+def test_waiting_session_is_shown(module_cluster, holding_statement, waiting_statement, lock_type):
+    module_cluster.query("DROP TABLE IF EXISTS items; CREATE TABLE items (value int)")
+    module_cluster.query("INSERT INTO items VALUES (0)")
+    with open_sessions(module_cluster, 2) as (holder, waiter):
+        [(pid,)] = waiter.execute("SELECT pg_backend_pid()")
+        query = ("SELECT pid, wait_event FROM pg_stat_activity WHERE wait_event_type = 'Lock' "
+                 "UNION ALL SELECT pid, locktype FROM pg_locks WHERE NOT granted")
+        holder.execute(f"BEGIN; {holding_statement}")
+        assert holder.execute(query) == []
+        statement = waiter.start_statement(waiting_statement)
+        wait_until(lambda: holder.execute(query) == [(pid, lock_type)] * 2, description="the wait")
+        holder.execute("COMMIT")
+        statement.result(30)
+        assert holder.execute(query) == []
