@@ -144,7 +144,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H14: nodes did not find a peer that was replaced at a new address](bug-stale-addresses.md)
 - [H15: two voters were chosen on one machine](bug-two-voters-on-one-machine.md)
 - [H16: a shard that cannot serve shows as available](bug-unserved-shard-shows-as-available.md)
-- [H17: One bad bit in a sole placement's index blocks its repair (open)](bug-damaged-page-blocks-repair.md)
+- [H17: One bad bit in a sole placement's index blocks its repair](bug-damaged-page-blocks-repair.md)
 - [H18: a load into very many shards deactivates healthy placements](bug-copy-into-many-shards-fails-over.md)
 - [H19: a dead coordinator and one unavailable shard block healthy shards (partly fixed)](bug-dead-coordinator-blocks-healthy-shards.md)
 - [H20: advisory locks within their limit deposed the primary](bug-advisory-lock-traffic-deposes-primary.md)
@@ -171,7 +171,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H40: a second voter's restart stops the cluster (fixed for SIGTERM; no safe fix for a crash)](bug-second-voter-restart-stops-cluster.md)
 - [H41: healthy workers are suspected, and a starved worker flaps (partly fixed)](bug-false-suspicion-and-flapping.md)
 - [H42: repair and long work delay other shards (open)](bug-repair-delays-other-shards.md)
-- [H43: unexplained observations, and digests that are not compared (open)](bug-unexplained-observations.md)
+- [H43: unexplained observations (open)](bug-unexplained-observations.md)
 
 ## Found later, in 0.4.0 or in the fixes
 
@@ -181,21 +181,26 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [A coordinator that lags by milliseconds skips a TRUNCATE](bug-lagging-coordinator-skips-truncate.md)
 - [A delayed statement sees a replaced reference table as empty](bug-delayed-statement-reads-replaced-reference-table.md)
 - [A drain broke the backup's log chain](bug-drain-breaks-backup-chain.md)
-- [A dump with over 512 MiB of one table on one shard does not load (open)](bug-dump-of-large-shard-does-not-load.md)
+- [A dump with over 900 MiB of one table on one shard does not load (open)](bug-dump-of-large-shard-does-not-load.md)
 - [A failed copy removed the old file after one read error](bug-install-removes-unreadable-file-early.md)
 - [A flipped bit in a backup record's version is reported as another format](bug-damaged-version-field.md)
 - [A graceful stop after a mass write stopped the shard](bug-handover-after-mass-write.md)
 - [A key that one statement changes twice cascades only once](bug-key-changed-twice-cascades-once.md)
 - [A lagging coordinator took retention for a fault of the backup](bug-retention-fails-lagging-coordinator.md)
+- [A large reference write over slow links deposes the primary (open)](bug-large-reference-write-deposes-primary.md)
+- [A lost widening of a column leaves values outside its type (open)](bug-lost-widening-serves-invalid-values.md)
 - [A migration commits a validated CHECK that a prepared row violates](bug-check-misses-prepared-row.md)
 - [A migration loses a write that has outlived its table locks](bug-migration-misses-outstanding-writes.md)
 - [A migration loses the delayed first write of a shard](bug-migration-misses-delayed-first-write.md)
+- [A migration whose indexes do not fit gets 40001](bug-full-disk-in-migration-gives-40001.md)
 - [A new backup waited at the old rate](bug-backup-keeps-old-rate-limit.md)
 - [A prepared transaction is never resolved while its deciding shard answers slowly](bug-slow-deciding-shard-never-answers.md)
 - [A reference write after FOR UPDATE got 40P01 without a deadlock](bug-row-lock-gives-false-deadlock.md)
 - [A restore into a pending commit brought back the old admin password, or showed half a cascade](bug-restore-of-pending-operations.md)
+- [A restore or a dump forgets that a sequence needs `setval` (open)](bug-restore-drops-sequence-guard.md)
 - [A returning leader's lost writes were joined to the restored shard's in the backup](bug-backup-joins-two-histories.md)
 - [A rollback to 0.4.0 made the next upgrade mark healthy placements as damaged](bug-rollback-invalidates-checksum-files.md)
+- [A second `setval` hides a concurrent draw (open)](bug-sequence-repeats-after-second-setval.md)
 - [A session sees a cascade, and then the old reference row](bug-cascade-precedes-its-reference-write.md)
 - [A shard row is visible before the reference row or table of its transaction](bug-shard-row-precedes-its-metadata.md)
 - [A snapshot misses a transaction that the client has seen through another coordinator](bug-snapshot-misses-observed-commit.md)
@@ -208,12 +213,17 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [After a recovery without a voter, shards did not fail over from a dead worker](bug-generation-blocks-failover.md)
 - [An advisory lock was released while its holder's commit was in flight](bug-advisory-lock-released-before-commit.md)
 - [COPY into a self-referencing reference table gets a false 23503](bug-reference-copy-refuses-forward-references.md)
+- [Coordinators with old disks corrupt the backup (open)](bug-old-coordinator-disk-corrupts-backup.md)
+- [Equal subqueries did not match in GROUP BY, DISTINCT and ORDER BY](bug-equal-subqueries-do-not-match.md)
 - [Four checks that had been loosened](bug-loosened-lock-checks.md)
 - [K12: a transaction that was prepared across a migration had no effect digest](bug-migrated-commit-not-compared.md)
+- [Memory and disk space that no limit counts (open)](bug-uncharged-memory-and-space.md)
 - [Migrations get a false 23514 from a check that reads the clock](bug-check-validated-in-another-context.md)
+- [ON CONFLICT DO NOTHING failed on the index expression of a skipped row](bug-do-nothing-evaluates-skipped-row.md)
 - [One fast clock made expiry delete live rows](bug-one-fast-clock-expires-live-rows.md)
 - [Short statements that expand to large values abort nodes](bug-expanded-values-exhaust-memory.md)
 - [The cascades of one reference write run in another order than in PostgreSQL](bug-reference-cascades-run-in-wrong-order.md)
 - [The refresh of a CHECK installed its new rule without validation](bug-refresh-skips-check-validation.md)
 - [\w within brackets matched no letter if case was ignored](bug-word-class-in-brackets.md)
+- [`ADD COLUMN` on a table with a lost conversion stops its shard (open)](bug-schema-change-of-lost-table-stops-shard.md)
 - [pg_dump exits 0 with the effects of a later conversion or TRUNCATE](bug-snapshot-sees-later-conversion.md)

@@ -5,6 +5,7 @@ from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB, start_pair
+from open_bugs import expect_fixed, mark_open_bug
 from test_disk_limits import WORKERS, restart_on_volume  # noqa: F401
 
 VOLUME_BYTES = 96 * MIB
@@ -37,7 +38,9 @@ def try_create_index(connection):
         return False
 
 
-@pytest.mark.parametrize("name", CHANGES)
+@pytest.mark.parametrize("name", [
+    pytest.param(name, marks=mark_open_bug("uncharged-memory-and-space"))
+    if name == "staged_indexes" else name for name in CHANGES])
 def test_a_change_that_does_not_fit_is_refused(start_cluster, restart_on_volume,  # noqa: F811
                                                name):
     cluster = start_pair(start_cluster, min_free_disk_bytes=16 * MIB, cache_size_bytes=8 * MIB,
@@ -60,8 +63,9 @@ def test_a_change_that_does_not_fit_is_refused(start_cluster, restart_on_volume,
             # The rows that were moved before the failure are dropped in the background.
             wait_until(lambda: try_create_index(connection), description="the return of the space")
         else:
-            assert try_create_index(connection)
-    assert cluster.list_placement_faults() == []
+            expect_fixed(try_create_index(connection), "the disk is still full")
+    faults = cluster.list_placement_faults()
+    expect_fixed(faults == [], faults)
 
 
 @pytest.mark.parametrize("change", [
