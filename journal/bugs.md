@@ -224,6 +224,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [Short statements that expand to large values abort nodes](bug-expanded-values-exhaust-memory.md)
 - [The cascades of one reference write run in another order than in PostgreSQL](bug-reference-cascades-run-in-wrong-order.md)
 - [The refresh of a CHECK installed its new rule without validation](bug-refresh-skips-check-validation.md)
+- [Undamaged placements become faulty in the simulator (open)](bug-simulated-placement-faults.md)
 - [\w within brackets matched no letter if case was ignored](bug-word-class-in-brackets.md)
 - [`ADD COLUMN` on a table with a lost conversion stops its shard (open)](bug-schema-change-of-lost-table-stops-shard.md)
 - [pg_dump exits 0 with the effects of a later conversion or TRUNCATE](bug-snapshot-sees-later-conversion.md)
