@@ -1,12 +1,24 @@
-# A second `setval` hides a concurrent draw (open)
+# A second `setval` hid a migration's repeated sequence values
 
-**Found by:** a model that tested or reviewed the fixes independently.
+**Found by** a model that tested recorded histories independently, after [the first fix](bug-sequence-repeats-after-setval.md).
 
-**How it shows.** A migration alters a sequence and calls `setval`. Another session draws 11. The migration draws 11 too, calls
-`setval` again, and commits.
+**Symptom.** A migration altered a sequence, set it to `max(id)`, inserted rows and set it again. Another session inserted a row meanwhile. `COMMIT`
+succeeded, and two rows had one id.
 
-**Cause.** `PrivateSequence::SetValue` keeps only the last value, which `CheckConcurrentDraws` compares.
+**Cause.** The commit compared the published counter only with the last `setval`.
 
-**Status.** No fix is merged.
+**Fix.** It compares the lowest value at which the transaction ever let the counter continue, or the highest for a descending sequence.
 
-**Test.** None yet.
+| other place | change |
+|---|---|
+| `RESTART` discarded the copied counter, so a `setval` before or after it was not checked. | It keeps that, and drains the sequence as other options do. |
+| The transaction drew after its `RESTART`, or restarted after an earlier `ALTER SEQUENCE`, which in PostgreSQL keeps `max(id)` from moving. | Both count as a `setval`. |
+| An option that kept its value, such as `AS bigint` in a repeated migration, started no private counter. | It does, so a rollback also undoes the `setval`, as in PostgreSQL. |
+| A `setval` to the last drawn value counted as a repeat, so a transaction that drew it itself could never commit. | It commits. |
+
+A `RESTART` alone is not checked: the result is that of the other session drawing just before it. Nor are the draws after
+`TRUNCATE ... RESTART IDENTITY`, which removes the other session's rows.
+
+**Cost.** `ALTER SEQUENCE ... RESTART` in a transaction now also waits up to 3 s for transactions that have drawn values.
+
+**Tests.** `test_a_second_setval_does_not_hide_repeated_values` and the tests after it in `tests/cluster/test_sequence_changes.py`.

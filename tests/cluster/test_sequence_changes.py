@@ -92,3 +92,34 @@ def test_a_draw_during_the_commit_is_not_repeated(start_cluster, probe, write):
         cluster.resume(paused)
         assert commit.result(60) in ("COMMIT", "40001")
         assert (first_draw.result(60), application.execute(draw)) == ([(2,)], [(3,)])
+
+
+@pytest.mark.parametrize("later_change", ["", "ALTER SEQUENCE order_ids RESTART 500;"])
+def test_a_second_setval_does_not_hide_repeated_values(sessions, later_change):
+    migration, application = sessions
+    migration.execute(f"{ALTER}; {SET_VALUE}")
+    application.execute(INSERT)
+    migration.execute("INSERT INTO orders SELECT nextval('order_ids') FROM generate_series(1, 99)")
+    migration.execute(later_change + SET_VALUE)
+    with pytest.raises(errors.SerializationFailure):
+        migration.execute("COMMIT")
+
+
+@pytest.mark.parametrize("change", [
+    f"RESTART; {SET_VALUE}",
+    f"AS bigint; {SET_VALUE}",
+    "RESTART; SELECT nextval('order_ids')",
+    "MAXVALUE 1000; ALTER SEQUENCE order_ids RESTART 2"])
+def test_every_alteration_protects_a_later_assignment(sessions, change):
+    migration, application = sessions
+    migration.execute(f"BEGIN; ALTER SEQUENCE order_ids {change}")
+    application.execute(INSERT)
+    with pytest.raises(errors.SerializationFailure):
+        migration.execute("COMMIT")
+
+
+def test_setval_to_the_last_drawn_value_commits(sessions):
+    migration, application = sessions
+    migration.execute("ALTER SEQUENCE order_ids RESTART 2 CACHE 1")
+    migration.execute(f"BEGIN; ALTER SEQUENCE order_ids START 5; {INSERT}; {SET_VALUE}; COMMIT")
+    assert application.execute(INSERT).fetchone() == (3,)

@@ -1,11 +1,14 @@
 #include "coordinator/schema/private_sequence.h"
 
+#include <algorithm>
+
 #include "catalog/sequence_values.h"
 
 namespace kintsugi::coordinator {
 
 Result<std::vector<int64_t>> PrivateSequence::DrawValues(const catalog::Sequence& sequence,
                                                          uint64_t value_count) {
+  if (has_unused_restart) RecordAssignment();
   std::vector<int64_t> values;
   while (values.size() < value_count) {
     ASSIGN_OR_RETURN(last_value, catalog::GetNextValue(sequence, last_value, is_called));
@@ -18,9 +21,18 @@ Result<std::vector<int64_t>> PrivateSequence::DrawValues(const catalog::Sequence
 Status PrivateSequence::SetValue(const catalog::Sequence& sequence, int64_t value,
                                  bool is_value_called) {
   RETURN_IF_ERROR(catalog::CheckAssignedValue(sequence, value));
-  last_value = assigned_value = value;
+  last_value = value;
   is_called = is_value_called;
+  RecordAssignment();
   return {};
+}
+
+void PrivateSequence::RecordAssignment() {
+  const int64_t lowest = is_called && last_value < INT64_MAX ? last_value + 1 : last_value;
+  const int64_t highest = is_called && last_value > INT64_MIN ? last_value - 1 : last_value;
+  const auto [old_lowest, old_highest] = assigned_bounds.value_or(std::pair(lowest, highest));
+  assigned_bounds.emplace(std::min(lowest, old_lowest), std::max(highest, old_highest));
+  has_unused_restart = false;
 }
 
 metadata::SequenceGuard PrivateSequence::MakeGuard(const catalog::Sequence& sequence) const {
@@ -28,7 +40,8 @@ metadata::SequenceGuard PrivateSequence::MakeGuard(const catalog::Sequence& sequ
   guard.set_sequence_id(sequence.id());
   guard.set_copied_value(copied_value.value());
   guard.set_copied_is_called(copied_is_called);
-  guard.set_assigned_value(assigned_value);
+  const auto [lowest, highest] = assigned_bounds.value();
+  guard.set_assigned_value(sequence.increment() < 0 ? highest : lowest);
   guard.set_is_descending(sequence.increment() < 0);
   return guard;
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog.h"
@@ -17,17 +18,23 @@ namespace kintsugi::coordinator {
 struct PrivateSequence {
   Result<std::vector<int64_t>> DrawValues(const catalog::Sequence& sequence, uint64_t value_count);
   Status SetValue(const catalog::Sequence& sequence, int64_t value, bool is_value_called);
+  // Extends `assigned_bounds` to the counter's current position.
+  void RecordAssignment();
   // Keeps the commit from rewinding the published counter past values that other sessions have
   // drawn since the ALTER SEQUENCE. PostgreSQL blocks those sessions instead. Requires
-  // `copied_value`.
+  // `copied_value` and `assigned_bounds`.
   metadata::SequenceGuard MakeGuard(const catalog::Sequence& sequence) const;
 
   int64_t last_value = 0;
   bool is_called = false;
   // The sequence's id at the first nextval or setval, or zero. Only a used counter is committed.
   catalog::ObjectId used_id = 0;
-  int64_t assigned_value = 0;  // Of the last setval.
-  // The published value that the counter was copied from. Absent after CREATE and RESTART.
+  // The lowest and the highest value at which the transaction has let the counter continue, if it
+  // ascends and if it descends.
+  std::optional<std::pair<int64_t, int64_t>> assigned_bounds;
+  // The next draw starts at the value of an ALTER's RESTART, and so extends `assigned_bounds`.
+  bool has_unused_restart = false;
+  // The published value at the transaction's first change of the sequence. Absent after CREATE.
   std::optional<int64_t> copied_value;
   bool copied_is_called = false;  // The first draw changes nothing else.
 };

@@ -426,7 +426,7 @@ class SchemaCommit {
     metadata::SchemaChange conditions;
     for (const auto& [id, counter] : request_.sequences) {
       const catalog::Sequence* sequence = new_catalog_->FindSequence(id);
-      if (counter->used_id == 0 || sequence == nullptr || !counter->copied_value) continue;
+      if (sequence == nullptr || !counter->copied_value || !counter->assigned_bounds) continue;
       *conditions.add_sequence_guards() = counter->MakeGuard(*sequence);
     }
     return conditions;

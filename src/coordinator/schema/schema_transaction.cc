@@ -73,6 +73,7 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   State state = GetState();
   EditedCatalog edited = state.edited_catalog != nullptr ? *state.edited_catalog : StartEditing();
   auto earlier_restarts = std::exchange(edited.draft.sequence_restarts, {});
+  edited.draft.configured_sequence_ids.clear();
   DdlResult result;
   CO_ASSIGN_OR_RETURN(result.notices, edit.ApplyTo(&edited.draft, &edited.allocated_ids));
   if (edit.statement.has_value()) {
@@ -82,7 +83,7 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   CO_RETURN_IF_ERROR(CheckCatalogSize(edited.draft.catalog));
   if (edit.statement.has_value()) edit_memory_.AddStatement(*edit.statement);
   CO_RETURN_IF_ERROR(edit_memory_.CheckLimits(state.edited_catalog.get()));
-  CO_RETURN_IF_ERROR(StartCounters(edited.draft, &state.sequences));
+  CO_ASSIGN_OR_RETURN(result.altered_sequence_ids, StartCounters(edited.draft, &state.sequences));
   edited.draft.sequence_restarts.merge(earlier_restarts);
   // SET ROLE and later edits keep the role's id.
   const bool needs_pinned_ids = edit.CreatesRole() && context.is_in_transaction_block;

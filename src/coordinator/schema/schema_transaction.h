@@ -38,6 +38,7 @@ struct DdlContext {
 struct DdlResult {
   std::string command_tag;
   std::vector<Error> notices;
+  std::vector<catalog::ObjectId> altered_sequence_ids;  // Only published ones.
 };
 
 struct ReferenceWriteResult {

@@ -157,8 +157,10 @@ class SchemaTransaction::Implementation {
   Task<Status> RunWorkspaceChecks(ConstraintFilter is_checked);
 
   // schema_transaction_sequences.cc.
-  // `draft` is one edit ahead of GetCatalog(), and has only that edit's restarts.
-  Status StartCounters(const sql::ddl::Draft& draft, PrivateSequences* counters) const;
+  // `draft` is one edit ahead of GetCatalog(), and has only that edit's restarts and configured
+  // sequences. Returns the published sequences that the edit has altered.
+  Result<std::vector<catalog::ObjectId>> StartCounters(const sql::ddl::Draft& draft,
+                                                       PrivateSequences* counters) const;
 
   SchemaTransaction& owner_;
   SchemaService& service_;

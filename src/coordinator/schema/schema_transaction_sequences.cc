@@ -16,28 +16,42 @@ bool HaveSameOptions(const catalog::Sequence& left, const catalog::Sequence& rig
 
 }  // namespace
 
-Status SchemaTransaction::Implementation::StartCounters(const sql::ddl::Draft& draft,
-                                                        PrivateSequences* counters) const {
+Result<std::vector<catalog::ObjectId>> SchemaTransaction::Implementation::StartCounters(
+    const sql::ddl::Draft& draft, PrivateSequences* counters) const {
   const catalog::CatalogPtr old_catalog = GetCatalog();
+  std::vector<catalog::ObjectId> altered_ids;
   for (const catalog::Sequence& sequence : draft.catalog.sequences()) {
     const catalog::ObjectId id = sequence.id();
+    const catalog::Sequence* old_sequence = old_catalog->FindSequence(id);
+    const metadata::SequenceCounter* published =
+        old_sequence != nullptr ? service_.metadata().snapshot()->sequences.Find(id) : nullptr;
+    const bool is_restarted = draft.sequence_restarts.contains(id);
+    const bool sets_options = draft.configured_sequence_ids.contains(id);
+    if (published != nullptr &&
+        (sets_options || old_sequence->SerializeAsString() != sequence.SerializeAsString())) {
+      altered_ids.push_back(id);
+    }
+    if (!is_restarted && !sets_options && HaveSameOptions(*old_sequence, sequence)) continue;
     PrivateSequence counter;
-    if (draft.sequence_restarts.contains(id)) {
-      counter.last_value = draft.sequence_restarts.at(id);
-    } else if (HaveSameOptions(*old_catalog->FindSequence(id), sequence)) {
-      continue;
-    } else if (counters->contains(id)) {
+    if (counters->contains(id)) {
       counter = *counters->at(id);
-    } else {
-      const metadata::SequenceCounter& published =
-          *service_.metadata().snapshot()->sequences.Find(id);
-      counter.copied_value = counter.last_value = published.last_value;
-      counter.copied_is_called = published.is_called;
+    } else if (published != nullptr) {
+      counter.copied_value = counter.last_value = published->last_value;
+      counter.copied_is_called = published->is_called;
+    }
+    if (is_restarted) {
+      counter.last_value = draft.sequence_restarts.at(id);
+      counter.is_called = false;
+      counter.used_id = 0;
+      // TRUNCATE ... RESTART IDENTITY also removes the rows that have the other sessions' values.
+      counter.has_unused_restart = sets_options;
+      // The client may have computed the value from rows that it read after the earlier change.
+      if (sets_options && counters->contains(id)) counter.RecordAssignment();
     }
     RETURN_IF_ERROR(catalog::CheckWithinBounds(sequence, "RESTART", counter.last_value));
     (*counters)[id] = std::make_shared<PrivateSequence>(counter);
   }
-  return {};
+  return altered_ids;
 }
 
 Task<Result<PrivateSequence*>> SchemaTransaction::Implementation::UseSequence(

@@ -38,17 +38,8 @@ void SequenceLocks::Acquire(const sql::Plan& plan) {
   }
 }
 
-Task<Status> SequenceLocks::DrainAlteredSequences(catalog::CatalogPtr old_catalog,
-                                                  catalog::CatalogPtr new_catalog,
+Task<Status> SequenceLocks::DrainAlteredSequences(std::vector<catalog::ObjectId> ids,
                                                   Cancellation& cancellation) {
-  std::vector<catalog::ObjectId> ids;
-  for (const catalog::Sequence& sequence : new_catalog->data().sequences()) {
-    const catalog::Sequence* old_sequence = old_catalog->FindSequence(sequence.id());
-    if (old_sequence != nullptr && context_.snapshot()->sequences.Find(sequence.id()) != nullptr &&
-        old_sequence->SerializeAsString() != sequence.SerializeAsString()) {
-      ids.push_back(sequence.id());
-    }
-  }
   if (ids.empty()) co_return Status();
   // The transaction sees its own rows, so it does not wait for itself.
   std::vector<sql::TableAccess> own_accesses;

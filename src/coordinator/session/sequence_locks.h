@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "catalog/catalog.h"
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
@@ -26,11 +28,11 @@ class SequenceLocks {
   void Acquire(const sql::Plan& plan);
   void Release() { context_.table_locks().Release(holder_, 0); }
 
-  // For the published sequences that differ between the catalogs, makes all coordinators drop their
+  // For the published sequences `ids`, makes all coordinators drop their
   // blocks and waits for the other transactions that have drawn. If that takes long, it moves the
   // counters instead, as a draw would.
-  Task<Status> DrainAlteredSequences(catalog::CatalogPtr old_catalog,
-                                     catalog::CatalogPtr new_catalog, Cancellation& cancellation);
+  Task<Status> DrainAlteredSequences(std::vector<catalog::ObjectId> ids,
+                                     Cancellation& cancellation);
 
  private:
   LoopContext& context_;

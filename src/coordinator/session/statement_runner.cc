@@ -57,7 +57,7 @@ Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatem
       (statement.node->has_alter_seq_stmt() || statement.node->has_alter_table_stmt())) {
     const Timer timeout = session.StartPreparationTimeout();
     Task<Status> drain = session.sequence_locks.DrainAlteredSequences(
-        session.catalog, session.executor.GetCatalog(), session.preparation_cancellation);
+        std::move(result.altered_sequence_ids), session.preparation_cancellation);
     CO_RETURN_IF_ERROR(co_await drain);
   }
   for (const Error& notice : result.notices) {

@@ -55,6 +55,8 @@ struct Draft {
   std::set<TableId> dependency_table_ids;
   // The next value of each restarted sequence.
   std::map<catalog::ObjectId, int64_t> sequence_restarts;
+  // The sequences for which an ALTER has set an option other than OWNED BY, even to its old value.
+  std::set<catalog::ObjectId> configured_sequence_ids;
   // Ids that new groups take, in order, before any is drawn from the catalog's counter.
   std::vector<ColocationId> reserved_colocation_ids;
   std::vector<ColocationId> created_colocation_ids;
