@@ -1,11 +1,22 @@
-# A large reference write over slow links deposes the primary (open)
+# A large reference write on a slow link deposes the primary
 
-**Found by:** a model that tested or reviewed the fixes independently.
+**Found by:** a model that checked histories under faults independently.
 
-**How it shows.** At 100 Mbit/s, 9 of 9 writes of 20 MB got 40001, and the coordinator's session expired.
+**How it showed.** With TCP to each coordinator limited to 100 Mbit/s, a reference write of 20 MB failed with `40001` in 9 of 9 attempts, and caused elections.
 
-**Cause.** Inferred: heartbeats wait behind one large Raft frame.
+**Cause.** The write is one Raft entry in one frame. Heartbeats wait behind it, and a partly received frame did not reset the election timer.
+Also, the session sent its pending commands again on a timer that assumes 10 MB/s, and the primary appended every copy.
 
-**Status.** A fix was begun, and is not merged.
+**Fix.** A partly received frame counts as a sign of life, and a follower answers it every 100 ms with index 0, which acknowledges no entry.
+The timer resends commands only after a later renewal has been applied. A new primary or connection still resends them at once.
 
-**Test.** None yet.
+**Failed attempt.** With only the first change, both cases of the cluster test still lost their sessions.
+
+**Cost.** A primary whose frame keeps trickling in is not replaced by the election timeout.
+
+**Still open.** Renewals are log entries, and wait behind the large one. A transfer that outlasts `session_lease_ms` therefore still ends the leases,
+and disconnects the holders of advisory locks. A fix needs commands that are split over several entries, which was not tried.
+The finder also saw followers deactivated after a large reference write on a slow link from the primary to a worker. That was not diagnosed, and has no test.
+
+**Test.** `tests/cluster/test_slow_links.py`, and `RaftTest.PartlyReceivedMessageDoesNotDeposeLeader`.
+`test_transfer_that_exceeds_the_lease_keeps_the_sessions` is expected to fail. The finder's write now commits at the first attempt, in 3.2 s (one run).

@@ -59,6 +59,8 @@ class Raft {
   void Receive(const Message& message, Time now);
   // If `peer_id` is the leader, starts an election without waiting for the timeout.
   void ReportDisconnected(const PeerId& peer_id, Time now);
+  // Part of a large message from `peer_id` has arrived. Its heartbeats are queued behind that.
+  void ReportPartialMessage(const PeerId& peer_id, Time now);
   // Recovery does not wait for these members. An entry that only they and this member's lost disk
   // held can then be lost, so a voter that makes use of this starts a generation.
   void SetLostPeers(std::set<PeerId> peer_ids, Time now);

@@ -29,6 +29,16 @@ void Raft::TickLeader() {
   }
 }
 
+void Raft::ReportPartialMessage(const PeerId& peer_id, Time now) {
+  now_ = now;
+  if (peer_id == leader_id_ && role_ != Role::kLeader) {
+    BecomeFollower(term_, peer_id);
+    outbox_.push_back(MakeAppendResponse(peer_id, true, 0, 0));
+  } else if (const auto follower = progress_.find(peer_id); follower != progress_.end()) {
+    follower->second.heard_at = now_;
+  }
+}
+
 void Raft::SendEntries(const PeerId& peer_id, Progress& progress) {
   bool is_heartbeat_due = now_ - progress.sent_at >= options_.heartbeat_interval;
   if (progress.next_index <= log_.base().index) {

@@ -41,6 +41,7 @@ rpc::Channel::Handlers MemberNetwork::MakeHandlers(const std::string& peer_name,
     LOG_INFO("coordinator disconnected", "peer", peer_name, "reason", reason.ToString());
     handlers_.on_disconnected(closed->peer_name());
   };
+  handlers.on_slow_frame = [this, peer_name] { handlers_.on_partial_message(peer_name); };
   return handlers;
 }
 

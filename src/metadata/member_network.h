@@ -22,6 +22,8 @@ class MemberNetwork {
     Function<void(const std::string& peer_name)> on_connected;
     // An open channel was reset.
     Function<void(const std::string& peer_name)> on_disconnected;
+    // Runs several times a second while one message keeps arriving.
+    Function<void(const std::string& peer_name)> on_partial_message;
   };
 
   MemberNetwork(EventLoop& loop, rpc::Credentials credentials, Handlers handlers)

@@ -38,7 +38,8 @@ RaftMember::RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentia
                 [this](const std::string& peer_name) {
                   log_->ReportDisconnected(peer_name);
                   tick_timer_.Start(0, [this] { Tick(); });
-                }}),
+                },
+                [this](const std::string& peer_name) { log_->ReportPartialMessage(peer_name); }}),
       tick_timer_(loop) {
   for (const auto& [name, address] : config.coordinators) configured_addresses_[name] = address;
   if (!config.lost_coordinator.empty()) WaiveMember(config.lost_coordinator);

@@ -111,6 +111,11 @@ void ReplicatedLog::ReportDisconnected(const std::string& peer_name) {
   ScheduleWork();
 }
 
+void ReplicatedLog::ReportPartialMessage(const std::string& peer_name) {
+  raft_.ReportPartialMessage(peer_name, GetTime());
+  ScheduleWork();
+}
+
 void ReplicatedLog::SetLostPeers(std::set<std::string> peer_names) {
   raft_.SetLostPeers(std::move(peer_names), GetTime());
   ScheduleWork();

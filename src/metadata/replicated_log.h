@@ -51,6 +51,7 @@ class ReplicatedLog {
   void Tick();
   void Receive(const consensus::Message& message);
   void ReportDisconnected(const std::string& peer_name);
+  void ReportPartialMessage(const std::string& peer_name);
   void SetLostPeers(std::set<std::string> peer_names);
   void SetMayCreateGroup(bool may_create_group);
   void SetLearners(std::set<std::string> learner_names);

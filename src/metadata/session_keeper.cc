@@ -142,7 +142,14 @@ void SessionKeeper::AddAdminPassword(const Node& node, SessionRenewal& renewal) 
 void SessionKeeper::Tick() {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   auto timeout_us = kResendTimeoutUs + static_cast<int64_t>(pending_bytes_ / kSlowestBytesPerUs);
-  if (!pending_commands_.empty() && now_us - progress_at_us_ > timeout_us) return Resend();
+  // The oldest command is lost only if a later renewal has been applied. Until then it may be on a
+  // slow link, where each copy would delay the renewals further.
+  const int64_t renewal_sent_at_us =
+      lease_expiry_us_ - config_.session_lease_ms * kLeaseUsPerConfiguredMs;
+  const bool may_be_lost = is_closed_ || renewal_sent_at_us > progress_at_us_;
+  if (!pending_commands_.empty() && may_be_lost && now_us - progress_at_us_ > timeout_us) {
+    return Resend();
+  }
   if (now_us >= next_renewal_at_us_) SendRenewal();
 }
 

@@ -12,9 +12,11 @@ from pathlib import Path
 class NodeProxy:
     """Restarts the worker so that it advertises the proxy. A connection belongs to the node whose
     name is in its first message. Connections of `blocked_names` stall, as in a partition.
-    `bytes_per_second` limits what each connection of the named nodes sends to the worker."""
+    `bytes_per_second` limits what each connection of the named nodes sends to the worker.
+    With `is_advertised=False` nothing is restarted, and only nodes that are given `address` use
+    the proxy."""
 
-    def __init__(self, cluster, worker_name):
+    def __init__(self, cluster, worker_name, is_advertised=True):
         config = tomllib.loads(Path(cluster.get_node(worker_name)["config_file"]).read_text())
         host, port = config["listen_address"].rsplit(":", 1)
         self.blocked_names = set()
@@ -26,9 +28,10 @@ class NodeProxy:
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._closed = threading.Event()
         threading.Thread(target=self._accept, daemon=True).start()
-        cluster.kill(worker_name)
-        cluster.start_node(worker_name,
-                           advertise_address=f"127.0.0.1:{self._listener.getsockname()[1]}")
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        if is_advertised:
+            cluster.kill(worker_name)
+            cluster.start_node(worker_name, advertise_address=self.address)
 
     def stall_open_connections(self):
         """Stalls them for good, as a long retransmission backoff does. New connections work."""

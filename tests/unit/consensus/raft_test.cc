@@ -102,6 +102,23 @@ TEST(RaftTest, SlowDisksDoNotDeposeLeader) {
   EXPECT_EQ(group.GetMember("1").raft->term(), term);
 }
 
+TEST(RaftTest, PartlyReceivedMessageDoesNotDeposeLeader) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(200ms);
+  const Term term = group.GetMember("1").raft->term();
+  group.cut_links = {{"1", "2"}, {"1", "3"}};
+  for (int step = 0; step < 50; ++step) {
+    for (const PeerId id : {"2", "3"}) {
+      group.GetMember(id).raft->ReportPartialMessage("1", group.now());
+    }
+    group.RunFor(100ms);
+  }
+  EXPECT_EQ(group.FindLeader(), "1");
+  EXPECT_EQ(group.GetMember("2").raft->term(), term);
+  group.RunFor(3s);
+  EXPECT_GT(group.GetMember("2").raft->term(), term);
+}
+
 TEST(RaftTest, TransfersLeadership) {
   SimulatedGroup group(3, 1);
   group.RunFor(200ms);
