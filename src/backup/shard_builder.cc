@@ -77,6 +77,9 @@ class ShardBuilder {
   // Removes the effect of an entry that is beyond the cut.
   void ApplyCut(rpc::LogEntry& entry) {
     const rpc::RestoreCut& cut = *build_.cut;
+    // A transaction may be decided before a schema change, and applied after it. This digest is
+    // then of rows with other columns.
+    if (has_excluded_migration_) entry.clear_migrated_effect_digest();
     // A slice of an index build has no timestamp, but depends on all earlier entries.
     const bool is_index_slice = entry.kind() == rpc::LogEntry::SCHEMA_CHANGE &&
                                 entry.schema_version() == state_.schema_version();
@@ -87,6 +90,7 @@ class ShardBuilder {
     }
     KINTSUGI_PROBE("restore.entry_excluded");
     has_excluded_entry_ = true;
+    has_excluded_migration_ |= entry.kind() == rpc::LogEntry::SCHEMA_CHANGE;
     entry.set_kind(entry.kind() == rpc::LogEntry::COMMIT_PREPARED ? rpc::LogEntry::ABORT_PREPARED
                                                                   : rpc::LogEntry::NO_OPERATION);
   }
@@ -103,6 +107,7 @@ class ShardBuilder {
   storage::ShardFile file_;
   ShardState state_;
   bool has_excluded_entry_ = false;
+  bool has_excluded_migration_ = false;
 };
 
 }  // namespace
