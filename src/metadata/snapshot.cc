@@ -129,6 +129,12 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard, const Placement
   if (const std::string_view fault = GetPlacementFault(shard.id, node.id); !fault.empty()) {
     return fmt::format("{} cannot recover its placement: {}", node.name, fault);
   }
+  // The follower would fail alike.
+  if (const rpc::WorkerFaults* faults = observations.faults.Find(shard.leader.node_id)) {
+    if (const auto* failure = FindReport(faults->failed_migrations(), shard.id)) {
+      return "it cannot apply a schema change: " + failure->reason();
+    }
+  }
   if (const rpc::WorkerFaults* faults = observations.faults.Find(node.id)) {
     if (faults->is_disk_stalled()) return node.name + " has a stalled disk";
     if (faults->is_unreachable()) {
@@ -145,6 +151,7 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard) const {
   std::string reason = DescribeUnavailability(shard, shard.leader);
   if (reason.empty() || shard.follower.node_id == 0) return reason;
   const std::string follower_reason = DescribeUnavailability(shard, shard.follower);
+  if (follower_reason == reason) return reason;
   return follower_reason.empty() ? "" : reason + "; " + follower_reason;
 }
 

@@ -23,6 +23,8 @@ class Leader {
   Epoch leader_epoch() const { return context_.leader_epoch; }
   Replicator& replicator() { return replicator_; }
   ShardHistory& history() { return context_.history; }
+  // Why the shard cannot reach its schema version, and so fails all statements.
+  const Status& migration_failure() const { return schema_upgrader_.failure(); }
 
   // Answers every request with WRONG_LEADER, and reverts what is not committed. It must be the last
   // call.

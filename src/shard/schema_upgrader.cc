@@ -1,5 +1,6 @@
 #include "shard/schema_upgrader.h"
 
+#include "common/log.h"
 #include "common/probe.h"
 #include "replication/migration_script.h"
 #include "replication/prepared_migration.h"
@@ -13,6 +14,15 @@ namespace {
 constexpr uint64_t kMinEagerDropShardBytes = 128 << 10;
 constexpr uint64_t kMinLongMigrationShardBytes = 16 << 20;
 constexpr uint64_t kJobGroupId = UINT64_MAX - 1;
+// The delay after a failed migration is this multiple of its duration, and at least the minimum.
+constexpr int64_t kRetryDelayFactor = 4;
+constexpr int64_t kMinRetryDelayUs = kMicrosecondsPerSecond;
+
+// Any other failure leaves the placement intact: the rows, or the lack of space, have caused it.
+bool IsStorageFault(const Status& status) {
+  return status.HasCode(sqlstate::kDataCorrupted) || status.HasCode(sqlstate::kIoError) ||
+         status.HasCode(sqlstate::kOutOfMemory);
+}
 
 // The steps are joined, so that a later DROP cancels a step of the reversal that fails on the rows.
 Status PrependReversal(storage::Database& database, const rpc::SchemaSteps& history,
@@ -51,24 +61,60 @@ std::optional<Step> SchemaUpgrader::CheckVersions(PendingRequest& request) {
   return UpgradeSchema(message.schema_version(), &request);
 }
 
-bool SchemaUpgrader::ApplyPendingDrops() {
-  if (!store_.is_state_current()) return true;
-  const uint64_t version = store_.state().schema_version();
-  if (version == 0) return false;
-  inspected_version_ = std::max(inspected_version_, version);
+void SchemaUpgrader::InspectNewVersions() {
+  inspected_version_ = std::max(inspected_version_, store_.state().schema_version());
   while (const rpc::SchemaChange* change =
              host_.cluster().FindSchemaChange(context_.colocation_id, inspected_version_ + 1)) {
     ++inspected_version_;
     if (replication::MayFreePages(*change)) last_dropping_version_ = inspected_version_;
     if (replication::MayAddPages(*change)) last_growing_version_ = inspected_version_;
   }
-  const bool has_space_to_return = store_.GetSizeBytes() >= kMinEagerDropShardBytes;
-  const uint64_t target_version =
-      std::max(last_growing_version_, has_space_to_return ? last_dropping_version_ : 0);
-  if (target_version <= version) return false;
+}
+
+bool SchemaUpgrader::ApplyPendingDrops() {
+  if (!store_.is_state_current()) return true;
+  const uint64_t version = store_.state().schema_version();
+  if (version == 0 && failure_.status.ok()) return false;
+  InspectNewVersions();
+  const bool returns_space =
+      last_dropping_version_ > version && store_.GetSizeBytes() >= kMinEagerDropShardBytes;
+  if (last_growing_version_ <= version && !returns_space && failure_.status.ok()) return false;
   KINTSUGI_PROBE("leader.drop_without_request");
-  UpgradeSchema(target_version, nullptr);
+  // A later version may cancel a step that would fail.
+  UpgradeSchema(inspected_version_, nullptr);
   return true;
+}
+
+bool SchemaUpgrader::HasFollowerMoreSpace() const {
+  const storage::DiskBudget& budget = store_.pool()->disk_budget();
+  return context_.replicator.HasFollower() &&
+         context_.replicator.GetFollowerAvailableDiskBytes() >
+             std::max<int64_t>(budget.GetAvailableBytes(), 0) + budget.GetFreeBytes();
+}
+
+void SchemaUpgrader::RevertMigration(const Status& status, uint64_t version,
+                                     int64_t start_time_us) {
+  KINTSUGI_PROBE("leader.migration_failed");
+  if (failure_.version != version) {
+    LOG_ERROR("cannot migrate a shard", "shard_id", store_.shard_id(), "reason", status.ToString());
+  }
+  const int64_t now_us = host_.GetRunningTimeUs();
+  failure_ = {status, version,
+              now_us + std::max(kMinRetryDelayUs, kRetryDelayFactor * (now_us - start_time_us))};
+  store_.Revert();
+}
+
+// The request's own rows have not caused a data error, so it does not get that SQLSTATE.
+Step SchemaUpgrader::FailRequest(const PendingRequest& request) {
+  const Error& cause = failure_.status.error();
+  const bool lacks_resources = cause.sqlstate.starts_with("53");
+  return responder_.Fail(
+      request,
+      Error{.sqlstate = lacks_resources ? cause.sqlstate
+                                        : std::string(sqlstate::kObjectNotInPrerequisiteState),
+            .message = fmt::format("shard {} cannot apply a schema change: {}", store_.shard_id(),
+                                   cause.message),
+            .hint = "The step names the OID of a table or an index. Dropping that cancels it."});
 }
 
 bool SchemaUpgrader::CanRunOnOldSchema(const PendingRequest& request) const {
@@ -102,6 +148,14 @@ Step SchemaUpgrader::WaitForOutcome(PendingRequest& request,
 
 Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
   if (!context_.MayLog() || store_.is_busy()) return Step::kStalled;
+  const int64_t start_time_us = host_.GetRunningTimeUs();
+  if (!failure_.status.ok()) {
+    InspectNewVersions();
+    version = std::max(version, inspected_version_);
+    if (version <= failure_.version && start_time_us < failure_.retry_time_us) {
+      return request == nullptr ? Step::kBlocked : FailRequest(*request);
+    }
+  }
   std::optional<replication::MigrationScript> script = replication::BuildMigrationScript(
       host_.cluster(), context_.colocation_id, store_.state().schema_version(), version);
   if (!script) return Step::kBlocked;
@@ -135,8 +189,12 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
         if (status->ok())
           *status = replication::ReplaySchemaChange(connection, entry->statements(0));
       },
-      lifetime_.Guard([this, entry, status] {
-        if (!status->ok()) return store_.ReportFault(*status);
+      lifetime_.Guard([this, entry, status, start_time_us, may_fail_over = HasFollowerMoreSpace()] {
+        if (IsStorageFault(*status) || (may_fail_over && status->HasCode(sqlstate::kDiskFull))) {
+          return store_.ReportFault(*status);
+        }
+        if (!status->ok()) return RevertMigration(*status, entry->schema_version(), start_time_us);
+        failure_ = {};
         context_.history.NoteSchemaChange();
         writer_.Write(std::move(*entry), nullptr);
         writer_.NoteChangedKeys({});

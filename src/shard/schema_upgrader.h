@@ -17,8 +17,23 @@ class SchemaUpgrader {
   // that adds pages, while the disk still has room for them.
   // Returns whether it must be called again.
   bool ApplyPendingDrops();
+  // Why the last migration was reverted, unless one has succeeded since.
+  const Status& failure() const { return failure_.status; }
 
  private:
+  // Requests that need the migration fail until `retry_time_us`, or until a version after `version`
+  // arrives, which may cancel the step.
+  struct Failure {
+    Status status;
+    uint64_t version = 0;
+    int64_t retry_time_us = 0;
+  };
+
+  void InspectNewVersions();
+  // Whether a migration that lacks disk space here is better left to the follower.
+  bool HasFollowerMoreSpace() const;
+  void RevertMigration(const Status& status, uint64_t version, int64_t start_time_us);
+  Step FailRequest(const PendingRequest& request);
   bool CanRunOnOldSchema(const PendingRequest& request) const;
   // `request` is null if no request needs `version`.
   Step UpgradeSchema(uint64_t version, PendingRequest* request);
@@ -34,6 +49,7 @@ class SchemaUpgrader {
   // Of those up to inspected_version_.
   uint64_t last_dropping_version_ = 0;
   uint64_t last_growing_version_ = 0;
+  Failure failure_;
   Lifetime lifetime_;
 };
 

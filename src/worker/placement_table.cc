@@ -235,6 +235,12 @@ void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
       inactive.set_has_no_copy(store.HasNoCopy());
       if (!store.NeedsCopy()) inactive.set_reusable_bytes(store.GetSizeBytes());
     }
+    if (const shard::Leader* leader = slot->placement.leader();
+        leader != nullptr && !leader->migration_failure().ok()) {
+      rpc::PlacementFault& failure = *faults.add_failed_migrations();
+      failure.set_shard_id(shard_id);
+      failure.set_reason(leader->migration_failure().ToString());
+    }
     // Other faults are cleared, and retried, as long as the placement may serve.
     const bool awaits_peer = store.recovery_fault().ok() && slot->placement.GetPeerNodeId() != 0 &&
                              !slot->placement.protocol().MayServeDespiteFault();

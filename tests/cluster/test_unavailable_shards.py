@@ -2,6 +2,9 @@
 
 from pathlib import Path
 
+import pytest
+from psycopg import errors
+
 from accounts import INITIAL_BALANCE, get_placement_nodes
 from harness import run_kintsugi, wait_until
 from single_shard import create_one_shard, read_from_each_placement
@@ -62,7 +65,40 @@ def test_accepting_a_loss_skips_only_the_entries_that_cannot_be_replayed(start_c
         file.write(content[:1])
 
     # The former follower has applied the skipped entry, so it needs a copy.
+    damage_marker = path.with_suffix(".damaged")
+    assert damage_marker.exists()
     cluster.start_node(follower)
+    # The damaged leader gives way to that copy as soon as it is active, and then gets one itself.
+    wait_until(lambda: not damage_marker.exists(), description="a copy of the damaged placement")
     cluster.wait_for_redundancy()
     assert read_from_each_placement(cluster, "SELECT content FROM padding WHERE id = 700") == [
         (content.decode(),)]
+
+
+@pytest.mark.parametrize("change, cancellation", [
+    ("CREATE INDEX inverses ON padding ((1 / length(content)))", "DROP INDEX inverses"),
+    ("ALTER TABLE padding ALTER content TYPE int USING 1 / length(content)", "TRUNCATE padding")])
+def test_a_schema_step_that_fails_after_a_loss_is_no_fault(start_cluster, change, cancellation):
+    cluster = start_cluster(coordinators=1, workers=2)
+    shard_id = create_one_shard(cluster, 10)
+    leader, follower = get_placement_nodes(cluster, 1)
+    cluster.query("INSERT INTO padding VALUES (0, '')")
+    cluster.kill(follower)
+    cluster.query("DELETE FROM padding WHERE id = 0")
+    cluster.query(change)
+    cluster.kill(leader)
+    cluster.start_node(follower)
+    wait_until(lambda: cluster.query("SELECT node_name FROM kintsugi.nodes "
+                                     "WHERE role = 'worker' AND is_up") == [(follower,)])
+    cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, follower])
+
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="schema step .* by zero"):
+        cluster.query("TABLE accounts")
+    cluster.start_node(leader)
+    cluster.wait_for_redundancy()
+    wait_until_unavailable(cluster, shard_id, "cannot apply a schema change")
+    cluster.query(cancellation)
+    wait_until(lambda: not cluster.query("SELECT FROM kintsugi.shards WHERE NOT is_available"))
+    assert cluster.query_value("SELECT count(*) FROM accounts") == 10
+    cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []

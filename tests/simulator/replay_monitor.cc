@@ -7,6 +7,7 @@ namespace kintsugi::simulator {
 ReplayMonitor::ReplayMonitor(Cluster* cluster, Verdict* verdict, bool has_schema_changes)
     : cluster_(cluster), verdict_(verdict) {
   WatchProbe("placement.fault", "placement fault without damage");
+  WatchProbe("leader.migration_failed", "migration fails without a loss");
   WatchProbe("event_loop.unbounded_work", "unbounded work on an event loop");
   if (!has_schema_changes) {
     WatchProbe("transaction.repeat_failed", "unrepeatable transaction");
@@ -16,6 +17,11 @@ ReplayMonitor::ReplayMonitor(Cluster* cluster, Verdict* verdict, bool has_schema
 }
 
 ReplayMonitor::~ReplayMonitor() { cluster_->scheduler().set_event_observer(nullptr); }
+
+void ReplayMonitor::NoteAcceptedLoss() {
+  const Probe* probe = GetProbes().at("leader.migration_failed");
+  std::erase_if(watched_probes_, [&](const WatchedProbe& entry) { return entry.probe == probe; });
+}
 
 void ReplayMonitor::WatchProbe(std::string_view name, std::string_view violation) {
   const Probe* probe = GetProbes().at(name);

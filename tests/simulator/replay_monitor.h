@@ -15,6 +15,9 @@ class ReplayMonitor {
   ReplayMonitor(const ReplayMonitor&) = delete;
   ReplayMonitor& operator=(const ReplayMonitor&) = delete;
 
+  // A shard may then have rows that no validation has seen, on which a schema step fails.
+  void NoteAcceptedLoss();
+
  private:
   struct WatchedProbe {
     const Probe* probe;

@@ -392,6 +392,7 @@ void Simulation::AcceptLoss(const std::string& shard_id, const Machine& machine,
   has_lost_data_ = true;
   workload_.Stop();
   RunUntil([this] { return workload_.is_stopped(); }, kRecoveryTimeoutUs);
+  workload_.NoteAcceptedLoss();
   operator_session_.QueryBlocking(
       fmt::format("SELECT kintsugi.accept_data_loss({}, '{}', true)", shard_id, successor.name()));
 }

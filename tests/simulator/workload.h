@@ -52,6 +52,7 @@ class Workload {
     }
     return nullptr;
   }
+  void NoteAcceptedLoss() { replay_monitor_.NoteAcceptedLoss(); }
 
  private:
   // A row whose `items` column is a list of History.
