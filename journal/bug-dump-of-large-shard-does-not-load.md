@@ -1,11 +1,14 @@
 # A dump with over 900 MiB of one table on one shard does not load (open)
 
-**Found by:** a model that tested or reviewed the fixes independently.
+**Found by:** a model that tested the operator's tools independently.
 
 **How it shows.** `pg_restore` fails with 54000, and the table stays empty.
 
-**Cause.** A dump has one `COPY` for each table, and a transaction's writes on a shard are one log entry.
+**Cause.** A dump has one `COPY` for each table, and a transaction may send only so much to a shard.
 
-**Status.** Removing the coordinator's limit of 512 MiB left the leader's, of 900 MiB.
+**Status.** The coordinator's limit of 512 MiB now applies only to rows that are sent in one piece. The leader still refuses a transaction above 900 MiB,
+before it logs anything. By reading, the log's fragments and the spill file could hold more. The limit stays because replay, repair and
+restore have not been run with a larger `COPY`.
 
-**Test.** `test_copy_of_a_large_shard_loads` loads 540 MiB. The remaining limit has none.
+**Tests.** In `tests/cluster/test_dump_loading.py`, `test_copy_of_a_large_shard_loads` loads 540 MiB, and
+`test_copy_above_a_leaders_transaction_limit_loads` is expected to fail.

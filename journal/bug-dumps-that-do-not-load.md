@@ -9,7 +9,7 @@ Found by two models that tested clients and backups independently.
 | PostgreSQL's dump of `jsonb_extract_path_text` was refused. | It prints `VARIADIC ARRAY[...]`. | The binder expands that form for the four path functions. |
 | The dump of a restored cluster merged two co-location groups. | A restored group keeps its number, which a later group had as its id. | Such a group is dumped with an unused number. |
 
-**Remains.** A row whose text exceeds 160 MiB, which only SQL functions can build, does not load.
+SQL functions can build larger rows, so the limit later became 1 GiB. Such a row may need a higher `max_statement_memory_bytes`.
 
 **Tests.** `tests/cluster/test_dump_loading.py`, and `test_dropped_role_creates_no_object` in `tests/cluster/test_session_state.py`.
 `test_row_above_the_size_limit_is_refused` now sends 161 MiB instead of 20.
@@ -17,4 +17,4 @@ Found by two models that tested clients and backups independently.
 **Review.** A model that did not write the change accepted that size: it is just above the new limit, and the test requires the same error, line and
 empty table.
 
-What remains has no expected-failure test of its own. `test_row_above_the_size_limit_is_refused` shows the refusal.
+With the limit of 1 GiB, that test sends 342 MiB and requires `53200`, which comes first. That change was not reviewed, and no test reaches 1 GiB.

@@ -16,8 +16,11 @@ file after a rollback. While it lasts, a leader without requests evicts its resi
 gets a descriptor for 5 s, as when a snapshot holds them all, the waiting reads and writes of transactions get `53000`, which releases what they hold.
 
 Tried in vain: making one `UPDATE` of 100 shards succeed with 128 descriptors, by polling idle leaders on each tick of a shortage. That statement has a snapshot on the worker, and its files
-stayed open, so it gets `53000`.
+stayed open, so it gets `53000`. Its test, `test_one_statement_over_more_shards_than_descriptors_succeeds`, is expected to fail.
 
 Not changed: a shortage while a placement is first loaded, or its file is replaced, is still a fault.
 
 Tests: `test_worker_resources.py` and `test_descriptor_shortage.py`.
+
+Unexplained: `test_more_shards_than_descriptors_cause_no_fault` takes about 51 s. With large updates of one row during its wait, meant to
+cause checkpoints sooner, the worker did not get over 256 shard files within 60 s, in three of three runs. No placement became faulty.

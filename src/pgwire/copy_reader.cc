@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kMaxQuotedBytes = 100;
 constexpr size_t kHintSampleBytes = 256;
+// A larger row could not be read again, and a request must fit in one frame.
+constexpr size_t kMaxConvertedRowBytes = size_t{512} << 20;
 
 template <typename... Arguments>
 Status MakeFormatError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -24,6 +26,12 @@ Status MakeFormatError(fmt::format_string<Arguments...> format, Arguments&&... a
 bool ChargeRow(MemoryAccount& memory, size_t size_bytes) {
   constexpr int64_t kCopyCount = 3;
   return memory.SetUsage(kCopyCount * static_cast<int64_t>(size_bytes));
+}
+
+size_t GetPayloadBytes(const types::ValueView& value) {
+  const bool has_payload = value.storage_class() == types::StorageClass::kText ||
+                           value.storage_class() == types::StorageClass::kBlob;
+  return has_payload ? value.bytes().size() : 0;
 }
 
 // Returns `: "text"`, shortened at a character boundary, for the context of an error.
@@ -289,6 +297,7 @@ Result<bool> CopyReader::ReadBinaryFields() {
 Status CopyReader::ParseFields() {
   const types::Format format = options_.GetValueFormat();
   size_t converted_bytes = 0;
+  size_t row_bytes = 0;
   for (size_t i = 0; i < row_.size(); ++i) {
     const CopyColumn& column = options_.columns[i];
     if (i == fields_.size()) {
@@ -306,11 +315,18 @@ Status CopyReader::ParseFields() {
     if (converted_bytes > buffer_.capacity() && !ChargeRow(memory_, converted_bytes)) {
       return AddContext(memory_.failure(), "");
     }
-    if (status.ok()) continue;
+    if (status.ok()) {
+      row_bytes += GetPayloadBytes(row_[i]);
+      continue;
+    }
     const std::string value = format == types::Format::kText ? QuoteForContext(*fields_[i]) : "";
     return AddContext(status, fmt::format(", column {}{}", column.name, value));
   }
-  return {};
+  if (row_bytes <= kMaxConvertedRowBytes) return {};
+  return AddContext(
+      MakeError(sqlstate::kProgramLimitExceeded,
+                "the values of a COPY row exceed the limit of {} bytes", kMaxConvertedRowBytes),
+      "");
 }
 
 Status CopyReader::AddContext(const Status& status, std::string_view suffix) const {

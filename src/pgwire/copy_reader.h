@@ -15,8 +15,8 @@
 
 namespace kintsugi::pgwire {
 
-// The largest value that a client can send takes twice kMaxMessageBytes in a dump.
-inline constexpr size_t kMaxCopyRowBytes = size_t{160} << 20;
+// As in PostgreSQL. The largest result row takes twice its 512 MiB in a dump.
+inline constexpr size_t kMaxCopyRowBytes = size_t{1} << 30;
 
 // Decodes the data of COPY FROM, which may arrive in pieces of any size, into typed rows. Errors
 // carry the line and column in their context. The reader is unusable after an error.

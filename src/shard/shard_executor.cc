@@ -96,6 +96,10 @@ Step ShardExecutor::Execute(const RequestPointer& request,
       .max_result_bytes = kMaxResultBytes,
       .random_salt = store_.shard_id()};
   options.follower_available_disk_bytes = replicator_.GetFollowerAvailableDiskBytes();
+  if (transaction && transaction->writes.tail() != nullptr) {
+    options.earlier_logged_bytes =
+        static_cast<int64_t>(transaction->writes.tail()->bytes.size_bytes());
+  }
   if (!is_long) {
     options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
     options.avoids_disk_reads = KINTSUGI_SAFETY_RULE("loop_avoids_disk");

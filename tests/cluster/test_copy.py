@@ -161,5 +161,5 @@ def test_error_at_the_end_of_a_large_file_stores_no_row(connections):
 
 
 def test_row_above_the_size_limit_is_refused(connections):
-    data = b'1,"' + b"x" * (161 << 20)
-    assert load_file(connections[0], "FORMAT csv", data) == ("54000", "COPY goods, line 1", [])
+    data = b'1,"' + b"x" * (342 << 20)  # Three copies exceed max_statement_memory_bytes.
+    assert load_file(connections[0], "FORMAT csv", data) == ("53200", "COPY goods, line 1", [])

@@ -8,6 +8,7 @@ from psycopg import errors
 
 from harness import wait_until
 from limit_checks import create_table
+from open_bugs import expect_fixed, mark_open_bug
 from test_worker_resources import restart_with_limit
 
 SHARD_COUNT = 100
@@ -54,3 +55,16 @@ def test_a_snapshot_that_holds_all_descriptors_fails_alone(limited_cluster):
         connection.execute("ROLLBACK")
         for row_id in range(1, ROW_COUNT, 100):
             assert connection.execute("SELECT FROM items WHERE id = %s", [row_id]).rowcount == 1
+
+
+@mark_open_bug("workers-ignore-resource-limits")
+def test_one_statement_over_more_shards_than_descriptors_succeeds(limited_cluster):
+    with limited_cluster.connect(options="-c statement_timeout=60s") as connection:
+        try:
+            assert connection.execute("UPDATE items SET content = ''").rowcount == ROW_COUNT
+        except errors.InsufficientResources as error:
+            assert "RLIMIT_NOFILE" in str(error)
+            for row_id in range(2, ROW_COUNT, 100):
+                assert connection.execute("SELECT FROM items WHERE id = %s AND content <> ''",
+                                          [row_id]).rowcount == 1
+            expect_fixed(False, error)

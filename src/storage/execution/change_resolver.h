@@ -24,6 +24,7 @@ class ChangeResolver {
   // Call it in the pre-update hook, before the row changes.
   Status AddChange(const RowChange& change);
   Result<LoggedWrite> Finish();
+  uint64_t GetTailBytes() const { return write_.tail ? write_.tail->bytes.size_bytes() : 0; }
 
  private:
   enum Shape : uint8_t {

@@ -70,6 +70,8 @@ struct ExecuteOptions {
   bool may_skip_triggers = false;
   // DiskBudget::GetAvailableBytes of the worker that will replay the write.
   int64_t follower_available_disk_bytes = std::numeric_limits<int64_t>::max();
+  // What the transaction's earlier writes will add to the log.
+  int64_t earlier_logged_bytes = 0;
   // May be set from any thread.
   const std::atomic<bool>* is_cancelled = nullptr;
 

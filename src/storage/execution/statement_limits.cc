@@ -92,6 +92,10 @@ bool StatementLimits::BeginWrite() {
   // The input rows are in the request, and are copied for the log.
   int64_t input_bytes = 0;
   for (const rpc::RowSet& input : statement_.inputs()) input_bytes += std::ssize(input.rows());
+  if (statement_.is_replay_safe()) {
+    logged_request_bytes_ =
+        input_bytes + std::ssize(statement_.parameters()) + std::ssize(statement_.sql());
+  }
   if (input_bytes < kMinChargedInputBytes) return true;
   MemoryAccount::Exempt(-2 * input_bytes);
   return memory_.Admit();
@@ -132,7 +136,15 @@ bool StatementLimits::ReserveLargeResult(std::string& rows, size_t size_bytes) {
 bool StatementLimits::CheckDisk(bool is_complete) {
   if (!is_writing_) return true;
   UncommittedPages& pages = connection_.uncommitted_pages();
+  // This exceeds the changed pages if the transaction overwrites its rows or reuses free pages.
+  const int64_t entry_bytes =
+      options_.is_logged ? options_.earlier_logged_bytes + logged_request_bytes_ + resolved_bytes_
+                         : 0;
+  const bool has_large_entry = entry_bytes > kMaxSmallWriteBytes;
+  // Besides the log, a prepared transaction's table holds the entry.
+  const int64_t entry_copy_count = options_.defers_constraints ? 2 : 1;
   pages.Update();
+  if (has_large_entry) pages.ReserveAtLeast(entry_copy_count * entry_bytes);
   const int64_t added_bytes = pages.added_bytes() - initial_added_bytes_;
   const int64_t changed_bytes = pages.changed_bytes() - initial_changed_bytes_;
   // Rebalancing a tree after a deletion may take a new page.
@@ -145,10 +157,13 @@ bool StatementLimits::CheckDisk(bool is_complete) {
     Fail(log_status);
     return false;
   }
-  if (is_small && !(is_complete && enlarges_shard)) return true;
-  // The follower will hold the new rows in its log and in its file.
-  const int64_t follower_bytes =
-      options_.follower_available_disk_bytes - 2 * pages.added_bytes() - pages.changed_bytes();
+  if (is_small && !(is_complete && (enlarges_shard || has_large_entry))) return true;
+  // The follower will hold the new rows in its log and in its file. It assembles a large entry in
+  // its spill file.
+  const int64_t follower_entry_bytes =
+      std::max(pages.added_bytes(), has_large_entry ? (entry_copy_count + 1) * entry_bytes : 0);
+  const int64_t follower_bytes = options_.follower_available_disk_bytes - follower_entry_bytes -
+                                 pages.added_bytes() - pages.changed_bytes();
   const Status status =
       budget.CheckWrite(std::min(budget.GetAvailableBytes(), follower_bytes), enlarges_shard);
   if (!status.ok()) Fail(status);

@@ -46,6 +46,10 @@ class StatementLimits {
   // While SQLite compiles, even its small allocations may fail. Later, a rollback needs them.
   void set_is_compiling(bool is_compiling) { is_compiling_ = is_compiling; }
   bool is_compiling() const { return is_compiling_; }
+  // The size of the resolved changes so far, which will be logged.
+  void set_resolved_bytes(uint64_t size_bytes) {
+    resolved_bytes_ = static_cast<int64_t>(size_bytes);
+  }
 
   // These return false past a limit.
   bool BeginWrite();
@@ -79,6 +83,8 @@ class StatementLimits {
   bool is_writing_ = false;
   int64_t initial_added_bytes_ = 0;
   int64_t initial_changed_bytes_ = 0;
+  int64_t logged_request_bytes_ = 0;
+  int64_t resolved_bytes_ = 0;
   MemoryAccount memory_;
   std::shared_ptr<TemporarySpaceAccount> temporary_space_;
   Status failure_;

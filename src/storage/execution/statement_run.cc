@@ -241,6 +241,7 @@ bool StatementRun::BeginWrite(bool is_large) {
 
 bool StatementRun::EndWrite() {
   prepared_.Release();
+  if (change_resolver_) limits_.set_resolved_bytes(change_resolver_->GetTailBytes());
   if (!row_hook_status_.ok() || !limits_.CheckCompletion()) return FailWithStopReason();
   if (missing_page_number_ != 0) {
     return Fail(ExecuteOutcome::kPageNotInMemory, MakeError(kNotCachedCode, "not cached"));
@@ -413,6 +414,7 @@ bool StatementRun::ChargeWork(int64_t instruction_count) {
 }
 
 bool StatementRun::HandleProgress() {
+  if (change_resolver_) limits_.set_resolved_bytes(change_resolver_->GetTailBytes());
   return ChargeWork(kInstructionsPerCheck) || !limits_.CheckProgress();
 }
 

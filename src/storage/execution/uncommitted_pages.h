@@ -21,11 +21,15 @@ class UncommittedPages {
   void BeginWrite(bool is_new);
   // Call it during and after a write, and after a commit or a rollback, also to a savepoint.
   void Update(bool was_rolled_back = false);
+  // Raises the reservation for a log entry, until the next commit or rollback.
+  void ReserveAtLeast(int64_t size_bytes);
 
   int64_t added_bytes() const { return added_bytes_; }
   int64_t changed_bytes() const { return changed_bytes_; }
 
  private:
+  void ResizeReservation();
+
   const Vfs& vfs_;
   sqlite3_pcache* page_cache_ = nullptr;
   DiskReservation reservation_;
@@ -34,6 +38,7 @@ class UncommittedPages {
   int64_t undone_journal_bytes_ = 0;
   int64_t added_bytes_ = 0;
   int64_t changed_bytes_ = 0;
+  int64_t min_reserved_bytes_ = 0;
 };
 
 }  // namespace kintsugi::storage
