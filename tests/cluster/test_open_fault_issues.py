@@ -5,12 +5,11 @@ import shutil
 
 from accounts import create_accounts, find_accounts_on_distinct_shards, get_placement_nodes
 from background_session import open_sessions
-from harness import wait_until
 from open_bugs import expect_fixed, mark_open_bug
 from test_metadata_loss import try_query
 from test_open_outages import does_hold_soon, does_succeed
-from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, read_page,
-                              start_pair, wait_for_file)
+from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, start_pair,
+                              update_until_checkpoint, wait_for_file, write_page)
 
 
 @mark_open_bug("rollback-of-both-disks-and-coordinators")
@@ -36,17 +35,11 @@ def test_a_reverted_page_of_an_earlier_version_is_not_served(start_cluster):
     cluster = start_pair(start_cluster)
     shard_id, leader, follower = create_shard(cluster)
     path, offset = wait_for_file(cluster, leader, shard_id), 500 * PAGE_SIZE
-    old_page = read_page(path, offset)
-    cluster.query("UPDATE items SET amount = 2")
-    wait_until(lambda: read_page(path, offset) != old_page
-               and not path.with_suffix(".redo").exists() and not path.with_suffix(".tmp").exists(),
-               description="a checkpoint")
+    old_page = update_until_checkpoint(cluster, path, offset)
     cluster.pause(leader, follower)
     cluster.kill(leader, follower)
     path.with_suffix(".db-checksums").unlink()  # Versions 0.3 and 0.4 wrote none.
-    with path.open("r+b") as file:
-        file.seek(offset)
-        file.write(old_page)
+    write_page(path, offset, old_page)
     cluster.start_node(leader, follower)
     total = cluster.query_value(SUM_QUERY)
     expect_fixed(total == 2 * ROW_COUNT, f"the sum is {total}")

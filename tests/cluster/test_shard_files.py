@@ -96,6 +96,22 @@ def read_page(path, offset):
     return path.read_bytes()[offset:offset + PAGE_SIZE]
 
 
+def write_page(path, offset, page):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(page)
+
+
+def update_until_checkpoint(cluster, path, offset):
+    """Sets every amount to 2, waits until the file has it, and returns the page's old content."""
+    old_page = read_page(path, offset)
+    cluster.query("UPDATE items SET amount = 2")
+    wait_until(lambda: read_page(path, offset) != old_page
+               and not path.with_suffix(".redo").exists() and not path.with_suffix(".tmp").exists(),
+               description="a checkpoint")
+    return old_page
+
+
 def flip_bit(path, page_number=500):
     with path.open("r+b") as file:
         file.seek(page_number * PAGE_SIZE - 2000)
@@ -177,16 +193,10 @@ def test_a_wrong_page_with_a_valid_checksum_is_not_served(start_cluster, source)
     if source == "other shard":
         source_path = wait_for_file(cluster, leader, create_shard(cluster, "other")[0])
     wrong_page = read_page(source_path, offset)
-    old_page = read_page(path, offset)
-    cluster.query("UPDATE items SET amount = 2")
-    wait_until(lambda: read_page(path, offset) != old_page
-               and not path.with_suffix(".redo").exists() and not path.with_suffix(".tmp").exists(),
-               description="a checkpoint")
+    update_until_checkpoint(cluster, path, offset)
     cluster.pause(leader, follower)
     cluster.kill(leader, follower)
-    with path.open("r+b") as file:
-        file.seek(offset)
-        file.write(wrong_page)
+    write_page(path, offset, wrong_page)
     cluster.start_node(leader, follower)
     assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
     wait_until(lambda: leader in list_copy_targets(cluster, shard_id, "done"))
@@ -198,11 +208,7 @@ def test_a_file_without_checksums_gets_them_before_it_is_written(start_cluster):
     cluster = start_pair(start_cluster)
     shard_id, leader, follower = create_shard(cluster)
     path, offset = wait_for_file(cluster, leader, shard_id), 500 * PAGE_SIZE
-    old_page = read_page(path, offset)
-    cluster.query("UPDATE items SET amount = 2")
-    wait_until(lambda: read_page(path, offset) != old_page
-               and not path.with_suffix(".redo").exists() and not path.with_suffix(".tmp").exists(),
-               description="a checkpoint")
+    old_page = update_until_checkpoint(cluster, path, offset)
     cluster.pause(leader, follower)
     cluster.kill(leader, follower)
     checksum_path = path.with_suffix(".db-checksums")
@@ -212,9 +218,7 @@ def test_a_file_without_checksums_gets_them_before_it_is_written(start_cluster):
                description="a complete checksum file")
     cluster.pause(leader, follower)
     cluster.kill(leader, follower)
-    with path.open("r+b") as file:
-        file.seek(offset)
-        file.write(old_page)
+    write_page(path, offset, old_page)
     cluster.start_node(leader, follower)
     assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
 
