@@ -28,7 +28,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"coordinator_clock_follows_metadata", "hide_cascade_commit"},
       {"cascade_stops_after_takeover", "hide_cascade_commit"},
       {"coordinator_merges_clocks", "delay_snapshot_reads"},
-      {"decider_raises_clock", "delay_snapshot_reads"},
+      {"decider_raises_clock", "decide_between_reads"},
       {"discount_own_pause", "detect_no_failure"},
       {"coordinator_merges_commit_times", "stall_commits_during_backup"},
       {"ddl_awaits_pending_commit", "interrupt_migrations"},

@@ -51,6 +51,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"overtake_reference_join", &Simulation::OvertakeReferenceJoin},
       {"hide_cascade_commit", &Simulation::HideCascadeCommit},
       {"forget_decision_during_read", &Simulation::ForgetDecisionDuringRead},
+      {"decide_between_reads", &Simulation::DecideBetweenReads},
       {"commit_on_deposed_leader", &Simulation::CommitOnDeposedLeader},
       {"restart_while_voter_is_dead", &Simulation::RestartWhileVoterIsDead},
       {"recover_from_replaced_voter", &Simulation::RecoverFromReplacedVoter},

@@ -87,6 +87,8 @@ class Simulation {
   void DeactivatePlacement(const Cast& cast, const Machine& worker);
   // These last until Heal().
   void Cut(const Machine& from, const Machine& to);
+  // Returns a function that heals these links before Heal() does.
+  std::function<void()> CutLinks(const Machine& sender, std::vector<Machine*> receivers);
   void CutInput(const std::vector<const Machine*>& side);
   void Impose(std::string_view fault_name, Machine& victim);
   void Heal();
@@ -122,6 +124,7 @@ class Simulation {
   void OvertakeReferenceJoin(const Cast& cast);
   void HideCascadeCommit(const Cast& cast);
   void ForgetDecisionDuringRead(const Cast& cast);
+  void DecideBetweenReads(const Cast& cast);
   void CommitOnDeposedLeader(const Cast& cast);
   // The workers of the transfer that those scenarios commit.
   struct TransferWorkers {

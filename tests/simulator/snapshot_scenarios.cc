@@ -19,6 +19,14 @@ std::string MakeTransfer(int64_t key) {
       key);
 }
 
+// The query returns a row if it sees only one half of that transfer.
+std::string MakeTransferCheck(int64_t key) {
+  return fmt::format(
+      "SELECT FROM (SELECT * FROM accounts WHERE key = {} UNION ALL "
+      "TABLE plain_accounts) a HAVING abs(sum(value)) > 500000000",
+      key);
+}
+
 // Adds no row to a query of one shard, but a second step, which makes it take a snapshot.
 constexpr const char* kSecondStep =
     " UNION ALL SELECT * FROM reference_counters WHERE key::text = current_setting('TimeZone')";
@@ -208,20 +216,6 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
   const Machine& third = FindThirdCoordinator(cluster_, cast);
   BackgroundClient reader(&cluster_, &verdict_, third);
   BackgroundClient shard_reader(&cluster_, &verdict_, third);
-  // Returns a function that heals these links before Heal() does.
-  const auto cut_from_workers = [this](const Machine& sender) {
-    Network& network = cluster_.network();
-    const auto names = std::make_shared<std::vector<std::string>>();
-    for (const Machine* worker : cluster_.workers()) {
-      network.CutLink(sender.name(), names->emplace_back(worker->name()));
-    }
-    const auto heal = [&network, &sender, names] {
-      for (const std::string& name : std::exchange(*names, {}))
-        network.HealLink(sender.name(), name);
-    };
-    remedies_.emplace_back(heal);
-    return heal;
-  };
   const int64_t tariff_id = scheduler_.now_us();
   for (const std::string& sql :
        {fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id),
@@ -230,13 +224,13 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
   }
   writer.StartQuery(fmt::format("DELETE FROM tariffs WHERE tariff_id = {}", tariff_id));
   if (!WaitForProbe("reference.keys_retiring", cast.secondary, 2 * kSecondUs)) return;
-  const auto heal_writer = cut_from_workers(cast.secondary);
+  const auto heal_writer = CutLinks(cast.secondary, cluster_.workers());
   reader.StartQuery(fmt::format("SELECT FROM tariffs WHERE tariff_id = {0} AND NOT EXISTS "
                                 "(SELECT FROM charges WHERE tariff_id = {0})",
                                 tariff_id),
                     "cascade is partly visible");
   if (!WaitForProbe("coordinator.snapshot_opened", third, kSecondUs)) return;
-  const auto heal_reader = cut_from_workers(third);
+  const auto heal_reader = CutLinks(third, cluster_.workers());
   // This would be one request without a snapshot, were no cascade pending.
   shard_reader.StartQuery(
       fmt::format(
@@ -246,7 +240,7 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
       "cascade is partly visible");
   heal_writer();
   if (!WaitForProbe("reference.cascade_executed", cast.secondary, 2 * kSecondUs)) return;
-  cut_from_workers(cast.primary);
+  CutLinks(cast.primary, cluster_.workers());
   if (!WaitForProbe("reference.cascade_decided", cast.secondary, kSecondUs)) return;
   heal_reader();
   RunFor(300 * kMillisecondUs);
@@ -291,10 +285,7 @@ void Simulation::ForgetDecisionDuringRead(const Cast& cast) {
   if (!WaitForProbe("coordinator.two_phase_commit_decided", third, kSecondUs)) return;
   Cut(third, workers->leader);
   cluster_.network().CutLink(workers->leader.name(), workers->decider.name());
-  reader.StartQuery(fmt::format("SELECT FROM (SELECT * FROM accounts WHERE key = {} UNION ALL "
-                                "TABLE plain_accounts) a HAVING abs(sum(value)) > 500000000",
-                                workers->key),
-                    "total is not conserved");
+  reader.StartQuery(MakeTransferCheck(workers->key), "total is not conserved");
   // The participant first asks the primary where the deciding shard is.
   RunFor(40 * kMillisecondUs);
   IsolateMachine(workers->leader, {&cast.secondary, &workers->decider});
@@ -302,6 +293,35 @@ void Simulation::ForgetDecisionDuringRead(const Cast& cast) {
   RunUntil([&] { return writer.is_finished(); }, 2 * kSecondUs);
   RunFor(60 * kMillisecondUs);
   cluster_.network().HealLink(workers->leader.name(), workers->decider.name());
+  RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
+}
+
+// A snapshot's timestamp is above the deciding shard's clock. A prepared participant learns that
+// there is no decision yet, and then the COMMIT reaches the deciding shard before the read does.
+void Simulation::DecideBetweenReads(const Cast& cast) {
+  workload_.set_suspended(true);
+  const std::optional<TransferWorkers> workers = FindTransferWorkers(cast);
+  if (!workers) return;
+  const Machine& third = FindThirdCoordinator(cluster_, cast);
+  BackgroundClient writer(&cluster_, &verdict_, third);
+  BackgroundClient reader(&cluster_, &verdict_, cast.secondary);
+  BackgroundClient metadata_writer(&cluster_, &verdict_, cast.primary);
+  writer.StartQuery(MakeTransfer(workers->key));
+  if (!WaitForProbe("coordinator.two_phase_commit_prepared", third, kSecondUs)) return;
+  const auto heal_writer = CutLinks(third, {&workers->decider});
+  const auto heal_metadata = CutLinks(cast.primary, {&cast.secondary});
+  Cut(cast.primary, workers->decider);
+  metadata_writer.StartQuery("SELECT FROM pg_advisory_xact_lock(-1) HAVING count(*) = 0");
+  RunUntil([&] { return metadata_writer.is_finished(); }, 50 * kMillisecondUs);
+  RunFor(30 * kMillisecondUs);
+  reader.StartQuery(MakeTransferCheck(workers->key), "total is not conserved");
+  if (!WaitForProbe("coordinator.snapshot_opened", cast.secondary, kSecondUs)) return;
+  Cut(cast.secondary, workers->decider);
+  heal_metadata();
+  RunFor(300 * kMillisecondUs);
+  heal_writer();
+  WaitForProbe("coordinator.two_phase_commit_decided", third, kSecondUs);
+  Heal();
   RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
 }
 
@@ -358,6 +378,18 @@ std::optional<Simulation::TransferWorkers> Simulation::FindTransferWorkers(const
     }
   }
   return std::nullopt;
+}
+
+std::function<void()> Simulation::CutLinks(const Machine& sender, std::vector<Machine*> receivers) {
+  Network& network = cluster_.network();
+  for (const Machine* receiver : receivers) network.CutLink(sender.name(), receiver->name());
+  const auto heal = [&network, &sender,
+                     remaining = std::make_shared<std::vector<Machine*>>(std::move(receivers))] {
+    for (const Machine* receiver : std::exchange(*remaining, {}))
+      network.HealLink(sender.name(), receiver->name());
+  };
+  remedies_.emplace_back(heal);
+  return heal;
 }
 
 void Simulation::IsolateMachine(const Machine& machine,

@@ -33,7 +33,7 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
        {"delay_snapshot_reads", "delay_metadata", "fail_over_during_snapshots",
         "hide_reference_write", "hide_reference_write_from_reader", "overtake_reference_join",
         "hide_cascade_commit", "forget_decision_during_read", "commit_on_deposed_leader",
-        "lose_uncommitted_decision"}},
+        "lose_uncommitted_decision", "decide_between_reads"}},
       {CreateModule<MigrationWorkload>, 20, {"interrupt_migrations"}},
       {CreateModule<IndexWorkload>, 20, {"interrupt_index_builds"}},
       {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},
