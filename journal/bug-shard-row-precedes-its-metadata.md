@@ -12,7 +12,8 @@ other coordinators.
 coordinators have applied that change. Making the lagging coordinator wait instead would not cover a table that it does not know.
 A first attempt missed single-shard statements, whose shortcut in `RunAllSteps` skipped the confirmation.
 
-A coordinator that starts, or regains its session, after the publication has not seen the lock. It does not wait for a third one that still lacks the commit.
+A coordinator that starts, or regains its session, after the publication has not seen the lock. It therefore treats all tables as changed at the index
+of its catalog, so its first statements may wait as long (`test_a_starting_coordinator_shows_no_mixed_commit_that_another_lacks`).
 
 **Cost.** Statements on those tables wait as long as the `COMMIT` does: until the lease of a coordinator that has just died ends. Every statement
 makes one hash lookup for each of its tables.

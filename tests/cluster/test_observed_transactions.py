@@ -62,6 +62,32 @@ def test_no_read_shows_a_mixed_commit_that_a_serving_coordinator_lacks(start_clu
             cluster.resume(other)
 
 
+def test_a_starting_coordinator_shows_no_mixed_commit_that_another_lacks(start_cluster):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=6000)
+    starting = cluster.add_coordinator()
+    cluster.query(FAMILY.format(""))
+    primary = cluster.get_primary_name()
+    faulty, other = sorted(set(cluster.get_node_names("coordinator")) - {primary, starting})
+    cluster.terminate(faulty)
+    cluster.start_node(faulty, fault="pause:schema.commit_decided")
+    cluster.terminate(starting)
+    with open_sessions(cluster, 1, faulty) as (writer,):
+        writer.start_statement(
+            "BEGIN; CREATE TABLE notes (id int); INSERT INTO children VALUES (2, 1); COMMIT")
+        wait_until(lambda: is_stopped(cluster.get_node(faulty)["pid"]), description="the decision")
+        cluster.pause(other)
+        cluster.resume(faulty)
+        try:
+            wait_until(lambda: cluster.query_value("SELECT to_regclass('notes')", None, primary),
+                       description="the publication")
+            cluster.start_node(starting)
+            assert cluster.query("SELECT id FROM children WHERE id = 2", None, starting) == [(2,)]
+            assert not cluster.query_value("SELECT is_up FROM kintsugi.nodes WHERE node_name = %s",
+                                           [other], primary)
+        finally:
+            cluster.resume(other)
+
+
 def test_a_snapshot_includes_a_transaction_that_other_workers_have_decided(start_cluster):
     cluster = start_cluster(workers=2, racks=2, balance_leaders=False)
     create = ("CREATE TABLE {0} (k int PRIMARY KEY, note text); SELECT create_distributed_table("

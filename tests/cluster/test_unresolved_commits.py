@@ -49,7 +49,9 @@ def test_unrelated_schema_changes_and_snapshots_proceed(start_cluster, probe, is
         dependent.execute("RESET lock_timeout")
         assert dependent.execute("SELECT count(*) FROM accounts WHERE balance = 1", 60) == [
             (int(is_committed),)]
-        assert session.execute("TABLE accounts") == "40001"
+        assert session.execute("SAVEPOINT s; TABLE migrated") == (
+            "40001" if is_committed else "42P01")
+        assert session.execute("ROLLBACK TO s; TABLE accounts") == "40001"
         assert dependent.execute("TABLE migrated") == ([] if is_committed else "42P01")
         assert dependent.execute("SELECT * FROM notes, unrelated") == [(1, 2, 3)]
         assert dependent.execute("TABLE obsolete") == "42P01"

@@ -210,7 +210,12 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
       continue;
     }
     // A migration that copies a table replaces its id, so a new id may stand for older rows.
-    if (old_table == nullptr && !HasDroppedTable(old_catalog, new_catalog)) continue;
+    // The snapshot may also have the shard rows of a pending commit, without its reference rows.
+    if (old_table == nullptr && !HasDroppedTable(old_catalog, new_catalog) &&
+        std::ranges::none_of(old_catalog.data().pending_operations(),
+                             &catalog::PendingOperation::has_commit)) {
+      continue;
+    }
     co_return MakeError(sqlstate::kSerializationFailure,
                         "table \"{}\" was {} after the transaction took its snapshot",
                         (old_table != nullptr ? old_table : new_table)->name(),

@@ -23,6 +23,13 @@ bool MayRevealRows(const Status& status) {
 void ReferenceVisibility::OnMetadataChanged() {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   if (snapshot.catalog != catalog_) NoteCatalogChange(snapshot);
+  // A commit does not wait for a coordinator without a session, which may have missed its locks.
+  if (std::exchange(session_id_, metadata_.session_id()) != metadata_.session_id()) {
+    for (const catalog::Table& table : catalog_->data().tables()) {
+      metadata::LogIndex& index = unconfirmed_indexes_[table.id()];
+      index = std::max(index, catalog_index_);
+    }
+  }
   if (snapshot.references == references_) return;
   for (const catalog::Table& table : snapshot.catalog->data().tables()) {
     if (table.kind() != catalog::TABLE_REFERENCE) continue;
@@ -37,6 +44,7 @@ void ReferenceVisibility::OnMetadataChanged() {
 
 void ReferenceVisibility::NoteCatalogChange(const metadata::Snapshot& snapshot) {
   const catalog::CatalogPtr old_catalog = std::exchange(catalog_, snapshot.catalog);
+  catalog_index_ = snapshot.index;
   if (old_catalog == nullptr) return;
   for (const catalog::PendingOperation& operation : old_catalog->data().pending_operations()) {
     if (!operation.has_commit() || FindOperation(catalog_->data(), operation.id()) != nullptr)

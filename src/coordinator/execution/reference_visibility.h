@@ -50,6 +50,8 @@ class ReferenceVisibility {
   // As of the last OnMetadataChanged().
   std::shared_ptr<const storage::ReferenceSnapshot> references_;
   catalog::CatalogPtr catalog_;
+  metadata::LogIndex catalog_index_ = 0;  // At which this loop first saw `catalog_`.
+  uint64_t session_id_ = 0;
   // By table: an index at or after its last change, until that is confirmed.
   absl::flat_hash_map<TableId, metadata::LogIndex> unconfirmed_indexes_;
 };
