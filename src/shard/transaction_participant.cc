@@ -36,7 +36,6 @@ TransactionParticipant::TransactionParticipant(LeaderContext& context)
       transactions_(context.transactions),
       scheduler_(context.scheduler),
       history_(context.history),
-      leader_epoch_(context.leader_epoch),
       writer_(context.writer),
       queues_(context.queues),
       responder_(context.responder),
@@ -203,7 +202,6 @@ Step TransactionParticipant::LogPrepare(const PendingRequest& request, Transacti
   *prepared.mutable_id() = transaction.id;
   prepared.mutable_key_hashes()->Add(transaction.key_hashes.begin(), transaction.key_hashes.end());
   prepared.set_has_replay_safe_statements(true);
-  prepared.set_leader_epoch(leader_epoch_);
   prepared.set_locks_shard(transaction.locks_shard);
   prepared.set_deciding_shard_id(request.request.deciding_shard_id());
   MarkPrepared(transaction, prepared.deciding_shard_id(), transaction.writes.size() != 0);

@@ -76,7 +76,6 @@ class TransactionParticipant {
   TransactionTable& transactions_;
   ConnectionScheduler& scheduler_;
   ShardHistory& history_;
-  const Epoch leader_epoch_;
   EntryWriter& writer_;
   RequestQueues& queues_;
   Responder& responder_;
