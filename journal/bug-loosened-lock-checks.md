@@ -17,3 +17,15 @@ waits instead of repair. What the separation could hide has its own tests in `te
 
 **A changed workload.** The black-box checker's invalid migration sometimes added its `CHECK` to a table with pending deferred checks. That now gives
 `55006`, as in PostgreSQL, and failed two fault tests. In that order it now runs `SET CONSTRAINTS ALL IMMEDIATE` first, and must still get `23514`.
+
+**Review.** A model that wrote none of the four changes found the three changed checks stricter. It accepted `23503` in `hide_reference_write`, which is allowed
+only while the parent's insert is unacknowledged. It also confirmed these by reading, and the last by running it:
+
+| check | state |
+|---|---|
+| Linearizability of reference tables, the deferred-key workload, the benchmark's loader, the advisory lock fault test | Restored. |
+| The differential test | Only `0A000` is a refusal. |
+| The random schema change test | It keeps failing statements under a savepoint, and compares distribution calls. |
+| The simulated operator | An accepted loss without a fault that explains it is a violation. |
+| The lock holders, and [the slow-worker scenario](bug-false-suspicion-and-flapping.md) | Still separate, and still partly eased. |
+| Lost updates under a row lock | With 0.4.0, 25 s of black-box load reported 184 lost writes, 11 of them to a reference list. The simulator catches the removal of both rules. |
