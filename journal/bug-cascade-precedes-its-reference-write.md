@@ -11,7 +11,10 @@ exclusive lock had expired, or after a restore to a time inside the cascade.
 **Fix.** Every statement that reads a reference table first waits while a cascade from one of its tables is committing. The writer now waits until
 all coordinators have applied its announcement, so none can miss that state.
 
-A foreign key check does not wait, so an insert of the new key gets `23503` until the publication.
+A foreign key check on a shard cannot wait, so an insert of the new key got `23503` until the publication. Making all writes of the referencing tables wait
+would stop them for as long as a dead coordinator's cascade needs an unavailable shard. Instead the coordinator turns that error into `40001`, which the old key
+gets too, if a cascade of that table was committing at any time during the statement. Its start is not enough: the statement may have waited for the cascade's
+locks (`test_the_new_key_of_a_cascade_is_no_foreign_key_violation`).
 
 **Cost.** A cascade holds its shards for one more round to the coordinators, or until the lease of one that has just died ends. Reads of the
 reference table wait for the commit on shards, and for the recovery of a dead coordinator's cascade. They get `40001` after `request_timeout_ms` if

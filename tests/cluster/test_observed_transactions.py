@@ -42,6 +42,27 @@ def test_a_reference_read_follows_the_cascade_of_a_dead_coordinator(start_cluste
         assert reader.execute("SELECT id FROM parents") == new_rows
 
 
+@pytest.mark.parametrize("mode, write", [
+    ("", "{}"), ("", "BEGIN; {}"), ("INITIALLY DEFERRED", "BEGIN; {}; COMMIT"),
+    ("INITIALLY DEFERRED", "BEGIN; {}; SET CONSTRAINTS ALL IMMEDIATE")])
+def test_the_new_key_of_a_cascade_is_no_foreign_key_violation(start_cluster, mode, write):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=20000)
+    cluster.query(FAMILY.format(f"ON UPDATE CASCADE {mode}"))
+    primary, faulty, _ = arm_fault(cluster, "pause:reference.cascade_decided")
+    with open_sessions(cluster, 1, faulty) as (writer,), \
+            open_sessions(cluster, 1, primary) as (reader,):
+        update = writer.start_statement("UPDATE parents SET id = 2")
+        wait_until(lambda: is_stopped(cluster.get_node(faulty)["pid"]), description="the decision")
+        try:
+            assert reader.execute("SELECT parent_id FROM children WHERE id = 1") == [(2,)]
+            assert reader.execute(write.format("INSERT INTO children VALUES (2, 2)")) == "40001"
+        finally:
+            cluster.resume(faulty)
+        update.result(30)
+        assert reader.execute("ROLLBACK; INSERT INTO children VALUES (2, 2)") == "INSERT 0 1"
+        assert reader.execute("INSERT INTO children VALUES (3, 1)") == "23503"
+
+
 @pytest.mark.parametrize("change",
                          ["INSERT INTO parents VALUES (2)", "CREATE TABLE notes (id int)"])
 def test_no_read_shows_a_mixed_commit_that_a_serving_coordinator_lacks(start_cluster, change):

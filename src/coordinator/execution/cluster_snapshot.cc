@@ -86,12 +86,6 @@ bool UsesAnyTable(const catalog::PendingOperation& operation,
   });
 }
 
-bool IsHalfCommitted(const catalog::PendingOperation& operation) {
-  if (operation.has_commit()) return KINTSUGI_SAFETY_RULE("snapshot_awaits_pending_commit");
-  return !operation.cascading_constraint_ids().empty() && !operation.is_cascade_uncommitted() &&
-         KINTSUGI_SAFETY_RULE("snapshot_awaits_cascade");
-}
-
 // Whether the operation's resolver needs a shard that is unavailable.
 bool IsUnresolvable(const metadata::Snapshot& snapshot,
                     const catalog::PendingOperation& operation) {
@@ -109,6 +103,12 @@ bool IsUnresolvable(const metadata::Snapshot& snapshot,
 }
 
 }  // namespace
+
+bool IsHalfCommitted(const catalog::PendingOperation& operation) {
+  if (operation.has_commit()) return KINTSUGI_SAFETY_RULE("snapshot_awaits_pending_commit");
+  return !operation.cascading_constraint_ids().empty() && !operation.is_cascade_uncommitted() &&
+         KINTSUGI_SAFETY_RULE("snapshot_awaits_cascade");
+}
 
 bool HasUnpublishedCommit(const catalog::Catalog& catalog,
                           std::span<const sql::TableAccess> tables) {

@@ -21,6 +21,9 @@ namespace kintsugi::coordinator {
 // commits on shards before its reference rows are published.
 bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables);
 
+// Whether the operation may have committed on shards.
+bool IsHalfCommitted(const catalog::PendingOperation& operation);
+
 // Whether a transaction may have committed on shards, and has not published its change of one of
 // `tables` yet.
 bool HasUnpublishedCommit(const catalog::Catalog& catalog,

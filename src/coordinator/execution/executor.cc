@@ -97,6 +97,10 @@ class Executor::Implementation {
     co_return confirmation.ok() || has_committed ? status : confirmation;
   }
 
+  Status TranslateError(const Status& status, const catalog::Catalog& catalog) const {
+    return ConvertMissingKeyError(session, sql::TranslateUniqueViolation(status, catalog));
+  }
+
   // Runs a plan that writes, or calls a routine, outside a transaction block, and commits it.
   Task<Result<uint64_t>> RunAndCommit(const sql::Plan& plan,
                                       std::span<const types::Value> parameters, RowSink& sink) {
@@ -201,7 +205,7 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   }
   if (!self.session.is_in_transaction && HasSideEffects(plan)) {
     const Result<uint64_t> count = co_await self.RunAndCommit(plan, parameters, sink);
-    co_return count.ok() ? count : sql::TranslateUniqueViolation(count.status(), *GetCatalog());
+    co_return count.ok() ? count : self.TranslateError(count.status(), *GetCatalog());
   }
 
   ClientSink client_sink(self.session, sink);
@@ -223,7 +227,7 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   if (run.has_written() || run.has_called_routine() || client_sink.row_count() > 0) {
     status = ConvertCatalogChange(status);
   }
-  co_return self.control.FailStatement(sql::TranslateUniqueViolation(status, *GetCatalog()));
+  co_return self.control.FailStatement(self.TranslateError(status, *GetCatalog()));
 }
 
 Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
@@ -274,7 +278,7 @@ Task<Status> Executor::AppendCopyRows(RowBatchView batch) {
   Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = co_await self.copy->run.SpoolCopyRows(batch);
   if (status.ok()) co_return status;
-  status = sql::TranslateUniqueViolation(ConvertCatalogChange(status), *GetCatalog());
+  status = self.TranslateError(ConvertCatalogChange(status), *GetCatalog());
   self.copy.reset();
   co_return self.control.FailStatement(status);
 }
@@ -288,7 +292,7 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   if (self.NeedsConfirmation(self.copy->plan, status))
     status = co_await self.ConfirmOutcome(self.copy->plan, status);
   self.failed_copy_row_index = co_await self.copy->run.FindFailedCopyRow(status);
-  status = sql::TranslateUniqueViolation(ConvertCatalogChange(status), *GetCatalog());
+  status = self.TranslateError(ConvertCatalogChange(status), *GetCatalog());
   const uint64_t row_count = self.copy->run.changed_row_count();
   if (status.ok() && row_count > 0) {
     self.session.queued_checks.RecordWrite(self.copy->plan, *GetCatalog(),
@@ -317,7 +321,8 @@ Task<Status> Executor::Commit() {
   const TransactionControl::StatementScope scope(self.control);
   self.session.is_in_transaction = false;
   if (!self.control.NeedsCommit()) co_return Status();
-  co_return co_await self.control.CommitTransaction();
+  const Status status = co_await self.control.CommitTransaction();
+  co_return ConvertMissingKeyError(self.session, status);
 }
 
 Task<Status> Executor::SetConstraints(std::vector<catalog::ObjectId> constraint_ids,
@@ -326,7 +331,9 @@ Task<Status> Executor::SetConstraints(std::vector<catalog::ObjectId> constraint_
   const TransactionControl::StatementScope scope(control);
   if (!is_deferred) implementation_->session.queued_checks.Remove(constraint_ids, *GetCatalog());
   const Status status = co_await control.SetConstraints(std::move(constraint_ids), is_deferred);
-  co_return status.ok() ? status : control.FailStatement(status);
+  co_return status.ok()
+      ? status
+      : control.FailStatement(ConvertMissingKeyError(implementation_->session, status));
 }
 
 void Executor::Rollback() {

@@ -68,4 +68,26 @@ Task<Status> ConfirmCheckedKeys(SessionState& session, std::span<const sql::Tabl
   co_return co_await visibility.ConfirmIndex(index, cancellation);
 }
 
+Status ConvertMissingKeyError(const SessionState& session, Status status) {
+  if (!status.HasCode(sqlstate::kForeignKeyViolation) ||
+      !status.error().message.starts_with("insert or update")) {
+    return status;
+  }
+  const catalog::Catalog& catalog = *session.context.snapshot()->catalog;
+  const catalog::Table* table = catalog.FindTable(status.error().table_name);
+  if (table == nullptr || table->kind() == catalog::TABLE_REFERENCE) return status;
+  const auto key = std::ranges::find(table->constraints(), status.error().constraint_name,
+                                     &catalog::Constraint::name);
+  if (key == table->constraints().end()) return status;
+  const catalog::Table* parent = catalog.FindTable(key->referenced_table_id());
+  if (parent == nullptr || parent->kind() != catalog::TABLE_REFERENCE ||
+      !session.context.reference_visibility().HadUnpublishedCascade(
+          parent->id(), session.statement.GetElapsedUs())) {
+    return status;
+  }
+  return MakeError(sqlstate::kSerializationFailure,
+                   "could not serialize access: the keys of table \"{}\" were being updated",
+                   parent->name());
+}
+
 }  // namespace kintsugi::coordinator

@@ -17,4 +17,8 @@ bool MayHaveCheckedUnconfirmedKeys(const SessionState& session,
 // Waits until every coordinator has the keys that those writes may have checked.
 Task<Status> ConfirmCheckedKeys(SessionState& session, std::span<const sql::TableAccess> tables);
 
+// A cascade's new keys are on shards before workers have their reference rows. So this turns the
+// running statement's 23503 into 40001 if the key may have been missing only for that reason.
+Status ConvertMissingKeyError(const SessionState& session, Status status);
+
 }  // namespace kintsugi::coordinator

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/execution/cluster_snapshot.h"
 #include "coordinator/schema/schema_service.h"
 #include "io/future.h"
 
@@ -47,16 +48,32 @@ void ReferenceVisibility::NoteCatalogChange(const metadata::Snapshot& snapshot) 
   catalog_index_ = snapshot.index;
   if (old_catalog == nullptr) return;
   for (const catalog::PendingOperation& operation : old_catalog->data().pending_operations()) {
-    if (!operation.has_commit() || FindOperation(catalog_->data(), operation.id()) != nullptr)
+    if (!IsHalfCommitted(operation) || FindOperation(catalog_->data(), operation.id()) != nullptr)
       continue;
     for (const TableId id : operation.locked_table_ids()) unconfirmed_indexes_[id] = snapshot.index;
+    if (operation.has_commit()) continue;
+    for (const TableId id : operation.table_ids()) {
+      cascade_end_times_us_[id] = metadata_.loop().GetMonotonicTimeUs();
+    }
   }
   for (const catalog::Table& table : catalog_->data().tables()) {
     if (old_catalog->FindTable(table.id()) == nullptr)
       unconfirmed_indexes_[table.id()] = snapshot.index;
   }
-  absl::erase_if(unconfirmed_indexes_,
-                 [&](const auto& entry) { return catalog_->FindTable(entry.first) == nullptr; });
+  const auto is_dropped = [&](const auto& entry) {
+    return catalog_->FindTable(entry.first) == nullptr;
+  };
+  absl::erase_if(unconfirmed_indexes_, is_dropped);
+  absl::erase_if(cascade_end_times_us_, is_dropped);
+}
+
+bool ReferenceVisibility::HadUnpublishedCascade(TableId table_id, int64_t duration_us) const {
+  const sql::TableAccess access{.table_id = table_id};
+  const catalog::Catalog& catalog = *metadata_.snapshot()->catalog;
+  if (HasCascade(catalog, {&access, 1}) && HasUnpublishedCommit(catalog, {&access, 1})) return true;
+  const auto found = cascade_end_times_us_.find(table_id);
+  return found != cascade_end_times_us_.end() &&
+         metadata_.loop().GetMonotonicTimeUs() - found->second <= duration_us;
 }
 
 bool ReferenceVisibility::IsBehindWorkers() const {

@@ -40,6 +40,9 @@ class ReferenceVisibility {
   metadata::LogIndex FindUnconfirmedIndex(TableId table_id) const;
   // Waits until all coordinators have applied `index`. Fails with 40001 after request_timeout_ms.
   Task<Status> ConfirmIndex(metadata::LogIndex index, Cancellation* cancellation);
+  // Whether, within the last `duration_us`, shards may have had the rows of a cascade whose change
+  // of the reference table was not published.
+  bool HadUnpublishedCascade(TableId table_id, int64_t duration_us) const;
 
  private:
   void NoteCatalogChange(const metadata::Snapshot& snapshot);
@@ -54,6 +57,8 @@ class ReferenceVisibility {
   uint64_t session_id_ = 0;
   // By table: an index at or after its last change, until that is confirmed.
   absl::flat_hash_map<TableId, metadata::LogIndex> unconfirmed_indexes_;
+  // By table: the monotonic time at which its last cascade ended.
+  absl::flat_hash_map<TableId, int64_t> cascade_end_times_us_;
 };
 
 }  // namespace kintsugi::coordinator
