@@ -27,6 +27,12 @@ bool WaitsFor(const catalog::PendingOperation& operation, const TableLocks::Hold
 bool IsReservedBy(const catalog::PendingOperation& operation,
                   std::span<const sql::TableAccess> tables, const TableLocks::Holder& holder) {
   return std::ranges::any_of(tables, [&](const sql::TableAccess& access) {
+    // Only a lock for LockPurpose::kRows is acquired while a REPEATABLE READ transaction holds the
+    // table.
+    const auto is_in_snapshot = [&](TableLocks::HeldTable held) {
+      return held.table_id == access.table_id && held.is_repeatable_read;
+    };
+    if (std::ranges::any_of(holder, is_in_snapshot)) return false;
     return absl::c_linear_search(operation.locked_table_ids(), access.table_id) ||
            (absl::c_linear_search(operation.draining_table_ids(), access.table_id) &&
             !WaitsFor(operation, holder));
@@ -58,7 +64,8 @@ bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& ho
       return held.table_id == access.table_id && held.uses_snapshot == uses_snapshot;
     };
     if (std::ranges::any_of(holder, is_same)) continue;
-    holder.push_back({access.table_id, generation_, uses_snapshot});
+    holder.push_back(
+        {access.table_id, generation_, uses_snapshot, /*is_repeatable_read=*/uses_snapshot});
     Counts& counts = counts_[access.table_id];
     ++counts.total;
     if (uses_snapshot) ++counts.with_snapshot;

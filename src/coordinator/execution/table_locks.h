@@ -23,6 +23,7 @@ class TableLocks {
     uint32_t generation;  // The number of metadata locks that the loop had seen.
     // Its transaction is REPEATABLE READ, or AdmitRowChanges() has run. See LockPurpose.
     bool uses_snapshot;
+    bool is_repeatable_read;
   };
   // The tables that one transaction holds, in the order of acquisition.
   using Holder = absl::InlinedVector<HeldTable, 4>;

@@ -127,7 +127,7 @@ class SchemaCommit {
       co_return co_await StageAndValidate();
     }
     if (stage_ != nullptr) {
-      if (!stage_->HasLocked(lock_set_.exclusive_table_ids)) {
+      if (!stage_->HasLocked(lock_set_.exclusive_table_ids, lock_purpose_)) {
         co_return co_await stage_->LockTables(lock_set_.exclusive_table_ids, lock_purpose_);
       }
       if (stage_->HasParticipants() && !stage_->has_record())
@@ -188,7 +188,8 @@ class SchemaCommit {
     new_catalog_ = std::make_shared<const catalog::Catalog>(draft_.catalog);
     lock_set_ = ddl::GetLockSet(*snapshot_->catalog, *new_catalog_, draft_);
     changed_row_table_ids_ = written_table_ids_;
-    lock_purpose_ = stage_ != nullptr && stage_->HasLocked(lock_set_.exclusive_table_ids)
+    lock_purpose_ = stage_ != nullptr && stage_->HasLocked(lock_set_.exclusive_table_ids,
+                                                           LockPurpose::kDefinitions)
                         ? LockPurpose::kRows
                         : LockPurpose::kDefinitions;
     if (stage_ != nullptr && stage_->HasParticipants()) AddShardWrites();

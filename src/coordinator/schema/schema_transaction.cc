@@ -274,7 +274,8 @@ Task<Status> SchemaTransaction::Implementation::BeginStage(std::set<TableId> tab
   co_return Rebase();
 }
 
-Task<Status> SchemaTransaction::Implementation::ExcludeWriters(std::set<TableId> table_ids) {
+Task<Status> SchemaTransaction::Implementation::ExcludeWriters(std::set<TableId> table_ids,
+                                                               LockPurpose purpose) {
   while (true) {
     const catalog::CatalogPtr catalog = GetPublishedCatalog();
     std::set<TableId> source_ids = sql::ddl::FindCascadeSources(*catalog, table_ids);
@@ -284,13 +285,14 @@ Task<Status> SchemaTransaction::Implementation::ExcludeWriters(std::set<TableId>
     std::erase_if(shard_table_ids, [&](TableId id) {
       return catalog->FindTable(id)->kind() == catalog::TABLE_REFERENCE;
     });
-    if (stage_.has_begun() && locks_.Covers(source_ids) && stage_.HasFenced(shard_table_ids)) {
+    if (stage_.has_begun() && locks_.Covers(source_ids) &&
+        stage_.HasFenced(shard_table_ids, purpose)) {
       co_return Status();
     }
     CO_RETURN_IF_ERROR(co_await BeginStage(source_ids));
     CO_RETURN_IF_ERROR(co_await stage_.AcquireSchemaLocks(std::move(source_ids)));
     CO_RETURN_IF_ERROR(Rebase());
-    CO_RETURN_IF_ERROR(co_await stage_.LockAndFenceTables(std::move(shard_table_ids)));
+    CO_RETURN_IF_ERROR(co_await stage_.LockAndFenceTables(std::move(shard_table_ids), purpose));
     CO_RETURN_IF_ERROR(Rebase());
   }
 }

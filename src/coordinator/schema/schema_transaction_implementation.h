@@ -89,7 +89,8 @@ class SchemaTransaction::Implementation {
   Task<Status> BeginStage(std::set<TableId> table_ids);
   // Keeps other transactions from changing the rows of these tables, also through cascades, until
   // this one ends. Ignores tables that are not published.
-  Task<Status> ExcludeWriters(std::set<TableId> table_ids);
+  Task<Status> ExcludeWriters(std::set<TableId> table_ids,
+                              LockPurpose purpose = LockPurpose::kDefinitions);
 
   // schema_transaction_admission.cc.
   // Returns the tables that the transaction has redefined or truncated, and whose rows the plan

@@ -266,7 +266,7 @@ Task<Result<bool>> SchemaTransaction::Implementation::PrepareRemoval(
     catalog::ObjectId constraint_id) {
   const TableId child_id = GetCatalog()->FindConstraint(constraint_id).table->id();
   const std::set<TableId> child_ids = {child_id};
-  CO_RETURN_IF_ERROR(co_await ExcludeWriters(child_ids));
+  CO_RETURN_IF_ERROR(co_await ExcludeWriters(child_ids, LockPurpose::kRows));
   if (IsEmpty(child_id)) co_return false;
   CO_RETURN_IF_ERROR(co_await StageTables(child_ids, child_ids));
   stage_.AddUsedTable(child_id);

@@ -106,14 +106,15 @@ Task<Status> TransactionStage::AcquireSchemaLocks(std::set<TableId> table_ids) {
   co_return shards_.ReleaseTableLocks();
 }
 
-bool TransactionStage::HasLocked(const std::set<TableId>& table_ids) const {
-  return std::ranges::includes(locked_table_ids_, table_ids);
+bool TransactionStage::HasLocked(const std::set<TableId>& table_ids, LockPurpose purpose) const {
+  return std::ranges::includes(
+      purpose == LockPurpose::kDefinitions ? alterable_table_ids_ : locked_table_ids_, table_ids);
 }
 
 Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids, LockPurpose purpose) {
   const catalog::CatalogPtr old_catalog = service_.metadata().snapshot()->catalog;
   std::erase_if(table_ids, [&](TableId id) {
-    return locked_table_ids_.contains(id) || old_catalog->FindTable(id) == nullptr;
+    return HasLocked({id}, purpose) || old_catalog->FindTable(id) == nullptr;
   });
   if (table_ids.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await AcquireSchemaLocks(table_ids));
@@ -124,7 +125,7 @@ Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids, LockPurpo
     if (!drain_status.ok()) return;
     RaiseSchemaVersions(operation);
     for (const TableId id : table_ids) {
-      operation.add_locked_table_ids(id);
+      if (!locked_table_ids_.contains(id)) operation.add_locked_table_ids(id);
       if (const auto* table = catalog->FindTable(id)) AddGroupId(table->colocation_id(), operation);
     }
   });
@@ -134,6 +135,9 @@ Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids, LockPurpo
   CO_RETURN_IF_ERROR(status);
   for (const TableId id : table_ids) {
     if (IsEmpty(id, {})) unwritten_table_ids_.insert(id);
+    if (purpose == LockPurpose::kDefinitions) alterable_table_ids_.insert(id);
+    // A writer that an earlier lock for rows did not wait for may have prepared since.
+    fenced_table_ids_.erase(id);
   }
   locked_table_ids_.merge(table_ids);
   co_return Status();
@@ -141,8 +145,9 @@ Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids, LockPurpo
 
 // The lock has raised the schema version, so a fenced shard refuses the delayed WRITE, PREPARE or
 // COMMIT of a statement that has lost its locks. Only its prepared writes can still commit.
-Task<Status> TransactionStage::LockAndFenceTables(std::set<TableId> table_ids) {
-  CO_RETURN_IF_ERROR(co_await LockTables(table_ids, LockPurpose::kDefinitions));
+Task<Status> TransactionStage::LockAndFenceTables(std::set<TableId> table_ids,
+                                                  LockPurpose purpose) {
+  CO_RETURN_IF_ERROR(co_await LockTables(table_ids, purpose));
   const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
   std::map<ColocationId, std::set<TableId>> unfenced_ids;
   for (const TableId id : table_ids) {
@@ -159,8 +164,12 @@ Task<Status> TransactionStage::LockAndFenceTables(std::set<TableId> table_ids) {
   co_return Status();
 }
 
-bool TransactionStage::HasFenced(const std::set<TableId>& table_ids) const {
-  return std::ranges::includes(fenced_table_ids_, table_ids);
+bool TransactionStage::HasFenced(const std::set<TableId>& table_ids, LockPurpose purpose) const {
+  // A table that is not published is fenced without a lock.
+  return std::ranges::all_of(table_ids, [&](TableId id) {
+    return fenced_table_ids_.contains(id) &&
+           (!locked_table_ids_.contains(id) || HasLocked({id}, purpose));
+  });
 }
 
 Task<Status> TransactionStage::DrainTables(std::set<TableId> table_ids, LockPurpose purpose) {

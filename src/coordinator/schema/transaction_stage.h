@@ -64,14 +64,16 @@ class TransactionStage {
   // Takes these schema locks. It also replaces the transaction's shared table locks, for which an
   // exclusive lock would wait, with schema locks.
   Task<Status> AcquireSchemaLocks(std::set<TableId> table_ids);
-  bool HasLocked(const std::set<TableId>& table_ids) const;
+  bool HasLocked(const std::set<TableId>& table_ids, LockPurpose purpose) const;
   // Keeps all other transactions off these published tables until the operation ends. After
-  // LockPurpose::kRows, their definitions must not change.
+  // LockPurpose::kRows, a change of their definitions needs another call.
   Task<Status> LockTables(std::set<TableId> table_ids, LockPurpose purpose);
   // LockTables for a transaction that will use the rows. It also awaits the writes that have
   // outlived their table locks, so that only this transaction changes the rows afterwards.
-  Task<Status> LockAndFenceTables(std::set<TableId> table_ids);
-  bool HasFenced(const std::set<TableId>& table_ids) const;
+  Task<Status> LockAndFenceTables(std::set<TableId> table_ids,
+                                  LockPurpose purpose = LockPurpose::kDefinitions);
+  bool HasFenced(const std::set<TableId>& table_ids,
+                 LockPurpose purpose = LockPurpose::kDefinitions) const;
 
   // Makes one step toward publishing `tables`, and reserving the ids of the edits, which must be
   // based on the current catalog. The caller then plans again.
@@ -115,6 +117,7 @@ class TransactionStage {
   uint64_t operation_id_ = 0;
   std::set<TableId> used_table_ids_;
   std::set<TableId> locked_table_ids_;
+  std::set<TableId> alterable_table_ids_;  // Those that are locked for LockPurpose::kDefinitions.
   std::set<TableId> fenced_table_ids_;
   // The ones that nobody had written when they were locked.
   std::set<TableId> unwritten_table_ids_;
