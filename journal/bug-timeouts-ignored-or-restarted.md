@@ -10,8 +10,9 @@
 
 The first version of that grace period awaited one future twice, and so took a lost compare-and-swap for a success. The simulator caught it in 30 of 400 seeds.
 
-**What remains.** Without a majority, the answer to an advisory unlock waits for the end of the coordinator's lease, at most `session_lease_ms`.
-It was left so: an earlier answer would say that another session can take the lock.
+**An advisory unlock** without a majority waited for the end of the coordinator's lease. We first left it so, because an earlier answer would say that another
+session can take the lock. But the release cannot be undone, so an error would be wrong too. It now ends 0.8 s after a cancellation with a warning, as PostgreSQL's
+wait for a synchronous standby does (`test_a_cancellation_ends_an_advisory_unlock_without_a_majority`).
 
 **Tests.** `test_statement_timeout_ends_a_metadata_commit_beside_a_silent_coordinator` in
 `tests/cluster/test_lock_progress.py`, and `test_schema_changes_of_a_colocated_table_do_not_restart_lock_timeout` in

@@ -277,3 +277,22 @@ def test_statement_timeout_ends_a_migration_step_beside_a_silent_coordinator(sta
         assert session.execute("ROLLBACK") == "ROLLBACK"
         assert session.execute("CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)") == (
             "INSERT 0 1")
+
+
+@pytest.mark.parametrize("timeout_ms", [0, 500])
+def test_a_cancellation_ends_an_advisory_unlock_without_a_majority(start_cluster, timeout_ms):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=60000)
+    name, *other_names = cluster.get_node_names("coordinator")
+    with open_sessions(cluster, 2, name) as (holder, other):
+        warnings = []
+        holder.connection.add_notice_handler(lambda notice: warnings.append(notice.sqlstate))
+        holder.execute(f"SELECT pg_advisory_lock(1); SET statement_timeout = {timeout_ms}")
+        cluster.pause(*other_names)
+        try:
+            unlock = holder.start_statement("SELECT pg_advisory_unlock(1)")
+            if timeout_ms == 0:
+                wait_until(lambda: holder.connection.cancel() or unlock.done(), 15, "the unlock")
+            assert (unlock.result(15), warnings) == ([(True,)], ["01000"])
+        finally:
+            cluster.resume(*other_names)
+        assert other.execute("SELECT 1 FROM pg_advisory_lock(1)") == [(1,)]

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "coordinator/schema/interruption.h"
+
 namespace kintsugi::coordinator {
 namespace {
 
 // An operator can end a coordinator's metadata session before its lease expires.
 constexpr int64_t kMaxLeaseCheckIntervalUs = 250 * kMicrosecondsPerMillisecond;
+constexpr int64_t kCancellationPollIntervalUs = 50 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -122,11 +125,17 @@ void AdvisoryLocks::ReleaseSavepoint(size_t index) {
 }
 
 // Releases are applied in order, so the last one stands for all.
-Task<> AdvisoryLocks::WaitForReleases() {
-  while (metadata_.HasLease() && metadata_.snapshot()->FindLock(last_released_id_) != nullptr) {
-    co_await metadata_.WaitForChange(kMaxLeaseCheckIntervalUs);
-  }
+Task<bool> AdvisoryLocks::WaitForReleases(Function<bool()> is_cancelled) {
+  const metadata::LockId lock_id = std::exchange(last_released_id_, 0);
   is_in_use_ = !locks_.empty();
+  int64_t deadline_us = INT64_MAX;
+  while (metadata_.HasLease() && metadata_.snapshot()->FindLock(lock_id) != nullptr) {
+    const int64_t now_us = metadata_.loop().GetMonotonicTimeUs();
+    if (is_cancelled()) deadline_us = std::min(deadline_us, now_us + kCancellationGraceUs);
+    if (now_us >= deadline_us) co_return false;
+    co_await metadata_.WaitForChange(kCancellationPollIntervalUs);
+  }
+  co_return true;
 }
 
 }  // namespace kintsugi::coordinator

@@ -58,8 +58,9 @@ class AdvisoryLocks {
   void ReleaseTransactionLocks(size_t min_savepoint_count = 0);
   // Leaves the locks of the savepoint `index`, and of later ones, to the enclosing level.
   void ReleaseSavepoint(size_t index);
-  // Ends when other coordinators can take the released locks, or when the lease ends.
-  Task<> WaitForReleases();
+  // Ends when other coordinators can take the released locks, or when the lease ends. Returns false
+  // if it gives up instead, kCancellationGraceUs after `is_cancelled` has first returned true.
+  Task<bool> WaitForReleases(Function<bool()> is_cancelled);
 
  private:
   static constexpr size_t kNotInTransaction = SIZE_MAX;

@@ -174,8 +174,7 @@ Task<Status> Session::Run() {
     const bool ends_request = frame.type == 'S' || frame.type == 'Q' || frame.type == 'F';
     is_skipping_ = !status.ok() && !ends_request;
     if (ends_request && state_.advisory_locks.is_in_use()) {
-      if (!state_.transaction.is_in_block()) state_.advisory_locks.ReleaseTransactionLocks();
-      co_await state_.advisory_locks.WaitForReleases();
+      co_await FinishAdvisoryReleases();
     }
     if (ends_request) SendReadyForQuery();
     stream.FlushIfLarge();
@@ -234,6 +233,21 @@ void Session::EndActivity(const Status& status, bool is_statement) {
   if (duration_us >= state_.settings.effective().min_logged_duration_us) {
     LogSlowStatement(duration_us, status);
   }
+}
+
+Task<> Session::FinishAdvisoryReleases() {
+  if (!state_.transaction.is_in_block()) state_.advisory_locks.ReleaseTransactionLocks();
+  Task<bool> wait = state_.advisory_locks.WaitForReleases([this] {
+    const int64_t timeout_ms = state_.settings.effective().statement_timeout_ms;
+    const int64_t elapsed_us =
+        state_.context.loop().GetWallTimeUs() - state_.activity.start_time_us;
+    return !cancel_reason_.ok() ||
+           (timeout_ms > 0 && elapsed_us >= timeout_ms * kMicrosecondsPerMillisecond);
+  });
+  if (const bool is_finished = co_await wait; is_finished) co_return;
+  state_.SendWarning("01000",
+                     "canceling the wait for the release of advisory locks: other sessions may "
+                     "still find them locked");
 }
 
 bool Session::IsBetweenTransactions() const {

@@ -74,6 +74,8 @@ class Session {
   }
   // A Parse, and the commit at a Sync, may be logged but are not in the histogram.
   void EndActivity(const Status& status, bool is_statement);
+  // Precedes ReadyForQuery. A cancellation cannot undo a release, so it gives only a warning.
+  Task<> FinishAdvisoryReleases();
   bool IsBetweenTransactions() const;
   bool MayStop() const;
   void UpdateWorkingSet();
