@@ -14,7 +14,7 @@ the waiter anyway. A strict queue would add waits that deadlock probes do not fo
 yielding when a probe shows that another waits for it, or when its own lock timeout would end.
 
 That limit still let transactions of over 5 s starve it, and growing ones outran the doubling. The limit is gone, and from its second
-reservation on a waiter reserves for at least 5 s. The reservation stays finite, since no detector follows it.
+reservation on a waiter reserves for at least 5 s. The reservation stays finite, since probes do not follow it; [the primary's detector does](bug-reservation-closes-a-cycle.md).
 
 **Cost.** New transactions on those locks wait until the earlier ones have ended and the waiter has run.
 

@@ -37,6 +37,19 @@ bool HasTimedOut(const PendingRequest& request, int64_t waited_us) {
   return timeout_us != 0 && waited_us >= timeout_us;
 }
 
+bool IsReportDue(const PendingRequest& request, int64_t now_us) {
+  const int64_t last_time_us = std::max(request.blocked_since_us, request.last_report_time_us);
+  return now_us - last_time_us >= kReportIntervalUs && request.request.process_id() != 0;
+}
+
+rpc::BlockerReport MakeReport(const std::vector<Transaction*>& blockers) {
+  rpc::BlockerReport report;
+  for (const Transaction* blocker : blockers) {
+    if (!blocker->is_prepared) report.add_process_ids(blocker->process_id);
+  }
+  return report;
+}
+
 }  // namespace
 
 LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* transaction) {
@@ -45,13 +58,16 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
                         : transactions_.FindBlockers(transaction, request.key_hashes());
   const bool must_yield = has_shard_waiter_ && transaction != nullptr &&
                           transaction->key_hashes.empty() && !transaction->locks_shard;
-  const bool is_reserved = transaction != nullptr && IsReserved(request, *transaction);
+  const Reservation* reservation =
+      transaction != nullptr ? FindReservation(request, *transaction) : nullptr;
+  const bool is_reserved = reservation != nullptr;
   if (blockers.empty() && !must_yield && !is_reserved) return Verdict::kGranted;
 
   AbortIdleBlockers(request, blockers);
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   const int64_t waited_us = request.MeasureWaitUs(now_us);
   if (blockers.empty() && is_reserved) {
+    if (IsReportDue(request, now_us)) SendReport(request, reservation->report, now_us);
     if (!HasTimedOut(request, waited_us)) return Verdict::kWait;
     // Only a lock that another transaction holds may fail a client's statement.
     return request.request.is_lock_attempt() ? Verdict::kTimedOut : Verdict::kGranted;
@@ -65,7 +81,7 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   if (request.key_hashes().size() != 1 && !request.IsFence()) {
     UpdateReservation(request, blockers, now_us);
   }
-  ReportBlockers(request, blockers, now_us);
+  if (IsReportDue(request, now_us)) SendReport(request, MakeReport(blockers), now_us);
   if (transaction != nullptr && CanDeadlock(request) &&
       now_us - request.last_probe_time_us >= kProbeIntervalUs) {
     request.last_probe_time_us = now_us;
@@ -77,16 +93,9 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   return Verdict::kWait;
 }
 
-void LockWaits::ReportBlockers(PendingRequest& request, const std::vector<Transaction*>& blockers,
-                               int64_t now_us) {
-  const int64_t last_time_us = std::max(request.blocked_since_us, request.last_report_time_us);
-  if (now_us - last_time_us < kReportIntervalUs || request.request.process_id() == 0) return;
+void LockWaits::SendReport(PendingRequest& request, rpc::BlockerReport report, int64_t now_us) {
   request.last_report_time_us = now_us;
-  rpc::BlockerReport report;
   report.set_sequence(request.request.sequence());
-  for (const Transaction* blocker : blockers) {
-    if (!blocker->is_prepared) report.add_process_ids(blocker->process_id);
-  }
   host_.clients().SendBlockerReport(request.connection_id, std::move(report));
 }
 
@@ -129,18 +138,22 @@ void LockWaits::UpdateReservation(PendingRequest& request,
   Reservation& reservation = reservations_.emplace_back();
   reservation.key_hashes.insert(request.key_hashes().begin(), request.key_hashes().end());
   for (const Transaction* blocker : blockers) reservation.blocker_keys.push_back(blocker->key());
+  reservation.report = MakeReport(blockers);
+  reservation.report.set_is_yielding(true);
 }
 
-bool LockWaits::IsReserved(const PendingRequest& request, const Transaction& transaction) const {
-  return !request.is_awaited &&
-         std::ranges::any_of(reservations_, [&](const Reservation& reservation) {
-           const auto is_reserved = [&](uint64_t hash) {
-             return reservation.key_hashes.contains(hash);
-           };
-           return (reservation.key_hashes.empty() || request.key_hashes().empty() ||
-                   std::ranges::any_of(request.key_hashes(), is_reserved)) &&
-                  std::ranges::count(reservation.blocker_keys, transaction.key()) == 0;
-         });
+const LockWaits::Reservation* LockWaits::FindReservation(const PendingRequest& request,
+                                                         const Transaction& transaction) const {
+  if (request.is_awaited) return nullptr;
+  for (const Reservation& reservation : reservations_) {
+    const auto is_reserved = [&](uint64_t hash) { return reservation.key_hashes.contains(hash); };
+    if ((reservation.key_hashes.empty() || request.key_hashes().empty() ||
+         std::ranges::any_of(request.key_hashes(), is_reserved)) &&
+        std::ranges::count(reservation.blocker_keys, transaction.key()) == 0) {
+      return &reservation;
+    }
+  }
+  return nullptr;
 }
 
 bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,

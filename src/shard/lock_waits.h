@@ -23,7 +23,7 @@ namespace kintsugi::shard {
 // block it by then, it reserves its locks against later transactions, for twice that round's
 // duration, and from the second time on for at least 5 s. Probes do not follow a wait for a
 // reservation, so it is bounded, and ends as soon as another request waits for the yielding
-// transaction.
+// transaction, or the coordinators find it in a cycle.
 class LockWaits {
  public:
   enum class Verdict { kGranted, kWait, kTimedOut };
@@ -50,14 +50,16 @@ class LockWaits {
   struct Reservation {
     absl::flat_hash_set<uint64_t> key_hashes;  // Empty for the whole shard.
     std::vector<TransactionKey> blocker_keys;
+    rpc::BlockerReport report;  // For the requests that yield.
   };
 
-  void ReportBlockers(PendingRequest& request, const std::vector<Transaction*>& blockers,
-                      int64_t now_us);
+  void SendReport(PendingRequest& request, rpc::BlockerReport report, int64_t now_us);
   void AbortIdleBlockers(const PendingRequest& request, std::vector<Transaction*>& blockers);
   void UpdateReservation(PendingRequest& request, const std::vector<Transaction*>& blockers,
                          int64_t now_us);
-  bool IsReserved(const PendingRequest& request, const Transaction& transaction) const;
+  // Returns null if the request need not yield.
+  const Reservation* FindReservation(const PendingRequest& request,
+                                     const Transaction& transaction) const;
   std::vector<Transaction*> FindFenceBlockers(PendingRequest& request) const;
   // Sets the target of `probe` to each blocker in turn.
   void SendProbes(rpc::DeadlockProbe probe, const std::vector<Transaction*>& blockers);

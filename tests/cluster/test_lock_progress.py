@@ -296,3 +296,21 @@ def test_a_cancellation_ends_an_advisory_unlock_without_a_majority(start_cluster
         finally:
             cluster.resume(*other_names)
         assert other.execute("SELECT 1 FROM pg_advisory_lock(1)") == [(1,)]
+
+
+@pytest.mark.parametrize("lock", ["SELECT pg_advisory_xact_lock(1)",
+                                  "INSERT INTO branches VALUES (4) ON CONFLICT DO NOTHING"])
+def test_a_cycle_through_a_reservation_ends_without_a_victim(cluster, lock):
+    create_branches(cluster, shard_count=1)
+    with open_sessions(cluster, 4) as (wide, early, blocker, yielding):
+        assert yielding.execute(f"BEGIN; {lock}; SELECT 1") == [(1,)]
+        early.execute(f"BEGIN; {UPDATE(1)}")
+        update = wide.start_statement(UPDATE("1, 2, 3"))
+        early.execute("SELECT pg_sleep(4)")
+        blocker.execute(f"BEGIN; {UPDATE(2)}; SET lock_timeout = '7s'")
+        # `wide` now reserves its keys for twice as long as it has waited.
+        early.execute("COMMIT")
+        statements = [yielding.start_statement(f"{UPDATE(3)}; ROLLBACK"),
+                      blocker.start_statement(f"{lock}; ROLLBACK")]
+        assert [statement.result(30) for statement in statements] == ["ROLLBACK"] * 2
+        assert update.result(30) == "UPDATE 3"

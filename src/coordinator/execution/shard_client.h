@@ -63,6 +63,8 @@ class ShardClient {
   void set_lease_expiry_us(int64_t time_us) { lease_expiry_us_ = time_us; }
   // Adds an edge from the process of each waiting WRITE to those of its blockers.
   void DescribeWaits(rpc::WaitGraph& graph) const;
+  // Lets the waiting WRITEs of the process pass the reservations of other requests.
+  void EndYielding(int32_t process_id);
   // Best effort.
   void SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction, bool is_idle);
   void RenewSnapshot(NodeId node_id, uint64_t snapshot_id);

@@ -84,14 +84,28 @@ void ShardClient::SendCancellation(const ShardCall& call) {
 }
 
 void ShardClient::DescribeWaits(rpc::WaitGraph& graph) const {
-  std::set<std::pair<int32_t, int32_t>> edges;
+  std::set<std::tuple<int32_t, int32_t, bool>> edges;
   for (const auto& [sequence, entry] : blocker_reports_) {
     const auto call = calls_in_flight_.find(sequence);
     if (call == calls_in_flight_.end()) continue;
     for (const int32_t id : entry.first.process_ids())
-      edges.emplace(call->second->request_.process_id(), id);
+      edges.emplace(call->second->request_.process_id(), id, entry.first.is_yielding());
   }
-  for (const auto& [source, target] : edges) AddWaitEdge(source, target, graph);
+  for (const auto& [source, target, is_yielding] : edges)
+    AddWaitEdge(source, target, graph, is_yielding);
+}
+
+void ShardClient::EndYielding(int32_t process_id) {
+  for (const auto& [sequence, entry] : blocker_reports_) {
+    const auto found = calls_in_flight_.find(sequence);
+    if (found == calls_in_flight_.end() || !entry.first.is_yielding()) continue;
+    const ShardCall& call = *found->second;
+    if (call.request_.process_id() != process_id) continue;
+    // The target of a probe stops yielding.
+    rpc::DeadlockProbe& probe = *GetControlFields(*call.connection_).add_deadlock_probes();
+    probe.set_shard_id(call.request_.shard_id());
+    *probe.mutable_initiator() = *probe.mutable_target() = call.request_.transaction();
+  }
 }
 
 void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction,

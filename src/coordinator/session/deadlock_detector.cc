@@ -52,28 +52,44 @@ class ConfirmedGraph {
       if (earlier_edges.erase({edge.source(), edge.target()}) == 0) continue;
       targets_[edge.source()].push_back(edge.target());
       roots_.insert(edge.target());
+      if (edge.is_yielding()) yielding_edges_.emplace(edge.source(), edge.target());
     }
     AddLockTable(snapshot);
   }
 
-  // Returns a statement of some cycle, and removes it from the graph.
-  std::optional<Statement> TakeVictim() {
+  // Returns the request that breaks some cycle, and removes its statement from the graph.
+  std::optional<rpc::SessionRequest> TakeCycle() {
     std::set<WaitVertex> visited;
     for (const WaitVertex root : roots_) {
       const Statement* victim = nullptr;
-      for (const WaitVertex vertex : FindCycle(root, visited)) {
+      const std::vector<WaitVertex> cycle = FindCycle(root, visited);
+      for (size_t index = 0; index < cycle.size(); ++index) {
+        const WaitVertex vertex = cycle[index];
         const auto entry = statements_.find(vertex);
         if (entry == statements_.end()) continue;
+        if (yielding_edges_.contains({vertex, cycle[(index + 1) % cycle.size()]})) {
+          return TakeStatement(entry->second, rpc::SessionRequest::END_YIELDING);
+        }
         if (victim == nullptr || RankVictim(entry->second) > RankVictim(*victim)) {
           victim = &entry->second;
         }
       }
-      if (victim != nullptr) return std::move(statements_.extract(victim->process_id()).mapped());
+      if (victim != nullptr) return TakeStatement(*victim, rpc::SessionRequest::END_DEADLOCK);
     }
     return std::nullopt;
   }
 
  private:
+  rpc::SessionRequest TakeStatement(const Statement& statement,
+                                    rpc::SessionRequest::Action action) {
+    rpc::SessionRequest request;
+    request.set_action(action);
+    request.set_backend_pid(statement.process_id());
+    request.set_statement_start_us(statement.start_time_us());
+    statements_.erase(request.backend_pid());
+    return request;
+  }
+
   void AddLockTable(const metadata::Snapshot& snapshot) {
     // A table lock's request waits for the holder of each table, through the earlier requests.
     std::map<std::pair<metadata::LockMode, TableId>, WaitVertex> last_locks;
@@ -149,6 +165,7 @@ class ConfirmedGraph {
   std::map<WaitVertex, Statement> statements_;
   std::map<WaitVertex, const metadata::Lock*> locks_;
   std::map<WaitVertex, std::vector<WaitVertex>> targets_;  // Without the advisory queues.
+  std::set<std::pair<WaitVertex, WaitVertex>> yielding_edges_;
   // Every cycle has an edge that a loop has reported, and so one of these.
   std::set<WaitVertex> roots_;
 };
@@ -172,8 +189,8 @@ Task<> DeadlockDetector::WatchLocks() {
     }
     graph = co_await CollectGraph();
     ConfirmedGraph confirmed_graph(earlier_graph, *snapshot, graph);
-    while (std::optional<Statement> victim = confirmed_graph.TakeVictim()) {
-      tasks_.Spawn(CancelVictim(*std::move(victim)));
+    while (std::optional<rpc::SessionRequest> request = confirmed_graph.TakeCycle()) {
+      tasks_.Spawn(BreakCycle(*std::move(request)));
     }
   }
 }
@@ -191,13 +208,11 @@ Task<rpc::WaitGraph> DeadlockDetector::CollectGraph() {
 }
 
 // If the request is lost, the next graph shows the cycle again.
-Task<> DeadlockDetector::CancelVictim(Statement victim) {
-  KINTSUGI_PROBE("coordinator.metadata_deadlock");
-  LOG_INFO("deadlock detected", "victim_pid", victim.process_id());
-  rpc::SessionRequest request;
-  request.set_action(rpc::SessionRequest::END_DEADLOCK);
-  request.set_backend_pid(victim.process_id());
-  request.set_statement_start_us(victim.start_time_us());
+Task<> DeadlockDetector::BreakCycle(rpc::SessionRequest request) {
+  if (request.action() == rpc::SessionRequest::END_DEADLOCK) {
+    KINTSUGI_PROBE("coordinator.metadata_deadlock");
+    LOG_INFO("deadlock detected", "victim_pid", request.backend_pid());
+  }
   std::ignore =
       co_await context_.session_directory().SendRequest(context_, std::move(request), nullptr);
 }

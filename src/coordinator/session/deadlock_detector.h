@@ -12,7 +12,8 @@ namespace kintsugi::coordinator {
 // While such a lock is held or awaited for long, the primary collects the wait-for graph from all
 // SQL loops twice a second. The loops answer at different times, so an edge counts only if two
 // successive graphs have it for the same statements. The lock table's queues are taken from a
-// snapshot between the two.
+// snapshot between the two. A cycle needs no victim if one of its writes only yields to a
+// reservation.
 class DeadlockDetector {
  public:
   explicit DeadlockDetector(LoopContext& context);
@@ -21,7 +22,7 @@ class DeadlockDetector {
   Task<> WatchLocks();
   // Has no edges of a coordinator that does not answer.
   Task<rpc::WaitGraph> CollectGraph();
-  Task<> CancelVictim(rpc::WaitGraph::Statement victim);
+  Task<> BreakCycle(rpc::SessionRequest request);
 
   LoopContext& context_;
   TaskScope tasks_;

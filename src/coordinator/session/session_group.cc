@@ -157,6 +157,8 @@ SessionGroup::RequestResult SessionGroup::ApplyRequest(const rpc::SessionRequest
     if (request.action() == rpc::SessionRequest::TERMINATE) TerminateClient(client);
     if (request.action() == rpc::SessionRequest::END_DEADLOCK)
       client.session->EndDeadlock(request.statement_start_us());
+    if (request.action() == rpc::SessionRequest::END_YIELDING)
+      context_.shard_client().EndYielding(identity.backend_pid);
   }
   return result;
 }
