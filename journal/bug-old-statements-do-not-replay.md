@@ -14,8 +14,10 @@ placement with `22007`, so all plain tables were unavailable for good. Three for
 must never change. Two changes of regular expressions had touched those: long `\x` escapes, and the refusal of `(...){0,1}?` when extracting. The compiler now respells
 both, and the old spellings have their old results.
 
-**Remains.** An index or a logged conversion of 0.3 or 0.4 whose JSON path has an element like `+-1` now evaluates it as no array index, where it was -1. A
-new function id would end the use of all existing indexes on JSON paths, so this was left. It has no test.
+**JSON paths.** At first, an index or a logged conversion of 0.3 or 0.4 whose path has an element like `+-1` evaluated it as no array index, where it had been -1, so its entries no longer
+matched its rows. The path functions now have new ids, and the old ids their old results. A new id alone would end the use of every existing index on a path until it is rebuilt. So an
+index, and a condition that may match one, keep the old id if the path is a constant without `+-`. The primary rebuilds the others. With the 0.4.0 binary, it rebuilt indexes on
+`'{+-1}'` and on a path column, and queries still used three indexes on ordinary paths.
 
 **Cost.** None.
 

@@ -38,3 +38,8 @@ The test requires the exact tables in the report, the refusal and the result. Th
 
 A model that tested the operator's tools also got `XX001`, which means damage, for a shard that was lost before anything of it was archived. That is now `55000` with the way out
 (`test_shard_that_is_newer_than_the_backup_is_not_reported_as_damage`).
+
+**W20's script and its control end at the refusal.** The script wants `confirm => true` to succeed without the violating row. The lost write may have been a `DELETE` of that row, or an `UPDATE` that
+corrected it, and both leave the same archive and metadata. Dropping the row would in the second case lose data from before the reported time, and keeping it violates the constraint, so no
+success is right in both. The control has no violating row, but the refusal precedes the restore, and so is decided by the metadata alone.
+`test_shard_restore_serves_no_violating_row_without_the_confirmation` has the script's history and query, and demands that the row is not served until the operator has confirmed its table.

@@ -25,13 +25,9 @@ Stored indexes must keep their results, so the compiler rewrites `(...)?` to `(.
 gets the new rule. The primary then rebuilds the indexes, and validates the checks, whose pattern has such a group. A non-greedy optional group, and
 a capture in a group with a fixed count beside an optional group, are refused.
 
-**Not fixed.** `power` differs in the last digit of exact ties, where ours is the correctly rounded one.
+The last digit of `power` has [its own file](bug-numeric-last-digit.md).
 
 **Cost.** Such captures take several matches in place of one, and quadratic time at worst. Not measured.
 
 **Test.** `tests/cluster/test_value_differences.py`, and `test_optional_groups_capture_as_in_postgres` (604 patterns) in
 `tests/cluster/test_regular_expressions.py`.
-
-**Review.** A model that did not write the change compared the 31 of the finder's 80 calls of `power` that differ with exact decimal arithmetic.
-All are exact ties, which we round away from zero, as `round` does. So that script's demand for PostgreSQL's digit is dropped. Its other demand, on
-`clock_timestamp()`, stands.

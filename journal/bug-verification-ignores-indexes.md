@@ -12,4 +12,8 @@ Cost: a verification reads the indexes too.
 Test: `ShardFileTest.ContentDigestCoversIndexEntries`.
 
 **Review.** A model that did not write the change accepted this test for the finder's script. That script's set-up needs a reverted page that goes
-unnoticed, which the workers now detect. No process test compares two placements whose indexes differ.
+unnoticed, which the workers now detect.
+
+**The finder's script is wrong now, and so is its control.** Both demand that the placements stay different after a page is reverted. The worker now finds that page by its checksum, and
+repair makes them equal. The unit test alone was weaker than the script. `tests/cluster/test_index_verification.py` reverts the same leaf in a real worker's file. Without
+the checksum file, it makes the script's demand, `is_consistent = false`. With it, it demands the right count, a reported fault, and equal placements after the repair.

@@ -28,4 +28,11 @@ std::optional<std::string> RenderCallWithZoneRules(const Function& function,
                                                    std::string_view zone_name,
                                                    const std::string& timestamp_sql);
 
+// Whether the text arguments of `function` are a JSON path.
+bool TakesJsonPath(const Function& function);
+
+// Returns `call` with the function id that the indexes of versions 0.3 and 0.4 store, if that has
+// the same results for the text arguments `path`. Requires TakesJsonPath.
+ResolvedCall SelectPathRevision(ResolvedCall call, std::span<const ValueView> path);
+
 }  // namespace kintsugi::types

@@ -45,12 +45,14 @@ class SchemaChangeHost final : public StatementHost {
   }
 };
 
-// Whether the expression may use zone rules or character classes. The text of any other one may
-// differ between versions, but not its meaning.
+// Whether the expression may use zone rules, character classes, a JSON path or an inexact numeric
+// function. The text of any other one may differ between versions, but not its meaning.
 bool MayDependOnRules(const catalog::Expression& expression) {
   const std::string source = absl::AsciiStrToLower(expression.source());
-  constexpr std::string_view kMarkers[] = {"zone",    "~",         "similar",
-                                           "regexp_", "substring", "initcap"};
+  constexpr std::string_view kMarkers[] = {
+      "zone", "~",    "similar",       "regexp_",   "substring",    "initcap",
+      "#",    "[",    "_extract_path", "jsonb_set", "jsonb_insert", "^",
+      "pow",  "exp(", "ln(",           "log(",      "log10("};
   return std::ranges::any_of(
       kMarkers, [&](std::string_view marker) { return source.find(marker) != std::string::npos; });
 }

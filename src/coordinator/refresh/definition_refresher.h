@@ -12,8 +12,8 @@ namespace kintsugi::coordinator {
 
 // Shards keep the SQLite text with which an index, a check or a trigger was created. On the
 // primary, this replaces the text that no longer means what its definition says: that of an index
-// with the former rules of a time zone, and that of version 0.3. It also repairs that version's
-// sequence counters.
+// with the former rules of a time zone, and that of earlier versions. It also repairs the sequence
+// counters of version 0.3.
 class DefinitionRefresher {
  public:
   explicit DefinitionRefresher(LoopContext& context);

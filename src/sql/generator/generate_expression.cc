@@ -198,6 +198,21 @@ std::string SqlGenerator::RenderCast(const Expression& cast) {
   return changes_only_collation ? fmt::format("(+{})", sql) : sql;
 }
 
+// An index on an ordinary JSON path keeps its text, so that an upgrade need not rebuild it.
+types::ResolvedCall SqlGenerator::SelectRevision(const Expression& call) {
+  if (!(is_index_definition_ || inlines_literals_) || !types::TakesJsonPath(*call.call.function)) {
+    return call.call;
+  }
+  std::vector<types::ValueView> path;
+  for (const ExpressionPtr& argument : call.arguments) {
+    if (argument->type.oid == types::oid::kJson || argument->type.oid == types::oid::kJsonb)
+      continue;
+    if (argument->kind != Kind::kConstant) return call.call;
+    path.push_back(context_->ReadConstant(*argument));
+  }
+  return types::SelectPathRevision(call.call, path);
+}
+
 std::string SqlGenerator::RenderCall(const ExpressionPtr& expression) {
   // An index keeps the zone's rules as of its creation. A condition matches it only while this
   // machine has the same ones.
@@ -228,7 +243,7 @@ std::string SqlGenerator::RenderCall(const ExpressionPtr& expression) {
     if (IsNativeEquality(*expression) && LacksCollation(*expression->arguments[1])) {
       operands[1] = AddCollation(operands[1], expression->arguments[1]->type.oid);
     }
-    return types::RenderCall(expression->call, operands);
+    return types::RenderCall(SelectRevision(*expression), operands);
   }
   std::vector<types::ResolvedCall> calls;
   std::vector<std::string> operands = {Render(links.back()->arguments[0])};

@@ -170,6 +170,7 @@ class SqlGenerator {
   // Returns `sql`, the text of `key`, in a form that is safe to sort by: see added_columns.h.
   std::string HideAddedColumn(const Expression& key, const std::string& sql);
   std::string RenderParameter(const ExpressionPtr& expression);
+  types::ResolvedCall SelectRevision(const Expression& call);
   std::string RenderCall(const ExpressionPtr& expression);
   std::string RenderCast(const Expression& cast);
   std::string RenderLogical(const ExpressionPtr& expression, Usage usage);

@@ -106,6 +106,18 @@ std::optional<std::string> RenderCallWithZoneRules(const Function& function,
                     arguments);
 }
 
+bool TakesJsonPath(const Function& function) {
+  return function.implementation->first_path_revision != nullptr;
+}
+
+ResolvedCall SelectPathRevision(ResolvedCall call, std::span<const ValueView> path) {
+  // A stored array contains the bytes of each element.
+  const bool has_two_signs = std::ranges::any_of(
+      path, [](ValueView part) { return part.bytes().find("+-") != std::string_view::npos; });
+  if (!has_two_signs) call.function = call.function->implementation->first_path_revision;
+  return call;
+}
+
 void RegisterIndexFunctions(Registry& registry) {
   using namespace oid;  // NOLINT(google-build-using-namespace)
   registry.Add("$correctly_rounded", {kInt8, kFloat8}, kFloat8, EvaluateCorrectlyRounded)

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "types/builtins/builtins.h"
 #include "types/values/json.h"
@@ -27,7 +28,7 @@ Value EncodePart(const Json* part, Oid result_type) {
 
 std::optional<int32_t> ParseIndex(const Call& call, string_view text) {
   while (!text.empty() && IsSpace(text[0])) text.remove_prefix(1);
-  if (text.starts_with('+') && (!text.starts_with("+-") || call.context->replays_version_0_3)) {
+  if (text.starts_with('+') && (!text.starts_with("+-") || call.accepts_two_signs)) {
     text.remove_prefix(1);
   }
   int32_t index = 0;
@@ -214,6 +215,16 @@ std::string SetPath(const Call& call, string_view text, const ArrayView& path, s
   return EditPath(call, text, path, edit, ParseJson(value));
 }
 
+// Moves a function of a path to a new id. Its first id keeps the results of versions 0.3 and 0.4.
+void AddPathRevision(Registry& registry, Entry& first) {
+  Implementation& revised = registry.AddRevision("path", first.function).implementation;
+  revised.first_path_revision = &first.function;
+  revised.evaluate = std::exchange(first.implementation.evaluate, [&revised](Call call) {
+    call.accepts_two_signs = true;
+    return revised.evaluate(call);
+  });
+}
+
 // `result_type` is `type` or text.
 void AddAccessors(Registry& registry, Oid type, Oid result_type) {
   const std::string& prefix = GetTypeInfo(type).name;
@@ -238,12 +249,14 @@ void AddAccessors(Registry& registry, Oid type, Oid result_type) {
       return json.is_scalar() && (index == 0 || index == -1) ? &json : json.FindElement(index);
     });
   }
-  add("#" + arrow, kTextArray, [](const Json& json, const Call& call) {
-    return FollowPath(call, &json, DecodeArray(call[1]).elements);
-  });
-  add(prefix + "_extract_path" + suffix, kText, [](const Json& json, const Call& call) {
-    return FollowPath(call, &json, call.arguments.subspan(1));
-  }).SetVariadic();
+  AddPathRevision(registry, add("#" + arrow, kTextArray, [](const Json& json, const Call& call) {
+                    return FollowPath(call, &json, DecodeArray(call[1]).elements);
+                  }));
+  AddPathRevision(
+      registry,
+      add(prefix + "_extract_path" + suffix, kText, [](const Json& json, const Call& call) {
+        return FollowPath(call, &json, call.arguments.subspan(1));
+      }).SetVariadic());
   registry
       .AddSetFunction(prefix + "_array_elements" + suffix, {type}, result_type,
                       MakeChildGenerator(JsonKind::kArray, false, result_type))
@@ -294,10 +307,11 @@ void AddJsonbOperators(Registry& registry) {
     return DeleteKeys(text, keys.elements);
   });
   registry.Add("-", {kJsonb, kInt4}, kJsonb, DeleteElement);
-  registry.Add("#-", {kJsonb, kTextArray}, kJsonb,
-               [](const Call& call, string_view text, const ArrayView& path) {
-                 return EditPath(call, text, path, Edit::kDelete, {});
-               });
+  AddPathRevision(registry,
+                  registry.Add("#-", {kJsonb, kTextArray}, kJsonb,
+                               [](const Call& call, string_view text, const ArrayView& path) {
+                                 return EditPath(call, text, path, Edit::kDelete, {});
+                               }));
   // The right operand is a jsonpath.
   registry.Declare("@?", {kJsonb, kText}, kBool);
   registry.Declare("@@", {kJsonb, kText}, kBool);
@@ -314,10 +328,10 @@ void RegisterJsonFunctions(Registry& registry) {
                [](string_view text) { return FormatPrettyJson(ParseJson(text)); });
   for (Registry::Parameters parameters : std::initializer_list<Registry::Parameters>{
            {kJsonb, kTextArray, kJsonb}, {kJsonb, kTextArray, kJsonb, kBool}}) {
-    registry.Add("jsonb_set", parameters, kJsonb,
-                 SetPath<kReplaceOrCreate, kReplaceOrCreate, kReplace>);
-    registry.Add("jsonb_insert", parameters, kJsonb,
-                 SetPath<kInsertBefore, kInsertAfter, kInsertBefore>);
+    AddPathRevision(registry, registry.Add("jsonb_set", parameters, kJsonb,
+                                           SetPath<kReplaceOrCreate, kReplaceOrCreate, kReplace>));
+    AddPathRevision(registry, registry.Add("jsonb_insert", parameters, kJsonb,
+                                           SetPath<kInsertBefore, kInsertAfter, kInsertBefore>));
   }
 }
 

@@ -83,10 +83,6 @@ constexpr std::pair<std::string_view, Numeric (*)(Operand, Operand)> kBinaryFunc
     {"div", [](Operand a, Operand b) { return Divide(a, b, 0, Rounding::kTowardZero); }},
     {"gcd", [](Operand a, Operand b) { return CombineFactors(a, b, mpz_gcd); }},
     {"lcm", [](Operand a, Operand b) { return CombineFactors(a, b, mpz_lcm); }},
-    {"^", ComputePower},
-    {"pow", ComputePower},
-    {"power", ComputePower},
-    {"log", ComputeLogarithm},
 };
 
 constexpr std::pair<std::string_view, Numeric (*)(Operand)> kUnaryFunctions[] = {
@@ -99,11 +95,42 @@ constexpr std::pair<std::string_view, Numeric (*)(Operand)> kUnaryFunctions[] = 
     {"ceiling", [](Operand a) { return a.Round(0, Rounding::kCeiling); }},
     {"floor", [](Operand a) { return a.Round(0, Rounding::kFloor); }},
     {"sqrt", [](Operand a) { return ComputeSquareRoot(a); }},
-    {"exp", ComputeExponential},
-    {"ln", ComputeNaturalLogarithm},
-    {"log", [](Operand a) { return ComputeLogarithm(Numeric(10), a); }},
-    {"log10", [](Operand a) { return ComputeLogarithm(Numeric(10), a); }},
 };
+
+// `compute` gets the first and the last argument.
+void AddInexactFunction(Registry& registry, std::string_view name, Registry::Parameters parameters,
+                        Numeric (*compute)(Operand, Operand, LastDigit)) {
+  const auto create_body = [compute](LastDigit last_digit) {
+    return [compute, last_digit](const Call& call) {
+      return EncodeResult(compute(Numeric::Decode(call[0].bytes()),
+                                  Numeric::Decode(call.arguments.back().bytes()), last_digit));
+    };
+  };
+  registry
+      .AddRevision(
+          "series",
+          registry.Add(name, parameters, kNumeric, create_body(LastDigit::kCorrectlyRounded))
+              .function)
+      .implementation.evaluate = create_body(LastDigit::kAsPostgres);
+}
+
+void AddInexactFunctions(Registry& registry) {
+  for (const std::string_view name : {"^", "pow", "power"}) {
+    AddInexactFunction(registry, name, {kNumeric, kNumeric}, ComputePower);
+  }
+  AddInexactFunction(registry, "log", {kNumeric, kNumeric}, ComputeLogarithm);
+  for (const std::string_view name : {"log", "log10"}) {
+    AddInexactFunction(registry, name, {kNumeric}, [](Operand a, Operand, LastDigit last_digit) {
+      return ComputeLogarithm(Numeric(10), a, last_digit);
+    });
+  }
+  AddInexactFunction(registry, "ln", {kNumeric}, [](Operand a, Operand, LastDigit last_digit) {
+    return ComputeNaturalLogarithm(a, last_digit);
+  });
+  AddInexactFunction(registry, "exp", {kNumeric}, [](Operand a, Operand, LastDigit last_digit) {
+    return ComputeExponential(a, last_digit);
+  });
+}
 
 }  // namespace
 
@@ -114,6 +141,7 @@ void RegisterNumericFunctions(Registry& registry) {
   for (const auto& [name, function] : kUnaryFunctions) {
     registry.Add(name, {kNumeric}, kNumeric, function);
   }
+  AddInexactFunctions(registry);
   registry.Add("round", {kNumeric}, kNumeric, RoundToScale<Rounding::kHalfAwayFromZero>);
   registry.Add("round", {kNumeric, kInt4}, kNumeric, RoundToScale<Rounding::kHalfAwayFromZero>);
   registry.Add("trunc", {kNumeric}, kNumeric, RoundToScale<Rounding::kTowardZero>);

@@ -47,8 +47,14 @@ Implementation& Registry::AddCCollationVariant(const Function& original) {
   return variant.implementation;
 }
 
+Entry& Registry::AddRevision(std::string_view tag, const Function& function) {
+  Entry& revision = AddVariant(tag, function);
+  std::ranges::replace(by_name_[function.name], &function, &revision.function);
+  return revision;
+}
+
 const Function& Registry::AddLocaleRevision(const Function& function) {
-  Entry& revision = AddVariant("locale", function);
+  Entry& revision = AddRevision("locale", function);
   const auto move_body = [](auto* first, auto* revised) {
     *revised = *first;
     if (!*first) return;
@@ -60,8 +66,6 @@ const Function& Registry::AddLocaleRevision(const Function& function) {
   Implementation& first = GetEntry(function).implementation;
   move_body(&first.evaluate, &revision.implementation.evaluate);
   move_body(&first.create_generator, &revision.implementation.create_generator);
-  std::vector<const Function*>& overloads = by_name_[function.name];
-  *std::find(overloads.begin(), overloads.end(), &function) = &revision.function;
   return revision.function;
 }
 

@@ -28,6 +28,7 @@ struct Call {
   std::span<const Oid> types;  // Of the arguments; only for a polymorphic function.
   EvaluationContext* context;
   CharacterRules character_rules = CharacterRules::kLocale;
+  bool accepts_two_signs = false;  // The element "+-1" of a JSON path is the array index -1.
 };
 
 // The state of an aggregate for one group. Finish may be called repeatedly, between calls of Add,
@@ -62,6 +63,8 @@ struct Implementation {
   // The two steps of SplitAggregate.
   const Function* partial = nullptr;
   const Function* combine = nullptr;
+  // For a function of a JSON path: its first id, which has Call::accepts_two_signs.
+  const Function* first_path_revision = nullptr;
 };
 
 // A registered function. Its setters chain.
@@ -185,6 +188,9 @@ class Registry {
   // overload resolution and is then refused with 0A000.
   Entry& Declare(std::string_view name, Parameters parameters, Oid result_type,
                  FunctionKind kind = FunctionKind::kScalar);
+  // Stored text must keep its results, so a function whose results change gets a new id, to which
+  // its name then resolves. Returns that entry, without an implementation.
+  Entry& AddRevision(std::string_view tag, const Function& function);
   // Moves `function` to a new id. Its first id then has CharacterRules::kGeneralCategories.
   const Function& AddLocaleRevision(const Function& function);
   // Declares `original.c_collation_variant`, and returns its empty implementation.

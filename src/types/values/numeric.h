@@ -82,13 +82,18 @@ int SelectDivisionScale(const Numeric& dividend, const Numeric& divisor);
 // The scale of an inexact result: at least 16 significant digits.
 int SelectResultScale(int decimal_weight, int min_scale);
 
+enum class LastDigit : uint8_t {
+  kAsPostgres,
+  kCorrectlyRounded,  // The indexes and logs of versions 0.3 and 0.4 depend on this one.
+};
+
 // Defined in numeric_math.cc.
 Numeric ComputeSquareRoot(const Numeric& value);
 Numeric ComputeSquareRoot(const Numeric& value, int scale);
-Numeric ComputeExponential(const Numeric& value);
-Numeric ComputeNaturalLogarithm(const Numeric& value);
-Numeric ComputeLogarithm(const Numeric& base, const Numeric& value);
-Numeric ComputePower(const Numeric& base, const Numeric& exponent);
+Numeric ComputeExponential(const Numeric& value, LastDigit last_digit);
+Numeric ComputeNaturalLogarithm(const Numeric& value, LastDigit last_digit);
+Numeric ComputeLogarithm(const Numeric& base, const Numeric& value, LastDigit last_digit);
+Numeric ComputePower(const Numeric& base, const Numeric& exponent, LastDigit last_digit);
 
 // Errors that the floating-point functions share.
 [[noreturn]] void FailNegativeSquareRoot();

@@ -1,5 +1,5 @@
 // Square roots, exponentials, logarithms and powers of numeric values. Each result has the scale
-// that PostgreSQL selects, and is computed with enough guard digits to be correctly rounded.
+// that PostgreSQL selects.
 
 #include <mpfr.h>
 
@@ -8,12 +8,12 @@
 
 #include "common/work_meter.h"
 #include "types/values/numeric.h"
+#include "types/values/numeric_series.h"
 #include "types/values/numeric_text.h"
 
 namespace kintsugi::types {
 namespace {
 
-constexpr double kLog10OfE = 0.434294481903252;
 constexpr int kGuardDigits = 40;
 constexpr int kDigitProductsPerWorkUnit = 200;
 constexpr int kMaxDisplayScale = 1000;
@@ -124,8 +124,9 @@ void FailComplexPower() {
 Numeric ComputeSquareRoot(const Numeric& value, int scale) {
   if (value.sign() < 0) FailNegativeSquareRoot();
   if (!value.is_finite()) return value;
-  const Numeric scaled = value.Round(2 * (scale + 1), Rounding::kTowardZero);
-  return Numeric(sqrt(scaled.coefficient()), scale + 1).Round(scale);
+  const int root_scale = std::max(scale + 1, 0);
+  const Numeric scaled = value.Round(2 * root_scale, Rounding::kTowardZero);
+  return Numeric(sqrt(scaled.coefficient()), root_scale).Round(scale);
 }
 
 Numeric ComputeSquareRoot(const Numeric& value) {
@@ -133,33 +134,42 @@ Numeric ComputeSquareRoot(const Numeric& value) {
   return ComputeSquareRoot(value, SelectResultScale(weight, value.scale()));
 }
 
-Numeric ComputeExponential(const Numeric& value) {
+Numeric ComputeExponential(const Numeric& value, LastDigit last_digit) {
   if (!value.is_finite()) return value.sign() < 0 ? Numeric() : value;
   const double argument = value.ToDouble();
   if (argument >= kMaxExponentArgument) FailNumericOverflow();
   if (argument <= -kMaxExponentArgument) return {0, kMaxDisplayScale};
   const int weight = static_cast<int>(argument * kLog10OfE);
   const int scale = SelectResultScale(weight, value.scale());
+  if (last_digit == LastDigit::kAsPostgres) return SumExponentialSeries(value, scale);
   return BigFloat(value, weight + scale).Apply(mpfr_exp).ToNumeric(scale);
 }
 
-Numeric ComputeNaturalLogarithm(const Numeric& value) {
+Numeric ComputeNaturalLogarithm(const Numeric& value, LastDigit last_digit) {
   if (value.is_nan()) return value;
   CheckLogarithmArgument(value);
   if (value.is_infinite()) return value;
   const int scale = SelectResultScale(EstimateLogarithmWeight(value), value.scale());
+  if (last_digit == LastDigit::kAsPostgres) return SumLogarithmSeries(value, scale);
   return BigFloat(value, scale).Apply(mpfr_log).ToNumeric(scale);
 }
 
-Numeric ComputeLogarithm(const Numeric& base, const Numeric& value) {
+Numeric ComputeLogarithm(const Numeric& base, const Numeric& value, LastDigit last_digit) {
   if (base.is_nan() || value.is_nan()) return Numeric::Nan();
   CheckLogarithmArgument(base);
   CheckLogarithmArgument(value);
   if (base.is_infinite()) return value.is_infinite() ? Numeric::Nan() : Numeric();
   if (value.is_infinite()) return value;
   if (Compare(base, Numeric(1)) == 0) FailDivisionByZero();
-  const int weight = EstimateLogarithmWeight(value) - EstimateLogarithmWeight(base);
+  const int base_weight = EstimateLogarithmWeight(base);
+  const int weight = EstimateLogarithmWeight(value) - base_weight;
   const int scale = SelectResultScale(weight, std::max(base.scale(), value.scale()));
+  if (last_digit == LastDigit::kAsPostgres) {
+    const int value_scale = scale - base_weight + kSeriesGuardDigits;
+    return Divide(SumLogarithmSeries(value, std::max(value_scale, 0)),
+                  SumLogarithmSeries(base, std::max(value_scale + weight, 0)), scale,
+                  Rounding::kHalfAwayFromZero);
+  }
   const int digits = scale + std::abs(weight);
   return BigFloat(value, digits)
       .Apply(mpfr_log)
@@ -167,7 +177,7 @@ Numeric ComputeLogarithm(const Numeric& base, const Numeric& value) {
       .ToNumeric(scale);
 }
 
-Numeric ComputePower(const Numeric& base, const Numeric& exponent) {
+Numeric ComputePower(const Numeric& base, const Numeric& exponent, LastDigit last_digit) {
   if (base.is_zero() && exponent.sign() < 0) FailZeroToNegativePower();
   if (base.sign() < 0 && !exponent.is_nan() && !exponent.IsIntegral()) FailComplexPower();
   if (!base.is_finite() || !exponent.is_finite()) return ComputeSpecialPower(base, exponent);
@@ -185,19 +195,33 @@ Numeric ComputePower(const Numeric& base, const Numeric& exponent) {
   if (is_small_integer) {
     if (weight > kMaxNumericIntegerDigits) FailNumericOverflow();
     if (weight < -integer_scale - 2) return {0, integer_scale};
+    if (last_digit == LastDigit::kAsPostgres) {
+      return RaiseBySquaring(base, static_cast<int32_t>(*rounded), integer_scale);
+    }
     return RaiseToPower(base, exponent, weight, integer_scale);
   }
   if (logarithm >= kMaxExponentArgument) FailNumericOverflow();
   if (logarithm <= -kMaxExponentArgument) return {0, kMaxDisplayScale};
   // PostgreSQL selects the scale from a logarithm of 8 significant digits, which matters when the
   // result is close to a power of ten.
-  const int coarse_scale = std::max(8 - EstimateLogarithmWeight(base.Abs()), 0);
+  const int base_weight = EstimateLogarithmWeight(base.Abs());
+  const auto sum_logarithm = [&](int scale) {
+    return MultiplyToScale(SumLogarithmSeries(base.Abs(), scale), exponent, scale);
+  };
+  const int coarse_scale = std::max(8 - base_weight, 0);
   const Numeric coarse_logarithm =
-      BigFloat(base.Abs(), coarse_scale).Apply(mpfr_log).ToNumeric(coarse_scale) * exponent;
-  const auto coarse_weight =
-      static_cast<int>(coarse_logarithm.Round(coarse_scale).ToDouble() * kLog10OfE);
-  return RaiseToPower(base, exponent, weight,
-                      SelectResultScale(coarse_weight, std::max(base.scale(), exponent.scale())));
+      last_digit == LastDigit::kAsPostgres
+          ? sum_logarithm(coarse_scale)
+          : BigFloat(base.Abs(), coarse_scale).Apply(mpfr_log).ToNumeric(coarse_scale) * exponent;
+  const auto coarse_weight = static_cast<int>(
+      coarse_logarithm.Round(std::min(coarse_scale, kMaxNumericScale)).ToDouble() * kLog10OfE);
+  const int scale = SelectResultScale(coarse_weight, std::max(base.scale(), exponent.scale()));
+  if (last_digit == LastDigit::kCorrectlyRounded)
+    return RaiseToPower(base, exponent, weight, scale);
+  const int precision = std::max(scale + coarse_weight, 0) + kSeriesGuardDigits;
+  const Numeric magnitude =
+      SumExponentialSeries(sum_logarithm(std::max(precision - base_weight, 0)), scale);
+  return base.sign() < 0 && IsOdd(exponent) ? -magnitude : magnitude;
 }
 
 }  // namespace kintsugi::types

@@ -55,7 +55,16 @@ TEST_F(Version03FunctionsTest, ReplayHasTheOldResults) {
   ExpectResults("to_char", {{kInterval, "-24 hours"}, {kText, "HH"}}, "12", "012");
   ExpectResults("to_date", {{kText, "2026 26"}, {kText, "YYYY YY"}}, "2026-01-01", "22007");
   ExpectResults("to_date", {{kText, "30th2026"}, {kText, "TZMthYYYY"}}, "2026-01-01", "22007");
-  ExpectResults("jsonb_extract_path_text", {{kJsonb, "[7]"}, {kText, "+-0"}}, "7", "NULL");
+}
+
+// The ids are those in the indexes and logs of versions 0.3 and 0.4.
+TEST_F(Version03FunctionsTest, StoredFunctionIdsKeepTheirResults) {
+  EXPECT_EQ(Query(*database_, "SELECT kintsugi_call('[7]', '+-0', 970236018)"), "7");
+  ExpectResults("jsonb_extract_path_text", {{kJsonb, "[7]"}, {kText, "+-0"}}, "NULL", "NULL");
+  EXPECT_EQ(Query(*database_, "SELECT kintsugi_call('2.2500000000000000', '8.5', 342614562)"),
+            "985.2612533569335938");
+  ExpectResults("power", {{kNumeric, "2.2500000000000000"}, {kNumeric, "8.5"}},
+                "985.2612533569335937", "985.2612533569335937");
 }
 
 // The compiler respells these patterns, and stored text has the old spelling.
