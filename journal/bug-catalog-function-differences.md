@@ -22,12 +22,12 @@ The pretty form drops the parentheses of an index key and of the operands of `AN
 | The pretty form kept the parentheses of arithmetic and casts. | `pretty_expression.cc` removes them. |
 | A view's result column had the OID and number of the underlying table's. | It has the view's. |
 
-**Not fixed.** `pg_locks` lacks granted row and table locks. The wait graph gave only the waits, without their objects, because it has no lock that nobody awaits. Refusing every query without
-`locktype = 'advisory'` would break `SELECT * FROM pg_locks`, which operators use for advisory locks.
+Other queries of `pg_locks`, such as one by `pid` or `mode`, still lacked granted table and transaction locks silently. Listing our own would not give PostgreSQL's
+answer: reads release their tables early, schema changes lock late, and there are no locks of indexes or transaction ids. So each scan now needs a condition that
+rejects all such rows, or the query is refused (`test_pg_locks_is_complete_or_refused` in `tests/cluster/test_lock_wait_views.py`). The price is that
+`SELECT * FROM pg_locks` fails, with a hint that names the condition.
 
 **Cost.** A read of `pg_locks` asks every coordinator, and waits up to 2 s for a silent one.
 
 **Test.** `test_catalog_functions_give_the_outcomes_of_postgres` in `tests/cluster/test_value_differences.py`, and `test_jdbc` in
 `tests/cluster/test_clients.py`.
-
-**Expected to fail.** `test_pg_locks_has_granted_table_locks` in `tests/cluster/test_known_evaluation_differences.py`.

@@ -58,8 +58,3 @@ def test_alter_table_with_pending_checks_of_an_update_is_refused(sides):
         expect_same_outcome(sides, "ALTER TABLE children ADD note text")
     finally:
         sides[0].execute("ROLLBACK")
-
-
-@expect_difference("catalog-function-differences")
-def test_pg_locks_has_granted_table_locks(sides):
-    expect_same_outcome(sides, "SELECT count(*) > 0 FROM pg_locks")

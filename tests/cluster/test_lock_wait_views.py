@@ -25,3 +25,25 @@ def test_waiting_session_is_shown(module_cluster, holding_statement, waiting_sta
         holder.execute("COMMIT")
         statement.result(30)
         assert holder.execute(query) == []
+
+
+@pytest.mark.parametrize("source, expected", [
+    ("pg_locks WHERE locktype = 'advisory' OR NOT granted", [(1,)]),
+    ("pg_locks WHERE 'advisory' = locktype AND pid = pg_backend_pid()", [(1,)]),
+    ("pg_locks WHERE locktype IN ('advisory')", [(1,)]),
+    ("pg_locks WHERE objid = 7", [(1,)]),
+    ("pg_locks WHERE granted = false", [(0,)]),
+    ("(TABLE pg_locks) l JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory'", [(1,)]),
+    ("(VALUES (7), (8)) jobs (id) WHERE EXISTS (SELECT FROM pg_locks WHERE objid = id)", [(1,)]),
+    ("(VALUES (7), (8)) jobs (id) LEFT JOIN pg_locks ON locktype = 'advisory'", [(2,)]),
+    ("pg_locks", "0A000"),
+    ("pg_locks WHERE granted", "0A000"),
+    ("pg_locks WHERE granted = true", "0A000"),
+    ("pg_locks WHERE pid = pg_backend_pid()", "0A000"),
+    ("pg_locks WHERE locktype = 'advisory' OR mode = 'AccessShareLock'", "0A000"),
+    ("pg_locks LEFT JOIN (VALUES (7)) jobs (id) ON locktype = 'advisory'", "0A000"),
+    ("pg_locks waiting JOIN pg_locks held USING (locktype) WHERE NOT waiting.granted", "0A000")])
+def test_pg_locks_is_complete_or_refused(module_cluster, source, expected):
+    with open_sessions(module_cluster, 1) as (session,):
+        session.execute("BEGIN; SELECT pg_advisory_xact_lock(7)")
+        assert session.execute(f"SELECT count(*) FROM {source}") == expected

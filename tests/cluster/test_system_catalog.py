@@ -84,4 +84,6 @@ def test_every_system_relation_is_readable(module_cluster, urls):
     assert len(relations) > 40
     with module_cluster.connect() as connection:
         for name, column_count in relations:
-            assert len(connection.execute(f"SELECT * FROM {name}").description) == column_count
+            condition = "NOT granted" if name.endswith("pg_locks") else "true"
+            cursor = connection.execute(f"SELECT * FROM {name} WHERE {condition}")
+            assert len(cursor.description) == column_count

@@ -62,24 +62,7 @@ Result<ExpressionPtr> Binder::BindCondition(const Node& node, const Clause& clau
   Result<ExpressionPtr> condition = CoerceArgument(
       std::move(value), oid::kBool, clause.name == "check constraints" ? "CHECK" : clause.name);
   if (!condition.ok()) return AddLocation(condition, GetLocation(node));
-  if (!lock_type_variables_.empty()) RETURN_IF_ERROR(CheckLockTypes(**condition));
   return condition;
-}
-
-Status Binder::CheckLockTypes(const Expression& condition) {
-  const auto is_lock_type = [&](const ExpressionPtr& value) {
-    return value->kind == Kind::kVariable && lock_type_variables_.contains(value->id);
-  };
-  const auto is_other_type = [&](const ExpressionPtr& value) {
-    return value->kind == Kind::kConstant && context_->ReadConstant(*value).bytes() != "advisory";
-  };
-  const bool has_other_type = ContainsNode(condition, [&](const Expression& node) {
-    return std::ranges::any_of(node.arguments, is_lock_type) &&
-           (!(IsNativeEquality(node) || node.kind == Kind::kIn) ||
-            std::ranges::any_of(node.arguments, is_other_type));
-  });
-  if (!has_other_type) return {};
-  return MakeUnsupportedError("a search of pg_locks for another locktype than 'advisory'");
 }
 
 Result<ExpressionList> Binder::BindList(const NodeList& nodes, const Clause& clause) {

@@ -168,7 +168,10 @@ Result<ScopeItem> Binder::BindSystemRelation(const SystemRelation& relation) {
     if (std::ranges::count(kUnsearchableColumns, column.name) > 0) {
       unsearchable_variables_.insert(variable);
     }
-    if (column.name == "locktype") lock_type_variables_.insert(variable);
+  }
+  if (std::ranges::count(relation.columns, "locktype", &SystemColumn::name) != 0) {
+    LockScan& scan = lock_scans_.emplace_back();
+    for (const NamedValue& column : item.columns) scan[column.value->id] = column.name;
   }
   std::vector<Definition> definitions;
   item.table_oid = context_->MakeReference(

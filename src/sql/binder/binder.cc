@@ -149,6 +149,7 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   if (std::ranges::any_of(view_scans_, &Relation::is_locked))
     return MakeUnsupportedError("FOR UPDATE of a view");
   RETURN_IF_ERROR(CheckSequenceCallOrder());
+  RETURN_IF_ERROR(CheckLockScans(lock_scans_, statement.query.relation.get(), context_));
   RETURN_IF_ERROR(setting_order_.Check(*context_));
   if (statement.write != nullptr) statement.write->write->is_counted = true;
   context_->ClearSubqueries();

@@ -10,6 +10,7 @@
 
 #include "catalog/catalog.h"
 #include "common/status.h"
+#include "sql/binder/lock_scans.h"
 #include "sql/binder/scope.h"
 #include "sql/binder/setting_order.h"
 #include "sql/parser.h"
@@ -143,8 +144,6 @@ class Binder {
 
   // bind_expression.cc
   Result<ExpressionPtr> BindNode(const pg_query::Node& node, const Clause& clause);
-  // Fails if `condition` may ask pg_locks for another kind of lock than advisory ones.
-  Status CheckLockTypes(const Expression& condition);
   Result<ExpressionList> BindList(const NodeList& nodes, const Clause& clause);
   Result<ExpressionPtr> BindConstant(const pg_query::A_Const& node);
   void MatchLiteral(int location, std::string_view text, Expression* constant);
@@ -348,7 +347,7 @@ class Binder {
   // The columns of system relations by which a search would miss objects: names in pg_proc and
   // pg_operator, which lack the refused built-ins, and what identifies table and row locks.
   VariableSet unsearchable_variables_;
-  VariableSet lock_type_variables_;  // Of pg_locks.
+  std::vector<LockScan> lock_scans_;
   // The one expression that may have a composite value: a target, or the operand of a field.
   const pg_query::Node* composite_operand_ = nullptr;
   std::set<uint32_t> checked_sequence_ids_;
