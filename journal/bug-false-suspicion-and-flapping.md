@@ -37,3 +37,6 @@ normal priority might end that, but would also remove a worker whose requests ar
 
 **Why those two have no test.** Both are timings of separate, overloaded machines. On one machine, workers with a loopback address take no real-time priority, and
 nodes that share an overloaded machine [detect only silence](../docs/failure-detection.md#limits).
+
+**Review.** A model that had not made the change compared `detect_slow_worker` with that of 0.4. Its checks and limits are the same, and one write and a slow leader
+make it stricter. A leader's slow disk is in neither version.

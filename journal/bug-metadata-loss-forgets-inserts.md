@@ -13,3 +13,5 @@ A loss that no worker has heard of leaves no evidence. Workers hear within 400 m
 **Tests.** In `test_metadata_loss.py`: `test_lost_schema_changes_and_reference_writes_have_no_later_effect` and `test_a_sequence_repeats_no_value_after_a_declared_loss`. The second expected the insert to succeed without `setval` while it was marked to fail; it now expects the refusal, and no repeat afterwards. `test_a_sequence_repeats_no_value_of_a_loss_that_no_worker_has_seen` shows the skip.
 
 **Expected to fail.** `test_a_sequence_repeats_no_value_beyond_those_that_it_skips`.
+
+**Review.** A model that had not made the change read `test_a_sequence_repeats_no_value_after_a_declared_loss`. Alone it was weaker, since its reference write makes the loss a proven one. The test of the unseen loss now covers the other case. The original script stops at `55000`, before it counts the rows of the distributed table; `test_lost_schema_changes_and_reference_writes_have_no_later_effect` checks those.

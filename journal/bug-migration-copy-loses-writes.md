@@ -32,3 +32,5 @@ variant of the first passes without the fix too.
 only tables that they also used, and `Admit` had locked those. The rule still protects a changed table that is staged because a foreign key
 connects it to a used one. `interrupt_migrations` therefore ends with a script (`WriteAfterStaging`) that drops a child's check and reads
 the parent, while another session writes a violating child row. Without the rule, 16 of 16 seeds have a violation.
+
+**Review.** A model that had not made the change kept `interrupt_migrations`. Its faults and checks are unchanged, and the two scripts only follow them.

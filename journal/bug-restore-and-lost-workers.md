@@ -17,3 +17,6 @@ tables, and `confirm_shards => true` accepts that. The cut lists those shards, s
 
 **Test.** `tests/cluster/test_backup_coverage.py`, `test_restore_outlives_a_worker_and_the_retention_of_its_backup`. The frozen
 point: `test_later_writes_are_restorable_while_a_shard_is_unavailable`. It replaces an expected failure that required `restorable_until` to advance, which would be a false promise.
+
+**Review.** A model that had not made the change kept both tests. The second compares every restored row, where its predecessor read only a time. The first no longer
+removes a pin by hand, and its comparison of the tables still needs the first backup to outlast the restore.

@@ -1,11 +1,11 @@
-# A restore or a dump forgets that a sequence needs `setval` (open)
+# A restore forgot that a sequence needs `setval`
 
-**Found by:** a model that tested or reviewed the fixes independently.
+Found by a model that tested the operator's tools independently.
 
-**How it shows.** After lost metadata and before `setval`, the restored cluster repeats serial values.
+**How it showed.** After [lost metadata](bug-metadata-loss-forgets-inserts.md), a sequence refused `nextval`, but its copy in a backup or a dump repeated values.
 
-**Cause.** By reading: `cluster_content.cc` omits `needs_reset`.
+**Cause.** Both copy only the value, not `needs_reset`.
 
-**Status.** A generation now skips 4,194,304 values. The case was not run again after that.
+**Fix.** Such a sequence also moves to its limit, so every copy fails with `2200H` until `setval`.
 
-**Test.** None yet.
+**Test.** `test_metadata_loss.py::test_a_restored_sequence_still_requires_setval`.

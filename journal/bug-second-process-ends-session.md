@@ -15,3 +15,5 @@ Found by a model that tested the control plane and the runbook independently.
 **Effect on the simulator.** The mutation `leader_inherits_commit_time` was no longer caught: after its scenario had crashed every node, the
 old sessions held the reference write until the clock jump was nearly over. The scenario now restarts the coordinators gracefully, one by one, while
 all workers are down. Stopping only the script's coordinator gracefully caught nothing, and stopping all at once caught 1 of 3 ranges of 40 seeds.
+
+**Review.** A model that had not made the change found that `remove_key_after_clock_jump` no longer crashed all nodes. That variant is back in the runs that draw their scenarios at random.

@@ -20,3 +20,5 @@ The design notes called such a token safe. It is only with three further rules:
 
 **Expected to fail.** `test_a_voter_that_restarts_while_another_is_down_serves_again` in
 `tests/cluster/test_open_fault_issues.py`.
+
+**Review.** A model that had not made the change checked the argument for a crash, which holds. It kept the wait in `test_worker_that_votes_can_be_declared_lost`: that establishes the declaration's precondition, and the test still requires a recovering voter. `RandomRaftTest` had no stall and no violation in 100,000 seeds, each with three to five members, with and without stops.

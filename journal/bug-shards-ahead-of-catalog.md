@@ -6,6 +6,8 @@ A generation appends 256 empty schema changes to each group, and skips OIDs and 
 
 **Fix.** The skipped versions are marked. A leader at such a version builds the catalog's schema in memory, compares it with its file (`PlanSchemaReversal`), and logs the difference with its next migration. It restores triggers, indexes and primary keys, and drops unknown tables. A table with a converted or missing column is renamed, and a dropped one stays absent, so neither is served with wrong or no rows. `TRUNCATE` and `DROP TABLE` accept both.
 
-**What remains.** Truncated rows stay gone. A conversion within one SQLite storage class shows only by a comment in the table's definition, which a later lost change of the primary key removes. Restored checks and foreign keys are not validated against the rows of the lost interval. With 256 or more lost changes of one group, the skipped versions do not suffice.
+Rows that contradict the restored catalog are [a later fix](bug-lost-widening-serves-invalid-values.md).
+
+**What remains.** With 256 or more lost changes of one group, the skipped versions do not suffice.
 
 **Tests.** In `test_metadata_loss.py`: `test_a_shard_undoes_lost_schema_changes` and `test_lost_schema_changes_and_reference_writes_have_no_later_effect`.

@@ -18,3 +18,6 @@ expects the rows or an unavailable shard, and gets the second. But its exit code
 
 **Test.** `tests/cluster/test_stalled_nodes.py`: `test_faulty_leader_of_a_dead_follower_shows_as_unavailable_and_can_be_accepted`
 and `test_unreachable_sole_placement_shows_as_unavailable`.
+
+**Review.** A model that had not made the change kept the first test. Its longer `failure_timeout_ms` only makes the fault certain, and it also requires the reason,
+and all rows after `accept_data_loss`. The original script's exit code asks for more: recovery without an operator, which remains absent.

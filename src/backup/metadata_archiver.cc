@@ -5,7 +5,9 @@
 #include "backup/archive_job.h"
 #include "backup/metadata_history.h"
 #include "common/shrinkable_limit.h"
+#include "consensus/generation.h"
 #include "metadata/cluster_content.h"
+#include "metadata/history.h"
 
 namespace kintsugi::backup {
 namespace {
@@ -21,6 +23,34 @@ const ShrinkableLimit<uint64_t> kSegmentSizeBytes("backup.metadata_segment_size_
 // A reader applies all earlier changes of a point's segment.
 constexpr int kMaxSegmentChangeCount = 10'000;
 
+// Raises `position` to that of each point in the segment `path`.
+Status ReadPositions(const Archive& archive, const std::string& path,
+                     rpc::HistoryPosition& position) {
+  ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive.file_system(), path));
+  for (MetadataPoint point;;) {
+    ASSIGN_OR_RETURN(const bool has_point, reader.ReadNext(point));
+    if (!has_point) return {};
+    if (point.history_index() <= position.index()) continue;
+    position.set_segment_id(point.history_segment_id());
+    position.set_index(point.history_index());
+  }
+}
+
+// Returns the position of the last intact point that any coordinator has archived.
+Result<rpc::HistoryPosition> ReadLastPosition(const Archive& archive) {
+  RETURN_IF_ERROR(archive.CheckIdentity());
+  ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, archive.ListBackups());
+  rpc::HistoryPosition position;
+  for (auto id = backup_ids.rbegin(); id != backup_ids.rend() && position.index() == 0; ++id) {
+    ASSIGN_OR_RETURN(const auto paths, archive.ListFiles(*id, Archive::Section::kMetadata));
+    for (const std::string& path : paths) {
+      const Status status = ReadPositions(archive, path, position);
+      if (!status.HasCode(sqlstate::kDataCorrupted)) RETURN_IF_ERROR(status);
+    }
+  }
+  return position;
+}
+
 }  // namespace
 
 // Used by one background job at a time.
@@ -29,10 +59,19 @@ class MetadataArchiver::SegmentWriter {
   SegmentWriter(Archive archive, NodeId node_id)
       : archive_(std::move(archive)), node_id_(node_id) {}
 
+  // Set if the last Write has written nothing, because the archive has this position and `current`
+  // lacks it. Either this coordinator lags, or the voters have started with old disks.
+  const std::optional<rpc::HistoryPosition>& unknown_position() const { return unknown_position_; }
+
   // A coordinator that lags may have points of a backup that retention has removed.
-  Status Write(const PendingPoint& pending, Incarnation incarnation) {
+  Status Write(const PendingPoint& pending, Incarnation incarnation,
+               const metadata::State& current) {
+    if (MayReuseIndex(pending.point, current)) return {};
     Status status = WritePoint(pending, incarnation);
-    if (status.ok()) return status;
+    if (status.ok()) {
+      archived_position_.emplace();
+      return status;
+    }
     const Result<bool> is_removed = archive_.IsRemoved(pending.backup_id);
     if (!is_removed.ok() || !*is_removed) return status;
     writer_ = nullptr;
@@ -41,6 +80,25 @@ class MetadataArchiver::SegmentWriter {
   }
 
  private:
+  // Readers merge points by index, so no point of another history may follow in one generation.
+  bool MayReuseIndex(const MetadataPoint& point, const metadata::State& current) {
+    unknown_position_.reset();
+    if (!archived_position_) {
+      // WritePoint reports an unusable directory.
+      Result<rpc::HistoryPosition> position = ReadLastPosition(archive_);
+      if (!position.ok()) return false;
+      archived_position_ = *std::move(position);
+    }
+    const uint64_t generation = consensus::GetGeneration(archived_position_->index());
+    if (consensus::GetGeneration(point.index()) > generation ||
+        !metadata::IsPositionLost(current, *archived_position_)) {
+      return false;
+    }
+    if (consensus::GetGeneration(current.index) <= generation)
+      unknown_position_ = archived_position_;
+    return true;
+  }
+
   Status WritePoint(const PendingPoint& pending, Incarnation incarnation) {
     if (pending.snapshot) snapshot_ = pending.snapshot;
     if (std::exchange(backup_id_, pending.backup_id) != pending.backup_id) {
@@ -105,6 +163,8 @@ class MetadataArchiver::SegmentWriter {
 
   const Archive archive_;
   const NodeId node_id_;
+  std::optional<rpc::HistoryPosition> archived_position_;  // Zero once a point is written.
+  std::optional<rpc::HistoryPosition> unknown_position_;
   BackupId backup_id_ = 0;
   uint64_t written_restorable_index_ = 0;
   std::unique_ptr<RecordWriter> writer_;
@@ -172,6 +232,8 @@ void MetadataArchiver::AddPoint(const metadata::SnapshotPtr& snapshot) {
   PendingPoint& pending = state_.pending_points.emplace_back();
   pending.backup_id = snapshot->backup_settings.backup_id();
   pending.point.set_index(state_.last_point_index = snapshot->index);
+  pending.point.set_history_segment_id(snapshot->history_position.segment_id());
+  pending.point.set_history_index(snapshot->history_position.index());
   pending.point.set_time_us(snapshot->wall_time_us);
   pending.point.set_commit_time_us(snapshot->commit_time_us);
   int64_t lease_us = session_lease_us_;
@@ -234,7 +296,11 @@ Task<> MetadataArchiver::WritePoints() {
     point.set_base_index(std::max<uint64_t>(state_.base_index, 1));
     if (state_.restorable_index > state_.imaged_index)
       point.set_complete_backup_id(state_.imaged_backup_id);
-    auto write = [writer, pending, incarnation] { return writer->Write(pending, incarnation); };
+    // Every snapshot that metadata::Replica publishes is a State.
+    const auto current = std::static_pointer_cast<const metadata::State>(metadata_.snapshot());
+    auto write = [writer, pending, incarnation, current] {
+      return writer->Write(pending, incarnation, *current);
+    };
     const Status status = co_await RunArchiveJob(loop_, std::move(write), progress.status);
     if (status.HasCode(sqlstate::kDataCorrupted)) {
       // The workers check their own files, and their reports confirm what is left.
@@ -244,6 +310,14 @@ Task<> MetadataArchiver::WritePoints() {
     }
     SetArchiveStatus(status, progress.status);
     if (!status.ok()) continue;
+    if (const auto& position = writer->unknown_position()) {
+      metadata::Command command;
+      *command.mutable_lost_position()->mutable_position() = *position;
+      command.mutable_lost_position()->set_node_name("the backup");
+      std::ignore = co_await metadata_.Propose(std::move(command));
+      co_await Sleep(loop_, kPollIntervalUs);
+      continue;
+    }
     state_.pending_points.pop_front();
     if (pending.snapshot) --state_.pending_snapshot_count;
     if (recent_points.size() == kMaxPendingPointCount) recent_points.pop_back();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "consensus/generation.h"
+#include "metadata/row_checks.h"
 #include "metadata/schema_history.h"
 
 namespace kintsugi::metadata {
@@ -36,16 +37,33 @@ void AdvanceCatalog(State& state) {
 }
 
 // Versions are consecutive, so empty changes fill those that a shard may already have reached.
-void SkipSchemaVersions(Group& group) {
+void SkipSchemaVersions(const catalog::Catalog& catalog, Group& group) {
   auto history = std::make_shared<SchemaHistory>(*group.schema_history);
   for (uint32_t count = 0; count < kSkippedSchemaVersionCount; ++count) {
     rpc::SchemaChange change;
     change.set_colocation_id(group.id);
     change.set_version(++group.schema_version);
     change.set_is_skipped(count + 1 < kSkippedSchemaVersionCount);  // Requests use the last one.
+    if (!change.is_skipped()) {
+      for (const catalog::Table* table : catalog.GetGroupTables(group.id)) {
+        *change.add_row_checks() = MakeRowCheck(*table);
+      }
+    }
     AppendToHistory(std::move(change), *history);
   }
   group.schema_history = std::move(history);
+}
+
+int64_t GetLimit(const catalog::Sequence& sequence) {
+  return sequence.increment() > 0 ? sequence.maximum() : sequence.minimum();
+}
+
+// A backup, a dump and ALTER SEQUENCE copy only the value, so that moves to the sequence's limit.
+void RequireReset(const catalog::Sequence* sequence, SequenceCounter& counter) {
+  counter.needs_reset = true;
+  if (sequence == nullptr || sequence->is_cyclic()) return;
+  counter.last_value = GetLimit(*sequence);
+  counter.is_called = true;
 }
 
 // Sets `counter.needs_reset` instead if skipping would take over half of the remaining values.
@@ -53,10 +71,9 @@ void SkipSequenceValues(const catalog::Sequence& sequence, SequenceCounter& coun
   if (sequence.is_cyclic()) return;
   const __int128_t skipped_count = std::max<__int128_t>(
       kSkippedSequenceValueCount, __int128_t{sequence.cache_size()} * kSkippedCacheBlockCount);
-  const __int128_t limit = sequence.increment() > 0 ? sequence.maximum() : sequence.minimum();
+  const __int128_t limit = GetLimit(sequence);
   if (2 * skipped_count > (limit - counter.last_value) / sequence.increment()) {
-    counter.needs_reset = true;
-    return;
+    return RequireReset(&sequence, counter);
   }
   counter.last_value += static_cast<int64_t>(skipped_count * sequence.increment());
 }
@@ -69,14 +86,31 @@ void AdvanceEpoch(Shard& shard, LogIndex index) {
   shard.is_unconfirmed = true;
 }
 
+// Lost entries may have dropped a constraint, or inserted the reference row that a shard's row
+// names.
+void MarkConstraintsNotValid(State& state) {
+  catalog::CatalogData data = state.catalog->data();
+  data.set_version(data.version() + 1);
+  for (catalog::Table& table : *data.mutable_tables()) {
+    if (table.kind() == catalog::TABLE_REFERENCE) continue;
+    for (catalog::Constraint& constraint : *table.mutable_constraints()) {
+      if (constraint.has_check() || constraint.kind() == catalog::CONSTRAINT_FOREIGN_KEY) {
+        constraint.set_is_not_valid(true);
+      }
+    }
+  }
+  state.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
+}
+
 }  // namespace
 
 void MarkEntriesLost(State& state) {
+  MarkConstraintsNotValid(state);
   state.loss_recovery.set_has_lost_entries(true);
   const IdTable<SequenceCounter> counters = state.sequences;
   counters.Visit([&](const SequenceCounter& counter) {
     SequenceCounter& edited = state.sequences.Edit(counter.id);
-    edited.needs_reset = true;
+    RequireReset(state.catalog->FindSequence(counter.id), edited);
     ++edited.reset_count;
   });
 }
@@ -93,7 +127,7 @@ State MakeNextGeneration(const State& previous, LogIndex index) {
   // No holder recognizes its session now. Its locks last until the primary expires it.
   for (Session& session : state.sessions) session.nonce = 0;
   previous.groups.Visit(
-      [&](const Group& group) { SkipSchemaVersions(state.groups.Edit(group.id)); });
+      [&](const Group& group) { SkipSchemaVersions(*state.catalog, state.groups.Edit(group.id)); });
   previous.shards.Visit([&](const Shard& shard) {
     if (shard.epoch != 0) AdvanceEpoch(state.shards.Edit(shard.id), index);
   });

@@ -2,8 +2,10 @@
 #include <algorithm>
 
 #include "catalog/sequence_values.h"
+#include "consensus/generation.h"
 #include "metadata/client.h"
 #include "metadata/legacy_schema.h"
+#include "metadata/row_checks.h"
 #include "metadata/schema_history.h"
 #include "metadata/state_machine.h"
 
@@ -104,21 +106,33 @@ Status StateMachine::ValidateSchemaChange(const SchemaChange& change) const {
 
 Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
   RETURN_IF_ERROR(ValidateSchemaChange(change));
+  const catalog::CatalogPtr old_catalog = state_.catalog;
   if (change.has_catalog()) InstallCatalog(change);
-  for (const GroupChange& group_change : change.group_changes()) {
-    if (state_.FindGroup(group_change.colocation_id()) == nullptr) continue;
-    Group& group = state_.groups.Edit(group_change.colocation_id());
-    rpc::SchemaChange migration;
+  RowChecksByGroup row_checks;
+  if (change.has_catalog() && consensus::GetGeneration(state_.catalog->version()) != 0) {
+    row_checks = MakeAlteredTableChecks(*old_catalog, *state_.catalog);
+  }
+  const auto add_version = [&](ColocationId group_id, rpc::SchemaChange migration) {
+    Group& group = state_.groups.Edit(group_id);
     migration.set_colocation_id(group.id);
     migration.set_version(++group.schema_version);
-    *migration.mutable_steps() = group_change.steps();
-    ConvertLegacyStatements(group_change.statements(), *migration.mutable_steps());
-    if (group_change.has_deferrable()) *migration.mutable_deferrable() = group_change.deferrable();
+    if (auto checks = row_checks.extract(group_id)) {
+      *migration.mutable_row_checks() = std::move(checks.mapped());
+    }
     auto history = std::make_shared<SchemaHistory>(*group.schema_history);
     AppendToHistory(std::move(migration), *history);
     group.schema_history = std::move(history);
     changes_.group_ids.push_back(group.id);
+  };
+  for (const GroupChange& group_change : change.group_changes()) {
+    if (state_.FindGroup(group_change.colocation_id()) == nullptr) continue;
+    rpc::SchemaChange migration;
+    *migration.mutable_steps() = group_change.steps();
+    ConvertLegacyStatements(group_change.statements(), *migration.mutable_steps());
+    if (group_change.has_deferrable()) *migration.mutable_deferrable() = group_change.deferrable();
+    add_version(group_change.colocation_id(), std::move(migration));
   }
+  while (!row_checks.empty()) add_version(row_checks.begin()->first, {});
   if (change.has_reference_change()) ApplyReferenceChange(change.reference_change());
   if (change.has_catalog()) RequireLatestReferences(state_);
   for (const SequenceReset& reset : change.sequence_resets()) {

@@ -50,13 +50,16 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
                                                     ColocationId colocation_id,
                                                     uint64_t old_version, uint64_t new_version) {
   std::vector<const SchemaStep*> steps;
+  std::map<std::string, rpc::RowCheck> row_checks;
   for (uint64_t version = old_version + 1; version <= new_version; ++version) {
     const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
     if (change == nullptr) return std::nullopt;
     for (const SchemaStep& step : change->steps()) steps.push_back(&step);
+    for (const rpc::RowCheck& check : change->row_checks()) row_checks[check.table_name()] = check;
     new_version = std::max(new_version, change->min_final_version());
   }
   MigrationScript script{JoinMigrations(std::move(steps)), new_version};
+  script.row_checks = std::move(row_checks);
   for (const SchemaStep& step : script.steps) {
     if (step.kind() == SchemaStep::DROP_TABLE) script.dropped_table_names.push_back(step.name());
     if (step.kind() == SchemaStep::DROP_REBUILT_TABLE) {
@@ -92,11 +95,7 @@ bool MayAddPages(const rpc::SchemaChange& change) {
     if (step.kind() == SchemaStep::COPY_ROWS) return true;
     if (step.kind() == SchemaStep::CREATE_TABLE) new_table_names.insert(step.name());
     if (step.kind() != SchemaStep::CREATE_INDEX) continue;
-    // CREATE INDEX <name> ON <table> (...)
-    constexpr std::string_view kSeparator = " ON ";
-    std::string_view rest = step.sql();
-    rest.remove_prefix(std::min(rest.find(kSeparator) + kSeparator.size(), rest.size()));
-    if (!new_table_names.contains(rest.substr(0, rest.find(' ')))) return true;
+    if (!new_table_names.contains(rpc::GetOwningTableName(step))) return true;
   }
   return false;
 }

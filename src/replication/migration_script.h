@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,8 +19,9 @@ rpc::SchemaSteps JoinMigrations(std::vector<const rpc::SchemaStep*> steps);
 struct MigrationScript {
   rpc::SchemaSteps steps;
   uint64_t final_version = 0;
-  std::vector<std::string> dropped_table_names;  // Truncated tables too.
-  std::vector<std::string> rebuilt_table_names;  // Their primary key changes.
+  std::vector<std::string> dropped_table_names;     // Truncated tables too.
+  std::vector<std::string> rebuilt_table_names;     // Their primary key changes.
+  std::map<std::string, rpc::RowCheck> row_checks;  // The last one of each table, by its name.
 };
 
 // Returns the script that takes a shard from `old_version` to `new_version`, or to a later one if

@@ -6,6 +6,7 @@
 #include "replication/migration_script.h"
 #include "replication/paced_job.h"
 #include "storage/execution/hidden_index.h"
+#include "storage/execution/schema_reversal.h"
 #include "storage/execution/schema_steps.h"
 #include "storage/index_backfill.h"
 
@@ -23,6 +24,10 @@ constexpr int64_t kResidentIdleTimeoutUs = 200 * kMicrosecondsPerMillisecond;
 
 struct IndexBuilder::Build {
   static Status MakeFirstSteps(Build& build, storage::Database& database, rpc::SchemaSteps& steps) {
+    ASSIGN_OR_RETURN(build.has_table, storage::HasTable(database, build.index.table_name()));
+    if (!build.has_table) {
+      return MakeError(sqlstate::kUndefinedTable, "no such table: {}", build.index.table_name());
+    }
     const std::string& name = build.index.name();
     ASSIGN_OR_RETURN(const auto state, storage::ReadHiddenIndexState(database, name));
     build.is_complete = state == storage::HiddenIndexState::kComplete;
@@ -56,6 +61,7 @@ struct IndexBuilder::Build {
   // A job owns these while it runs.
   std::unique_ptr<storage::IndexBackfill> backfill;
   bool is_complete = false;
+  bool has_table = true;  // See schema_recovery.h.
 };
 
 Step IndexBuilder::RunRequest(PendingRequest& request) {
@@ -211,6 +217,10 @@ void IndexBuilder::RunSlice(StepMaker make_steps) {
   };
   store_.RunInBackground([work, status](storage::Database& database) { *status = work(database); },
                          lifetime_.Guard([this, build = build_, entry, status] {
+                           if (!build->has_table) {
+                             if (build == build_) FinishBuild(*status);
+                             return;
+                           }
                            if (!status->ok()) return store_.ReportFault(*status);
                            // The connection has the changes, even if the build was stopped.
                            LogSlice(std::move(*entry));

@@ -4,8 +4,7 @@
 #include "common/probe.h"
 #include "replication/migration_script.h"
 #include "replication/prepared_migration.h"
-#include "replication/replay.h"
-#include "storage/execution/schema_reversal.h"
+#include "shard/schema_recovery.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -22,17 +21,6 @@ constexpr int64_t kMinRetryDelayUs = kMicrosecondsPerSecond;
 bool IsStorageFault(const Status& status) {
   return status.HasCode(sqlstate::kDataCorrupted) || status.HasCode(sqlstate::kIoError) ||
          status.HasCode(sqlstate::kOutOfMemory);
-}
-
-// The steps are joined, so that a later DROP cancels a step of the reversal that fails on the rows.
-Status PrependReversal(storage::Database& database, const rpc::SchemaSteps& history,
-                       rpc::SchemaSteps& steps) {
-  ASSIGN_OR_RETURN(const rpc::SchemaSteps reversal, storage::PlanSchemaReversal(database, history));
-  std::vector<const rpc::SchemaStep*> all_steps;
-  for (const rpc::SchemaStep& step : reversal) all_steps.push_back(&step);
-  for (const rpc::SchemaStep& step : steps) all_steps.push_back(&step);
-  steps = replication::JoinMigrations(std::move(all_steps));
-  return {};
 }
 
 }  // namespace
@@ -181,13 +169,10 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
                        (reversal_history || !script->rebuilt_table_names.empty());
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
-      [entry, status, history = std::move(reversal_history)](auto& connection) {
-        if (history) {
-          *status = PrependReversal(connection, *history,
-                                    *entry->mutable_statements(0)->mutable_schema_steps());
-        }
-        if (status->ok())
-          *status = replication::ReplaySchemaChange(connection, entry->statements(0));
+      [entry, status, history = std::move(reversal_history),
+       row_checks = std::move(script->row_checks)](auto& connection) {
+        *status = ApplyMigration(connection, history, row_checks,
+                                 *entry->mutable_statements(0)->mutable_schema_steps());
       },
       lifetime_.Guard([this, entry, status, start_time_us, may_fail_over = HasFollowerMoreSpace()] {
         if (IsStorageFault(*status) || (may_fail_over && status->HasCode(sqlstate::kDiskFull))) {

@@ -289,6 +289,168 @@ def test_a_sequence_repeats_no_value_after_a_declared_loss(start_cluster):
     assert cluster.query("SELECT count(*), count(DISTINCT id) FROM events") == [(201, 201)]
 
 
+@pytest.mark.parametrize("lost_change", ["ALTER TABLE items ALTER code TYPE text",
+                                         "DROP TABLE items"])
+def test_a_change_of_a_lost_table_does_not_stop_its_shard(start_cluster, lost_change):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, code int NOT NULL);"
+                  "CREATE TABLE other (id int); INSERT INTO items VALUES (1, 1)")
+    lose_metadata(cluster, lost_change, "INSERT INTO other VALUES (1)")
+    for change in ("ALTER TABLE items ADD size int NOT NULL DEFAULT 5",
+                   "ALTER TABLE items DROP CONSTRAINT items_pkey", "CREATE INDEX ON items (code)"):
+        try:
+            cluster.query(change)
+        except psycopg.DatabaseError as error:
+            assert "no such table" in str(error)
+        assert cluster.query("UPDATE other SET id = 1 RETURNING id") == [(1,)]
+        with pytest.raises(psycopg.DatabaseError, match="no such table"):
+            cluster.query("TABLE items")
+    cluster.query("TRUNCATE items")
+    assert cluster.query("INSERT INTO items VALUES (1, 2) RETURNING *") == [(1, 2, 5)]
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+
+
+def assert_not_served(cluster, table_name):
+    with pytest.raises(psycopg.DatabaseError, match="no such table"):
+        cluster.query(f"TABLE {table_name}")
+
+
+# The table, its column's definition, the lost change, and a value that only the change admits.
+RELAXED_COLUMNS = [("amounts", "int", "TYPE bigint", "'4294967303'"),
+                   ("ratios", "real", "TYPE float8", "'0.123456789012'"),
+                   ("names", "varchar(2)", "TYPE text", "'abc'"),
+                   ("prices", "numeric(3, 0)", "TYPE numeric", "'1.0'"),
+                   ("notes", "text NOT NULL", "DROP NOT NULL", "NULL")]
+
+
+def test_a_value_of_a_lost_wider_type_is_not_served(start_cluster):
+    cluster = start_cluster(workers=2)
+    lost_statements = []
+    for name, definition, change, value in RELAXED_COLUMNS:
+        for table in (name, f"valid_{name}"):
+            cluster.query(f"CREATE TABLE {table} (id int UNIQUE CHECK (id > 0), v {definition});"
+                          f"INSERT INTO {table} VALUES (1, '7')")
+            lost_statements.append(f"ALTER TABLE {table} ALTER v {change}")
+        lost_statements.append(f"INSERT INTO {name} VALUES (2, {value})")
+    lose_metadata(cluster, *lost_statements)
+    for name, _, change, value in RELAXED_COLUMNS:
+        assert cluster.query(f"SELECT v::text FROM valid_{name}") == [("7",)]
+        assert_not_served(cluster, name)
+        cluster.query(f"ALTER TABLE {name} ADD size int DEFAULT 5")
+        assert_not_served(cluster, name)
+        cluster.query(f"ALTER TABLE {name} ALTER v {change}")
+        assert cluster.query(
+            f"SELECT id, size FROM {name} WHERE v::text IS NOT DISTINCT FROM {value}") == [(2, 5)]
+        for invalid_id in (0, 1):
+            with pytest.raises(psycopg.IntegrityError):
+                cluster.query(f"INSERT INTO {name} VALUES ({invalid_id}, '7')")
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []
+
+
+@pytest.mark.parametrize("lost_statements", [
+    ["ALTER TABLE items ALTER amount TYPE bigint", "INSERT INTO items VALUES (2, 4294967303)"],
+    ["ALTER TABLE items ALTER amount TYPE date USING date '2021-01-01' + amount",
+     "TRUNCATE items", "INSERT INTO items VALUES (2, '2021-01-01')"],
+    ["ALTER TABLE items ALTER amount TYPE int USING amount * 100",
+     "ALTER TABLE items DROP CONSTRAINT items_pkey", "TABLE items"]],
+    ids=["widened", "converted_and_truncated", "converted_and_rebuilt"])
+def test_a_lost_type_change_shows_without_another_storage_class(start_cluster, lost_statements):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, amount int);"
+                  "INSERT INTO items VALUES (1, 1)")
+    lose_metadata(cluster, *lost_statements)
+    assert_not_served(cluster, "items")
+
+
+def test_a_table_that_a_lost_truncate_has_emptied_in_part_is_not_served(start_cluster):
+    cluster = start_cluster(workers=2, default_shard_count=4)
+    for name in ("items", "orders"):
+        create_table(cluster, name)
+        cluster.query(f"INSERT INTO {name} SELECT generate_series(1, 40)")
+    lose_metadata(cluster, "TRUNCATE items, orders", "INSERT INTO items VALUES (100)")
+    for name in ("items", "orders"):
+        assert_not_served(cluster, name)
+    cluster.query("TRUNCATE orders")
+    assert cluster.query("TABLE orders") == []
+    assert_not_served(cluster, "items")
+    cluster.query("COMMENT ON TABLE items IS 'partly truncated'")
+    assert cluster.query("SELECT id FROM items WHERE id > 40") == [(100,)]
+
+
+def test_a_restored_constraint_is_not_valid_until_it_is_validated(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE kinds (id int PRIMARY KEY); SELECT create_reference_table('kinds')")
+    cluster.query("CREATE TABLE items (kind int CONSTRAINT is_known REFERENCES kinds, "
+                  "size int CONSTRAINT is_positive CHECK (size > 0))")
+    lose_metadata(cluster, "ALTER TABLE items DROP CONSTRAINT is_positive",
+                  "INSERT INTO kinds VALUES (1)", "INSERT INTO items VALUES (1, 0)")
+    assert cluster.query("TABLE items") == [(1, 0)]
+    list_invalid = "SELECT conname FROM pg_constraint WHERE NOT convalidated ORDER BY 1"
+    assert cluster.query(list_invalid) == [("is_known",), ("is_positive",)]
+    for name, correction in (("is_known", "INSERT INTO kinds VALUES (1)"),
+                             ("is_positive", "UPDATE items SET size = 1")):
+        with pytest.raises(psycopg.IntegrityError):
+            cluster.query(f"ALTER TABLE items VALIDATE CONSTRAINT {name}")
+        cluster.query(correction)
+        cluster.query(f"ALTER TABLE items VALIDATE CONSTRAINT {name}")
+    assert cluster.query(list_invalid) == []
+
+
+def test_a_restored_sequence_still_requires_setval(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE events (id smallserial)")
+    insert = "INSERT INTO events DEFAULT VALUES RETURNING id"
+    lose_metadata(cluster, insert)
+    cluster.query("SELECT kintsugi.start_backup(%s)", [str(tmp_path)])
+    cluster.query("SELECT kintsugi.wait_for_backup()")
+    target = start_cluster(coordinators=1, workers=1)
+    target.query("SELECT kintsugi.restore_cluster(%s)", [str(tmp_path)])
+    with pytest.raises(psycopg.errors.SequenceGeneratorLimitExceeded):
+        target.query(insert)
+    target.query("SELECT setval('events_id_seq', (SELECT max(id) FROM events))")
+    assert target.query_value(insert) == 2
+
+
+def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.query("SELECT kintsugi.start_backup(%s)", [str(tmp_path)])
+    path = get_log_path(cluster, "coordinator-1")
+    old_log = path.read_bytes()
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.query("SELECT kintsugi.wait_for_backup()")
+    cluster.kill("coordinator-1", "worker-1")
+
+    def read_backup():
+        return {file: file.read_bytes() for file in tmp_path.glob("[0-9]*/**/*") if file.is_file()}
+
+    files = read_backup()
+    path.write_bytes(old_log)
+    cluster.start_node("coordinator-1", request_timeout_ms=1000)
+
+    def is_refused():
+        try:
+            cluster.query("TABLE kinds")
+        except psycopg.OperationalError as error:
+            return "older than what the backup has seen" in str(error)
+        return False
+
+    wait_until(is_refused)
+    assert files and read_backup() == files
+    cluster.kill("coordinator-1")
+    cluster.start_node("coordinator-1", lost_coordinator="coordinator-1", request_timeout_ms=30000)
+    cluster.start_node("worker-1")
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
+    cluster.query("INSERT INTO kinds VALUES (2)")
+    cluster.query("SELECT kintsugi.wait_for_backup()")
+    target = start_cluster(coordinators=1, workers=1)
+    target.query("SELECT kintsugi.restore_cluster(%s)", [str(tmp_path)])
+    assert target.query("TABLE kinds") == [(2,)]
+
+
 def wait_for_refusal(cluster, coordinator=0):
     def is_refused():
         try:

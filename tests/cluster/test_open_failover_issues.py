@@ -1,10 +1,9 @@
-"""Open bugs after a failover or a recovery of the metadata."""
+"""Open bugs after a failover."""
 
 import psycopg
 
 from harness import wait_until
 from open_bugs import expect_fixed, mark_open_bug
-from test_metadata_loss import lose_metadata, try_query
 from test_shard_files import create_shard, list_active_nodes, start_pair
 
 
@@ -21,13 +20,3 @@ def test_a_new_leader_serves_an_unchanged_row_right_after_a_mass_write(start_clu
             assert connection.execute("SELECT amount FROM items WHERE id = 1").fetchall() == [(1,)]
         except psycopg.errors.QueryCanceled:
             expect_fixed(False, "the read waits for the replay")
-
-
-@mark_open_bug("lost-widening-serves-invalid-values")
-def test_a_value_of_a_lost_wider_type_is_not_served(start_cluster):
-    cluster = start_cluster(workers=2)
-    cluster.query("CREATE TABLE items (id int PRIMARY KEY, amount int)")
-    lose_metadata(cluster, "ALTER TABLE items ALTER amount TYPE bigint",
-                  "INSERT INTO items VALUES (1, 4294967303)")
-    rows = try_query(cluster, "SELECT amount, pg_typeof(amount)::text FROM items")
-    expect_fixed(rows != [(4294967303, "integer")], "an integer has over 32 bits")

@@ -55,6 +55,13 @@ void Simulation::RemoveKeyAfterClockJump(const Cast& cast) {
   // nothing before its first read.
   if (random_.DrawPercent(50)) {
     Impose("crash", cast.secondary);
+  } else if (scenario_name_.empty() && random_.DrawPercent(50)) {
+    // The mutations run this scenario by name, and need the last branch.
+    for (Machine* machine : cluster_.machines()) {
+      if (machine->is_running()) Impose("crash", *machine);
+    }
+    Heal();
+    RunFor(kSecondUs / 2);
   } else {
     for (Machine* worker : cluster_.workers()) {
       if (worker->is_running()) Impose("crash", *worker);

@@ -239,6 +239,9 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
   if (column->identity() != catalog::IDENTITY_NONE) {
     RETURN_IF_ERROR(ChangeIdentityType(editor, *column, type.oid));
   }
+  if (is_converted || !IsWidening(GetColumnType(*column), type)) {
+    column->set_conversion_count(column->conversion_count() + 1);
+  }
   column->set_type_oid(type.oid);
   column->set_type_modifier(type.typmod);
   if (column->has_default_value())

@@ -20,8 +20,11 @@ rpc::HiddenIndex ParseHiddenIndex(const SchemaObject& object) {
   return index;
 }
 
+// The comment stays in sqlite_schema, where storage::PlanSchemaReversal finds a lost conversion.
 std::string RenderColumnDefinition(const catalog::Column& column) {
-  return fmt::format("{} {}", catalog::GetPhysicalColumnName(column.id()),
+  const uint32_t count = column.conversion_count();
+  return fmt::format("{}{} {}", catalog::GetPhysicalColumnName(column.id()),
+                     count == 0 ? "" : fmt::format(" /* conversion {} */", count),
                      types::RenderColumnType(column.type_oid()));
 }
 
@@ -147,6 +150,18 @@ class GroupMigration {
     return difference;
   }
 
+  // By the comment, storage::PlanSchemaReversal finds a lost TRUNCATE that other shards may lack.
+  // A rebuild has it too, because it replaces that of an earlier TRUNCATE.
+  void CreateTable(const catalog::Table& table) {
+    const std::string name = catalog::GetPhysicalTableName(table.id());
+    const catalog::ColocationGroup* group = new_catalog_.FindGroup(group_id_);
+    const std::string comment =
+        IsRecreated(table.id()) && group != nullptr && group->shard_count() > 1
+            ? fmt::format(" /* recreated at {} */", old_catalog_.version())
+            : "";
+    Add(SchemaStep::CREATE_TABLE, name, RenderCreateTable(table, name + comment));
+  }
+
   void MigrateTable(TableId id) {
     const std::string name = catalog::GetPhysicalTableName(id);
     const catalog::Table* old_table = FindTable(old_catalog_, id);
@@ -160,7 +175,7 @@ class GroupMigration {
     if (old_table != nullptr) return AlterTable(*old_table, *new_table);
     const auto staged_name = options_.staged_table_names.find(id);
     if (staged_name == options_.staged_table_names.end()) {
-      Add(SchemaStep::CREATE_TABLE, name, RenderCreateTable(*new_table, name));
+      CreateTable(*new_table);
       return;
     }
     Add(SchemaStep::RENAME_TABLE, staged_name->second,
@@ -181,12 +196,7 @@ class GroupMigration {
     const std::vector<catalog::ColumnId> key_ids = GetClusteringColumnIds(new_table);
     if (!IsRebuilt(old_table, new_table, options_.conversions)) return;
     Add(SchemaStep::RENAME_TABLE, name, fmt::format("ALTER TABLE {0} RENAME TO {0}_old", name));
-    // The comment stays in sqlite_schema, where storage::PlanSchemaReversal finds a lost
-    // conversion.
-    const std::string comment = options_.conversions.contains(new_table.id())
-                                    ? fmt::format(" /* converted at {} */", old_catalog_.version())
-                                    : "";
-    Add(SchemaStep::CREATE_TABLE, name, RenderCreateTable(new_table, name + comment));
+    CreateTable(new_table);
     Add(SchemaStep::COPY_ROWS, name,
         fmt::format("INSERT INTO {0} SELECT {1} FROM {0}_old NOT INDEXED{2}", name,
                     RenderConvertedColumns(new_table, options_.conversions),
@@ -225,6 +235,14 @@ std::set<TableId> FindMigratedTables(const catalog::Catalog& old_catalog,
     }
   }
   return table_ids;
+}
+
+bool HasNewType(const catalog::Table& old_table, const catalog::Table& new_table) {
+  return std::ranges::any_of(new_table.columns(), [&](const catalog::Column& column) {
+    const catalog::Column* old_column = catalog::FindColumn(old_table, column.id());
+    return old_column != nullptr && (old_column->type_oid() != column.type_oid() ||
+                                     old_column->type_modifier() != column.type_modifier());
+  });
 }
 
 // Serializes `table` without the nullable columns that `other` lacks.
@@ -368,6 +386,14 @@ std::map<ColocationId, rpc::SchemaSteps> GenerateMigrations(const catalog::Catal
     rpc::SchemaSteps steps =
         GroupMigration(old_catalog, new_catalog, options, table_ids, group.id()).Generate();
     if (!steps.empty()) migrations[group.id()] = std::move(steps);
+  }
+  for (TableId id : table_ids) {
+    const catalog::Table* old_table = old_catalog.FindTable(id);
+    const catalog::Table* new_table = new_catalog.FindTable(id);
+    if (old_table != nullptr && new_table != nullptr && HasNewType(*old_table, *new_table) &&
+        new_catalog.FindGroup(new_table->colocation_id()) != nullptr) {
+      migrations.try_emplace(new_table->colocation_id());
+    }
   }
   return migrations;
 }

@@ -47,7 +47,8 @@ struct MigrationOptions {
   Conversions conversions;
 };
 
-// Returns the steps for each group of `new_catalog` that needs any.
+// Returns the steps for each group of `new_catalog` that needs any. A widening gets an empty list:
+// only its schema version shows that a shard may hold wider values, if the change is lost.
 std::map<ColocationId, rpc::SchemaSteps> GenerateMigrations(const catalog::Catalog& old_catalog,
                                                             const catalog::Catalog& new_catalog,
                                                             const MigrationOptions& options = {});

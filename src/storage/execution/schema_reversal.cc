@@ -21,7 +21,7 @@ using Rows = std::vector<std::vector<std::string>>;
 
 struct TableDefinition {
   std::string sql;
-  std::map<std::string, std::string> column_types;  // With their collations.
+  std::map<std::string, std::string> column_types;  // With their collations and comments.
   std::vector<std::string> key_names;
 };
 
@@ -49,6 +49,12 @@ int AppendRows(sqlite3* handle, const std::string& sql, Rows& rows) {
   return sqlite3_exec(handle, sql.c_str(), append_row, &rows, nullptr);
 }
 
+// Returns `name` and the comment that follows it in the definition `sql`, or "" if none does.
+std::string FindComment(const std::string& sql, const std::string& name) {
+  const size_t start = sql.find(name + " /* ");
+  return start == std::string::npos ? "" : sql.substr(start, sql.find("*/", start) - start);
+}
+
 int ReadColumns(sqlite3* handle, const std::string& name, TableDefinition& table) {
   Rows columns;
   int code = AppendRows(
@@ -60,7 +66,8 @@ int ReadColumns(sqlite3* handle, const std::string& name, TableDefinition& table
     code = sqlite3_table_column_metadata(handle, "main", name.c_str(), column[0].c_str(), &type,
                                          &collation, nullptr, nullptr, nullptr);
     if (code != SQLITE_OK) break;
-    table.column_types[column[0]] = fmt::format("{} {}", type != nullptr ? type : "", collation);
+    table.column_types[column[0]] = fmt::format("{} {} {}", type != nullptr ? type : "", collation,
+                                                FindComment(table.sql, column[0]));
     if (column[1] != "0") table.key_names.push_back(column[0]);
   }
   return code;
@@ -118,12 +125,10 @@ void AddRebuild(const std::string& name, const TableDefinition& expected,
                 fmt::format("DROP TABLE {}_old", name));
 }
 
-// A conversion of rows leaves a unique comment in the table's definition.
-bool HasUnknownConversion(const TableDefinition& actual, const TableDefinition& expected) {
-  const size_t start = actual.sql.find(" /* ");
-  return start < actual.sql.find('(') &&
-         expected.sql.find(actual.sql.substr(start, actual.sql.find("*/") - start)) ==
-             std::string::npos;
+// Creating a table again leaves a unique comment before its columns.
+bool IsRecreationUnknown(const TableDefinition& actual, const TableDefinition& expected) {
+  const std::string comment = FindComment(actual.sql.substr(0, actual.sql.find('(')), "");
+  return expected.sql.find(comment) == std::string::npos;
 }
 
 // Returns false if the table cannot be reverted.
@@ -132,8 +137,7 @@ bool AddTableReversal(const std::string& name, const TableDefinition& actual,
   std::vector<std::string> column_names;
   for (const auto& [column_name, type] : expected.column_types) {
     const auto found = actual.column_types.find(column_name);
-    if (found == actual.column_types.end() || found->second != type ||
-        HasUnknownConversion(actual, expected)) {
+    if (found == actual.column_types.end() || found->second != type) {
       AddSchemaStep(steps, SchemaStep::RENAME_TABLE, name,
                     fmt::format("ALTER TABLE {} RENAME TO {}", name, GetLostTableName(name)));
       return false;
@@ -146,12 +150,43 @@ bool AddTableReversal(const std::string& name, const TableDefinition& actual,
 
 }  // namespace
 
-Result<rpc::SchemaSteps> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history) {
+Result<bool> HasTable(Database& database, const std::string& name) {
+  int code = SQLITE_OK;
+  const SqliteConnection::Use use(database.connection());
+  RETURN_IF_ERROR(database.connection().RunInternally([&](sqlite3* handle) {
+    code = sqlite3_table_column_metadata(handle, "main", name.c_str(), nullptr, nullptr, nullptr,
+                                         nullptr, nullptr, nullptr);
+    return code == SQLITE_ERROR ? SQLITE_OK : code;
+  }));
+  return code == SQLITE_OK;
+}
+
+Result<std::set<std::string>> ListTablesWithPrefix(Database& database, std::string_view prefix) {
+  Rows rows;
+  const std::string sql = fmt::format(
+      "SELECT name FROM sqlite_schema WHERE type = 'table' AND name GLOB '{}*'", prefix);
+  const SqliteConnection::Use use(database.connection());
+  RETURN_IF_ERROR(database.connection().RunInternally(
+      [&](sqlite3* handle) { return AppendRows(handle, sql, rows); }));
+  std::set<std::string> names;
+  for (const auto& row : rows) names.insert(row[0].substr(prefix.size()));
+  return names;
+}
+
+Result<bool> IsTableLost(Database& database, const std::string& name) {
+  if (name.empty()) return false;
+  ASSIGN_OR_RETURN(const bool is_present, HasTable(database, name));
+  if (is_present) return false;
+  return HasTable(database, GetLostTableName(name));
+}
+
+Result<SchemaReversal> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history) {
   ASSIGN_OR_RETURN(const std::unique_ptr<Database> model, Database::OpenLocal());
   RETURN_IF_ERROR(ApplySchemaSteps(*model, history));
   ASSIGN_OR_RETURN(const Schema expected, ReadSchema(*model));
   ASSIGN_OR_RETURN(const Schema actual, ReadSchema(database));
 
+  SchemaReversal reversal;
   rpc::SchemaSteps table_steps;
   std::set<std::string> usable_names;
   std::set<std::string> unchanged_names;
@@ -162,15 +197,22 @@ Result<rpc::SchemaSteps> PlanSchemaReversal(Database& database, const rpc::Schem
       AddSchemaStep(table_steps, SchemaStep::DROP_TABLE, name, "DROP TABLE " + name);
     } else if (AddTableReversal(name, table, found->second, table_steps)) {
       usable_names.insert(name);
+      if (IsRecreationUnknown(table, found->second)) reversal.recreated_table_names.insert(name);
     }
     if (table_steps.size() == step_count) unchanged_names.insert(name);
+  }
+  for (const auto& [name, table] : expected.tables) {
+    if (actual.tables.contains(name)) continue;
+    // The empty table makes ApplySchemaSteps skip the later steps of `name`.
+    AddSchemaStep(table_steps, SchemaStep::CREATE_TABLE, GetLostTableName(name),
+                  fmt::format("CREATE TABLE IF NOT EXISTS {} (c1)", GetLostTableName(name)));
   }
   const auto is_kept = [&](const TableObject& index, const Schema& other) {
     return unchanged_names.contains(index.table_name) &&
            std::ranges::count(other.indexes, index) != 0;
   };
 
-  rpc::SchemaSteps steps;
+  rpc::SchemaSteps& steps = reversal.steps;
   for (const TableObject& trigger : actual.triggers) rpc::AddTriggerDrop(steps, trigger.name);
   for (const TableObject& index : actual.indexes) {
     if (actual.hidden_index_names.contains(index.name)) {
@@ -188,7 +230,7 @@ Result<rpc::SchemaSteps> PlanSchemaReversal(Database& database, const rpc::Schem
     if (!usable_names.contains(trigger.table_name)) continue;
     AddSchemaStep(steps, SchemaStep::CREATE_TRIGGER, trigger.name, trigger.sql);
   }
-  return steps;
+  return reversal;
 }
 
 }  // namespace kintsugi::storage

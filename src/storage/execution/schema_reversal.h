@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "common/status.h"
@@ -8,10 +9,23 @@
 
 namespace kintsugi::storage {
 
+struct SchemaReversal {
+  rpc::SchemaSteps steps;
+  // Unknown changes have truncated or rebuilt these tables, which have other shards too.
+  std::set<std::string> recreated_table_names;
+};
+
 // Returns the steps that undo unknown schema changes of `database`, so that it has the schema that
 // `history` gives an empty one. They cannot bring rows back: a dropped table stays absent, and one
 // with a removed or converted column is renamed to GetLostTableName(). Both then fail statements.
-Result<rpc::SchemaSteps> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history);
+Result<SchemaReversal> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history);
+
+Result<bool> HasTable(Database& database, const std::string& name);
+// Returns what follows `prefix` in the names of the tables that begin with it.
+Result<std::set<std::string>> ListTablesWithPrefix(Database& database, std::string_view prefix);
+
+// Whether PlanSchemaReversal has replaced the table `name`, and no step has dropped it since.
+Result<bool> IsTableLost(Database& database, const std::string& name);
 
 inline std::string GetLostTableName(const std::string& name) { return "lost_" + name; }
 

@@ -121,7 +121,27 @@ Status DropHiddenIndexIfExists(Database& database, const std::string& name) {
   });
 }
 
+// Returns the table that `step` needs, or "" if it needs none. A rebuild includes a CREATE_TABLE.
+std::string GetRequiredTableName(const SchemaStep& step) {
+  switch (step.kind()) {
+    case SchemaStep::ADD_COLUMN:
+    case SchemaStep::RENAME_TABLE:
+    case SchemaStep::CREATE_TABLE:
+    case SchemaStep::COPY_ROWS:
+    case SchemaStep::DROP_REBUILT_TABLE:
+      return step.name();
+    case SchemaStep::CREATE_INDEX:
+    case SchemaStep::PUBLISH_INDEX:
+    case SchemaStep::CREATE_TRIGGER:
+      return std::string(rpc::GetOwningTableName(step));
+    default:
+      return "";
+  }
+}
+
 Status ApplyStep(Database& database, const SchemaStep& step) {
+  ASSIGN_OR_RETURN(const bool is_lost, IsTableLost(database, GetRequiredTableName(step)));
+  if (is_lost) return {};
   const std::string& name = step.name();
   switch (step.kind()) {
     case SchemaStep::CREATE_TRIGGER:
