@@ -59,6 +59,38 @@ def test_conversions_match_postgresql(module_cluster, postgres_url, kind):
     compare_script(module_cluster, postgres_url, SCRIPT, kind)
 
 
+@pytest.mark.parametrize("kind", TABLE_KINDS)
+def test_a_conversion_reads_a_column_that_its_transaction_adds_and_drops(module_cluster,
+                                                                         postgres_url, kind):
+    drop_all_objects(module_cluster)
+    compare_script(module_cluster, postgres_url, """
+        CREATE TABLE t (id int PRIMARY KEY, a int);
+        DISTRIBUTE t;
+        INSERT INTO t VALUES (1, 5), (2, 6);
+        BEGIN;
+        ALTER TABLE t ADD factor int DEFAULT 100;
+        ALTER TABLE t ALTER a TYPE bigint USING a * factor, DROP factor;
+        COMMIT;
+        SELECT * FROM t;
+        BEGIN;
+        ALTER TABLE t ADD factor int DEFAULT 2;
+        INSERT INTO t VALUES (3, 7, 3);
+        ALTER TABLE t ADD addend text DEFAULT '40', ADD unset int;
+        ALTER TABLE t ALTER addend TYPE int USING addend::int + 1;
+        ALTER TABLE t ALTER a TYPE int USING coalesce(unset, a * factor + addend);
+        ALTER TABLE t DROP addend, DROP unset;
+        ALTER TABLE t DROP factor;
+        SELECT * FROM t;
+        COMMIT;
+        BEGIN;
+        ALTER TABLE t ADD divisor int DEFAULT 0;
+        ALTER TABLE t ALTER a TYPE bigint USING a / (divisor + 1), DROP divisor;
+        UPDATE t SET a = a + 1;
+        COMMIT;
+        SELECT * FROM t;
+    """, kind)
+
+
 @pytest.mark.parametrize("setup, change", [
     ("SELECT create_distributed_table('t', 'a')", "a TYPE text USING upper(a)"),
     ("SET TimeZone = 'Asia/Tokyo'", "b TYPE timestamptz"),

@@ -59,12 +59,13 @@ Result<std::map<ShardId, rpc::Statement>> PartitionRows(const catalog::Table& ta
 
 Task<Result<std::string>> ConvertReferenceRows(EventLoop& loop, const catalog::Table& table,
                                                ReferenceSnapshotPtr references,
+                                               const ddl::Draft& draft,
                                                const ddl::Conversions& conversions) {
   const std::string sql = ddl::RenderAllColumnIds(
       table, fmt::format("SELECT {} FROM {}", ddl::RenderConvertedColumns(table, conversions),
                          sql::RenderRowSet(-1, table.last_column_id())));
   const auto rows = std::make_shared<std::string>();
-  auto work = [table, references, sql, rows]() -> Status {
+  auto work = [table = ddl::AddDroppedColumns(table, draft), references, sql, rows]() -> Status {
     rpc::Statement statement;
     statement.set_sql(sql);
     statement.mutable_context();  // Applies the limits on memory.
@@ -295,13 +296,14 @@ Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
   const catalog::Table* stored_table = stored_catalog->FindTable(table_id);
   if (stored_table == nullptr || stored_table->kind() == catalog::TABLE_REFERENCE ||
       GetState().written_table_ids.contains(table_id)) {
-    CO_ASSIGN_OR_RETURN(
-        const std::string rows,
-        co_await ConvertReferenceRows(service_.loop(), table, GetReferences(), conversions));
+    CO_ASSIGN_OR_RETURN(const std::string rows,
+                        co_await ConvertReferenceRows(service_.loop(), table, GetReferences(),
+                                                      edited->draft, conversions));
     co_return AddReferenceRows(target, rows);
   }
-  Task<Status> copy = CopyShardRows(stored_table->colocation_id(), target,
-                                    ddl::RenderConvertedRows(*stored_table, table, conversions));
+  Task<Status> copy =
+      CopyShardRows(stored_table->colocation_id(), target,
+                    ddl::RenderConvertedRows(*stored_table, table, edited->draft, conversions));
   const Status status = co_await copy;
   co_return sql::TranslateUniqueViolation(ConvertStageError(status), *GetCatalog());
 }

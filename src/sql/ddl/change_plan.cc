@@ -98,7 +98,7 @@ class ChangePlanner {
 
   std::string RenderOldRows(const catalog::Table& table) const {
     if (IsRewritten(table)) {
-      return "(" + RenderConvertedRows(GetOldTable(table), table, draft_.conversions) + ")";
+      return "(" + RenderConvertedRows(GetOldTable(table), table, draft_, draft_.conversions) + ")";
     }
     return RenderStoredRows(table, GetOldTable(table).last_column_id());
   }

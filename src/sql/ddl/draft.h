@@ -44,6 +44,8 @@ struct Draft {
   // Tables whose change is supported only if they are empty, with the name of the construct.
   std::map<TableId, std::string> required_empty_tables;
   Conversions conversions;
+  // A conversion may read these columns, whose initial values no stored row needs to have.
+  std::multimap<TableId, catalog::Column> dropped_columns;
   // The tables with a conversion that must be evaluated in the time zone UTC.
   std::set<TableId> utc_conversion_table_ids;
   // The CHECK constraints that need validation, each with the context of the statement in which

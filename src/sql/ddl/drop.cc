@@ -207,6 +207,7 @@ Status DropColumn(Editor& editor, catalog::Table* table, const catalog::Column& 
   if (column.id() == table->distribution_column_id()) {
     return MakeUnsupportedError("dropping the distribution column");
   }
+  editor.draft().dropped_columns.emplace(table->id(), column);
   Removal removal(editor);
   removal.AddColumn(*table, column.id());
   return removal.Apply(fmt::format("column {} of table {}", column.name(), table->name()),

@@ -84,11 +84,18 @@ catalog::Table MakeCopyTarget(catalog::Table table) {
   return table;
 }
 
+catalog::Table AddDroppedColumns(catalog::Table table, const Draft& draft) {
+  const auto [begin, end] = draft.dropped_columns.equal_range(table.id());
+  for (auto entry = begin; entry != end; ++entry) *table.add_columns() = entry->second;
+  SortById(table.mutable_columns());
+  return table;
+}
+
 std::string RenderConvertedRows(const catalog::Table& stored_table, const catalog::Table& table,
-                                const Conversions& conversions) {
-  // A conversion may read dropped columns.
+                                const Draft& draft, const Conversions& conversions) {
   catalog::Table source_table = stored_table;
-  for (const catalog::Column& column : table.columns()) {
+  const catalog::Table full_table = AddDroppedColumns(table, draft);
+  for (const catalog::Column& column : full_table.columns()) {
     if (column.id() > stored_table.last_column_id()) *source_table.add_columns() = column;
   }
   return fmt::format("SELECT {} FROM (SELECT {} FROM {})",

@@ -16,9 +16,12 @@ void RenumberTable(TableId table_id, Draft* draft);
 // Returns the definition that receives the rows. The commit validates what it lacks.
 catalog::Table MakeCopyTarget(catalog::Table table);
 
+// Returns `table` with every column that its conversions may read.
+catalog::Table AddDroppedColumns(catalog::Table table, const Draft& draft);
+
 // A query for the rows of `table` on a shard that has `stored_table`, with the table's columns.
 std::string RenderConvertedRows(const catalog::Table& stored_table, const catalog::Table& table,
-                                const Conversions& conversions);
+                                const Draft& draft, const Conversions& conversions);
 // Turns such a query into one with a column for each column id.
 std::string RenderAllColumnIds(const catalog::Table& table, const std::string& query);
 
