@@ -9,6 +9,7 @@ namespace {
 
 // Reservations are rounded down to this size, so a small statement never touches the shared total.
 constexpr int64_t kReservationUnitBytes = 1 << 20;
+constexpr size_t kChargeUnitBytes = 256 << 10;
 // A statement above this share of the node's limit must leave as much for the others.
 constexpr int64_t kLargeStatementDivisor = 8;
 // A small allocation throws only in a scope that has grown by kMinThrowingGrowthBytes, which spares
@@ -33,13 +34,37 @@ struct ThreadState {
 
 constinit MemoryLimits process_limits;
 constinit std::atomic<int64_t> total_reserved_bytes = 0;
+constinit std::atomic<int64_t> total_cache_bytes = 0;
 constinit thread_local ThreadState thread_state;
+
+// With `leaves_share`, the last share of the node's limit stays free for small statements.
+Status ReserveNodeMemory(int64_t growth_bytes, bool leaves_share) {
+  if (growth_bytes > 0) RETURN_IF_ERROR(CheckProcessMemory(growth_bytes));
+  const int64_t share_bytes = process_limits.node_bytes / kLargeStatementDivisor;
+  const int64_t limit_bytes = process_limits.node_bytes - (leaves_share ? share_bytes : 0);
+  int64_t total_bytes = total_reserved_bytes;
+  do {
+    if (growth_bytes > 0 && total_bytes + growth_bytes > limit_bytes) {
+      return MakeError(sqlstate::kOutOfMemory,
+                       "out of memory: the node's statements exceed max_node_memory_bytes ({})",
+                       process_limits.node_bytes);
+    }
+  } while (!total_reserved_bytes.compare_exchange_weak(total_bytes, total_bytes + growth_bytes));
+  return {};
+}
 
 }  // namespace
 
 void SetMemoryLimits(const MemoryLimits& limits) {
   process_limits = limits;
   thread_state.counters = {};
+}
+
+int64_t GetNodeMemoryLimitBytes() { return process_limits.node_bytes; }
+
+Status CheckProcessMemory(int64_t growth_bytes) {
+  const auto check = process_limits.check_process_memory;
+  return check != nullptr ? check(growth_bytes) : Status();
 }
 
 int64_t GetStatementMemoryBytes() { return total_reserved_bytes; }
@@ -100,21 +125,36 @@ bool MemoryAccount::Reserve(int64_t size_bytes) {
                          process_limits.statement_bytes);
     return false;
   }
-  const int64_t share_bytes = process_limits.node_bytes / kLargeStatementDivisor;
-  const int64_t limit_bytes =
-      process_limits.node_bytes - (size_bytes > share_bytes ? share_bytes : 0);
-  const int64_t growth_bytes = size_bytes - reserved_bytes_;
-  int64_t total_bytes = total_reserved_bytes;
-  do {
-    if (growth_bytes > 0 && total_bytes + growth_bytes > limit_bytes) {
-      failure_ = MakeError(sqlstate::kOutOfMemory,
-                           "out of memory: the node's statements exceed max_node_memory_bytes ({})",
-                           process_limits.node_bytes);
-      return false;
-    }
-  } while (!total_reserved_bytes.compare_exchange_weak(total_bytes, total_bytes + growth_bytes));
+  const bool is_large = size_bytes > process_limits.node_bytes / kLargeStatementDivisor;
+  if (Status status = ReserveNodeMemory(size_bytes - reserved_bytes_, is_large); !status.ok()) {
+    failure_ = std::move(status);
+    return false;
+  }
   reserved_bytes_ = size_bytes;
   return true;
+}
+
+Status NodeMemoryCharge::Resize(size_t size_bytes) {
+  const int64_t needed_bytes =
+      std::min(static_cast<int64_t>(size_bytes / kChargeUnitBytes * kChargeUnitBytes),
+               process_limits.node_bytes / 2);
+  if (needed_bytes == reserved_bytes_) return {};
+  RETURN_IF_ERROR(ReserveNodeMemory(needed_bytes - reserved_bytes_, /*leaves_share=*/true));
+  reserved_bytes_ = needed_bytes;
+  return {};
+}
+
+void NodeMemoryCharge::Release() {
+  if (reserved_bytes_ != 0) total_reserved_bytes -= std::exchange(reserved_bytes_, 0);
+}
+
+bool CacheMemoryCharge::IsLimitExceeded() {
+  return total_cache_bytes > process_limits.node_bytes / 2;
+}
+
+void CacheMemoryCharge::Resize(size_t size_bytes) {
+  total_cache_bytes += static_cast<int64_t>(size_bytes) - static_cast<int64_t>(size_bytes_);
+  size_bytes_ = size_bytes;
 }
 
 ThrowingAllocationScope::ThrowingAllocationScope(bool may_throw)

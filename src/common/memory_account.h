@@ -23,11 +23,19 @@ struct MemoryLimits {
   AllocationCounters (*get_counters)() = nullptr;
   // For fault injection. If it returns true, a request for `size_bytes` exceeds the limit.
   bool (*should_refuse)(size_t size_bytes) = nullptr;
+  // Implements CheckProcessMemory, which always succeeds if this is null.
+  Status (*check_process_memory)(int64_t growth_bytes) = nullptr;
 };
 
 // Applies to the whole process. Call it before other threads use an account.
 void SetMemoryLimits(const MemoryLimits& limits);
-// What all accounts use beyond their first MiB.
+// max_node_memory_bytes, with its default resolved.
+int64_t GetNodeMemoryLimitBytes();
+// Fails with 53200 if `growth_bytes` more would bring the whole process close to what the machine,
+// its cgroup or its rlimits allow. This also covers memory that nothing is charged for. It makes
+// system calls.
+Status CheckProcessMemory(int64_t growth_bytes);
+// What all accounts use beyond their first MiB, plus each NodeMemoryCharge.
 int64_t GetStatementMemoryBytes();
 // Whether that is over half of the node's limit, so that whatever can spill should do so.
 bool IsStatementMemoryScarce();
@@ -68,6 +76,44 @@ class MemoryAccount {
   int64_t offset_bytes_ = 0;
   int64_t reserved_bytes_ = 0;
   Status failure_;
+};
+
+// Memory that sessions can multiply, but whose size has a limit of its own, such as a message or a
+// copy of the catalog. It counts only toward the node's limit, and as at most half of that, so it
+// is always granted on an idle node. Only one thread at a time may use it.
+class NodeMemoryCharge {
+ public:
+  NodeMemoryCharge() = default;
+  NodeMemoryCharge(const NodeMemoryCharge&) = delete;
+  NodeMemoryCharge& operator=(const NodeMemoryCharge&) = delete;
+  ~NodeMemoryCharge() { Release(); }
+
+  // Fails with 53200, and then keeps the previous size. Shrinking always succeeds.
+  Status Resize(size_t size_bytes);
+  void Release();
+  bool is_empty() const { return reserved_bytes_ == 0; }
+
+ private:
+  int64_t reserved_bytes_ = 0;
+};
+
+// The size of a cache that exists once for each shard or event loop. Together, those may hold half
+// as much as the node's limit, besides it. Only one thread at a time may use it.
+class CacheMemoryCharge {
+ public:
+  CacheMemoryCharge() = default;
+  CacheMemoryCharge(const CacheMemoryCharge&) = delete;
+  CacheMemoryCharge& operator=(const CacheMemoryCharge&) = delete;
+  ~CacheMemoryCharge() { Resize(0); }
+
+  // Whether a cache that has grown must evict.
+  static bool IsLimitExceeded();
+
+  void Resize(size_t size_bytes);
+  size_t size_bytes() const { return size_bytes_; }
+
+ private:
+  size_t size_bytes_ = 0;
 };
 
 // Thrown by operator new inside a ThrowingAllocationScope.

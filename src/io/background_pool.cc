@@ -64,8 +64,13 @@ void BackgroundPool::Submit(Lane lane, Callback job) {
     std::lock_guard lock(queue.mutex);
     queue.jobs.push_back(std::move(job));
     if (queue.jobs.size() > queue.idle_thread_count && queue.threads.size() < max_thread_count) {
-      queue.threads.emplace_back([&queue, lane] { RunJobs(queue, lane); });
-      return;
+      try {
+        queue.threads.emplace_back([&queue, lane] { RunJobs(queue, lane); });
+        return;
+      } catch (const std::system_error&) {
+        // There is no room for another stack, so the job waits for a thread that exists.
+        if (queue.threads.empty()) throw;
+      }
     }
     if (!queue.ClaimWakeUp()) return;
   }

@@ -83,7 +83,14 @@ LongJobPool::Thread* LongJobPool::TakeNextJob(uint64_t group_id, Group& group) {
   } else if (threads_.size() < max_running_count_ + kMaxPreemptedCount) {
     thread = &threads_.emplace_back();
     thread->pool = this;
-    thread->handle = std::thread([this, thread] { RunJobs(*thread); });
+    try {
+      thread->handle = std::thread([this, thread] { RunJobs(*thread); });
+    } catch (const std::system_error&) {
+      // There is no room for another stack, so the job waits for a thread that exists.
+      threads_.pop_back();
+      if (threads_.empty()) throw;
+      return nullptr;
+    }
   } else {
     return nullptr;
   }

@@ -17,7 +17,7 @@ void RemoveTriggerDefinition(const std::string& name, uint64_t drop_version,
     if (found == steps.end()) continue;
     auto change = std::make_shared<rpc::SchemaChange>(*history[version - 1]);
     change->mutable_steps()->DeleteSubrange(static_cast<int>(found - steps.begin()), 1);
-    change->set_min_final_version(drop_version);
+    change->set_min_final_version(std::max(change->min_final_version(), drop_version));
     history[version - 1] = std::move(change);
     return;
   }

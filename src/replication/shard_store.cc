@@ -352,6 +352,8 @@ int ShardStore::GetCommitUrgency() {
 }
 
 void ShardStore::Commit() {
+  // GetDatabase() also succeeds while the entry writer has the connection, but no job may start.
+  if (connection_owner_ != ConnectionOwner::kEventLoop) return;
   if (is_reclamation_job_due_ && applied_lsn_ == file_lsn_ && GetDatabase() != nullptr) {
     return StartReclamationJob();
   }

@@ -131,7 +131,8 @@ class ShardStore {
   bool HasLargeUncommittedChange() const;
   // How urgent a commit is: 1 or more means due.
   int GetCommitUrgency();
-  // Commits up to applied_lsn. Requires that there is no savepoint. Does nothing while is_busy().
+  // Commits up to applied_lsn. Requires that there is no savepoint. Does nothing unless the event
+  // loop has the connection.
   void Commit();
   // Makes a running compaction give the connection back soon.
   void NoteWaitingWork();

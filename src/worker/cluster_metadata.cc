@@ -21,11 +21,7 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
     const uint64_t generation = consensus::GetGeneration(update.metadata_index());
     if (std::exchange(generation_, generation) != generation) schema_changes_.clear();
   }
-  for (const rpc::SchemaChange& change : update.schema_changes()) {
-    table_drop_count +=
-        replication::MayFreePages(change) || replication::MayAddPages(change) ? 1 : 0;
-    schema_changes_.try_emplace({change.colocation_id(), change.version()}, change);
-  }
+  ApplySchemaChanges(update);
   snapshots_.NoteMetadataIndex(update.metadata_index());
   // Each change is one version, and the last is the update's.
   uint64_t version = update.reference_version() - update.reference_changes_size();
@@ -35,6 +31,24 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
   }
   ApplyReferenceChanges();
   stored_position = std::max(stored_position, update.stored_position());
+}
+
+void ClusterMetadata::ApplySchemaChanges(const rpc::PrimaryMessage& update) {
+  for (const ColocationId id : update.dropped_colocation_ids()) schema_changes_.erase(id);
+  // A history that arrives whole has been compacted by the primary.
+  std::set<ColocationId> new_group_ids;
+  for (const rpc::SchemaChange& change : update.schema_changes()) {
+    table_drop_count +=
+        replication::MayFreePages(change) || replication::MayAddPages(change) ? 1 : 0;
+    metadata::SchemaHistory& history = schema_changes_[change.colocation_id()];
+    if (change.version() != history.size() + 1) continue;
+    if (history.empty()) new_group_ids.insert(change.colocation_id());
+    if (new_group_ids.contains(change.colocation_id())) {
+      history.push_back(std::make_shared<const rpc::SchemaChange>(change));
+    } else {
+      metadata::AppendToHistory(change, history);
+    }
+  }
 }
 
 void ClusterMetadata::ApplyReferenceChanges() {
@@ -99,8 +113,10 @@ Incarnation ClusterMetadata::GetIncarnation(NodeId node_id) const {
 
 const rpc::SchemaChange* ClusterMetadata::FindSchemaChange(ColocationId colocation_id,
                                                            uint64_t version) const {
-  const auto found = schema_changes_.find({colocation_id, version});
-  return found == schema_changes_.end() ? nullptr : &found->second;
+  const auto found = schema_changes_.find(colocation_id);
+  if (found == schema_changes_.end() || version == 0 || version > found->second.size())
+    return nullptr;
+  return found->second[version - 1].get();
 }
 
 }  // namespace kintsugi::worker

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "metadata/schema_history.h"
 #include "replication/host.h"
 #include "replication/snapshot_registry.h"
 #include "rpc/control.pb.h"
@@ -46,6 +47,7 @@ class ClusterMetadata : public replication::ClusterView {
     bool is_schema_change = false;
   };
 
+  void ApplySchemaChanges(const rpc::PrimaryMessage& update);
   void ApplyReferenceChanges();
   void PublishNextVersion(const AppliedChange& applied, size_t change_bytes);
 
@@ -57,7 +59,7 @@ class ClusterMetadata : public replication::ClusterView {
   uint64_t generation_ = 0;
   std::map<NodeId, rpc::NodeState> nodes_;
   std::set<NodeId> down_node_ids_;
-  std::map<std::pair<ColocationId, uint64_t>, rpc::SchemaChange> schema_changes_;
+  std::map<ColocationId, metadata::SchemaHistory> schema_changes_;
   Lifetime lifetime_;
 };
 

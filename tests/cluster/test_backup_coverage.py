@@ -221,7 +221,12 @@ def test_retention_removes_only_its_own_files(start_cluster, tmp_path):
     for _ in range(2):
         start_backup(source, tmp_path, ", retained_count => 1")
     wait_until(lambda: len({path.parents[2] for path in tmp_path.glob("*/images/*/*-*")}) == 1)
-    assert all(path.exists() for path in foreign_paths)
+    # Of the old backup, only the foreign files and the directories above them remain.
+    kept_paths = {kept for path in foreign_paths for kept in [path, *path.parents]}
+    wait_until(lambda: set(first_backup.rglob("*")) <= kept_paths)
+    wait_until(lambda: len(set(tmp_path.glob("[0-9]*")) - kept_paths) == 1)
+    assert all(path.read_text() == "foreign" for path in foreign_paths)
+    assert source.query_value("SELECT error FROM kintsugi.get_backup_status()") is None
 
 
 def test_restore_keeps_roles_apart_from_the_new_administrator(start_cluster, tmp_path):

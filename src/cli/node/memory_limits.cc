@@ -1,9 +1,12 @@
 #include "cli/node/memory_limits.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <charconv>
 #include <filesystem>
 #include <fstream>
 
@@ -32,6 +35,14 @@ namespace kintsugi::cli {
 namespace {
 
 constexpr uint64_t kDefaultMemoryDivisor = 4;
+// CheckProcessHeadroom keeps this share of each limit, up to a maximum, for allocations that cannot
+// fail.
+constexpr uint64_t kHeadroomDivisor = 8;
+constexpr uint64_t kMaxHeadroomBytes = 512 << 20;
+
+// Set once, before other threads start.
+constinit int statm_descriptor = -1;
+constinit uint64_t resident_limit_bytes = UINT64_MAX;
 
 constinit thread_local uint64_t sanitizer_allocated_bytes = 0;
 constinit thread_local uint64_t sanitizer_freed_bytes = 0;
@@ -74,27 +85,85 @@ uint64_t ReadControlGroupLimitBytes() {
   return limit_bytes;
 }
 
+uint64_t GetResourceLimit(int resource) {
+  rlimit limit{};
+  return getrlimit(resource, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
+}
+
 uint64_t GetUsableMemoryBytes() {
-  uint64_t size_bytes = std::min<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
-                                           ReadControlGroupLimitBytes());
-  for (const int resource : {RLIMIT_DATA, RLIMIT_AS}) {
-    rlimit limit{};
-    if (getrlimit(resource, &limit) == 0) size_bytes = std::min(size_bytes, limit.rlim_cur);
+  return std::min(
+      {resident_limit_bytes, GetResourceLimit(RLIMIT_DATA), GetResourceLimit(RLIMIT_AS)});
+}
+
+uint64_t ReadJemallocStatistic(const char* name) {
+  size_t value = 0;
+  size_t size = sizeof(value);
+  mallctl(name, &value, &size, nullptr, 0);
+  return value;
+}
+
+// Returns the resident memory, or else the address space, that the allocator holds for reuse.
+uint64_t MeasureReusableBytes(bool is_resident) {
+  if (mallctl == nullptr) return 0;
+  uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));
+  // The index 4096 is MALLCTL_ARENAS_ALL.
+  const uint64_t dirty_bytes =
+      ReadJemallocStatistic("stats.arenas.4096.pdirty") * ReadJemallocStatistic("arenas.page");
+  // Free address space is fragmented, so only a part of it serves large allocations.
+  return is_resident ? dirty_bytes : (dirty_bytes + ReadJemallocStatistic("stats.retained")) / 2;
+}
+
+Status CheckProcessHeadroom(int64_t growth_bytes) {
+  // The fields of statm in proc(5), in pages.
+  enum Field { kSize, kResident, kShared, kText, kLibrary, kData, kFieldCount };
+  std::array<char, 160> text{};
+  if (pread(statm_descriptor, text.data(), text.size() - kFieldCount, 0) <= 0) return {};
+  std::array<uint64_t, kFieldCount> page_counts{};
+  const char* position = text.data();
+  for (uint64_t& count : page_counts)
+    position = std::from_chars(position, text.end(), count).ptr + 1;
+
+  struct Limit {
+    std::string_view name;
+    uint64_t size_bytes;
+    uint64_t used_page_count;
+    bool is_resident;
+  };
+  for (const Limit& limit :
+       {Limit{"the memory of its machine or cgroup", resident_limit_bytes,
+              page_counts[kResident] - page_counts[kShared], true},
+        Limit{"RLIMIT_DATA", GetResourceLimit(RLIMIT_DATA), page_counts[kData], false},
+        Limit{"RLIMIT_AS", GetResourceLimit(RLIMIT_AS), page_counts[kSize], false}}) {
+    const uint64_t needed_bytes = limit.used_page_count * sysconf(_SC_PAGESIZE) + growth_bytes +
+                                  std::min(limit.size_bytes / kHeadroomDivisor, kMaxHeadroomBytes);
+    if (needed_bytes > limit.size_bytes &&
+        needed_bytes - limit.size_bytes > MeasureReusableBytes(limit.is_resident)) {
+      return MakeError(sqlstate::kOutOfMemory,
+                       "out of memory: the node has nearly exhausted {} ({})", limit.name,
+                       limit.size_bytes);
+    }
   }
-  return size_bytes;
+  return {};
 }
 
 }  // namespace
 
 void EnforceMemoryLimits(const NodeConfig& config) {
   if (__sanitizer_install_malloc_and_free_hooks != nullptr) CountSanitizerAllocations();
+  statm_descriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  resident_limit_bytes = std::min<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
+                                            ReadControlGroupLimitBytes());
   const int64_t node_bytes =
       config.max_node_memory_bytes != 0
           ? config.max_node_memory_bytes
           : static_cast<int64_t>(GetUsableMemoryBytes() / kDefaultMemoryDivisor);
   LOG_INFO("statement memory is limited", "max_statement_memory_bytes",
            config.max_statement_memory_bytes, "max_node_memory_bytes", node_bytes);
-  SetMemoryLimits({config.max_statement_memory_bytes, node_bytes, GetThreadCounters});
+  SetMemoryLimits({.statement_bytes = config.max_statement_memory_bytes,
+                   .node_bytes = node_bytes,
+                   .get_counters = GetThreadCounters,
+                   .check_process_memory = CheckProcessHeadroom});
 }
 
 }  // namespace kintsugi::cli

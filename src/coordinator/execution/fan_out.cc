@@ -8,14 +8,15 @@
 #include "common/shrinkable_limit.h"
 #include "coordinator/execution/cluster_snapshot.h"
 #include "coordinator/execution/concurrency_limits.h"
+#include "coordinator/schema/request_memory.h"
 
 namespace kintsugi::coordinator {
 namespace {
 
 const ShrinkableLimit<uint64_t> kInputBatchSizeBytes("fan_out.input_batch_size_bytes", 1 << 20,
                                                      256);
-// Limit on the total size of one statement's requests in flight.
-constexpr uint64_t kMaxBytesInFlight = 64 << 20;
+// A larger statement does not travel with its lock requests, whose memory is not charged.
+constexpr size_t kMaxSmallWriteBytes = 64 << 10;
 // More than kMaxFanOutConcurrency requests are in flight only if their responses should fit in
 // this.
 constexpr size_t kMaxExpectedResponseBytes = 4 << 20;
@@ -60,6 +61,7 @@ Task<Result<uint64_t>> FanOut::Write() {
   const bool needs_locks = targets.size() > 1 && !statement_.are_targets_locked;
   const bool is_small = needs_locks && targets.size() <= kMaxSequentialShardCount &&
                         !targets[0].key_hashes.empty() &&
+                        statement_.statement.ByteSizeLong() <= kMaxSmallWriteBytes &&
                         (statement_.partitioned_input == nullptr ||
                          statement_.partitioned_input->size_bytes() <= kInputBatchSizeBytes);
   if (is_small) held_responses_.resize(targets.size());
@@ -84,7 +86,8 @@ Task<Result<bool>> FanOut::Lock() {
 
 Task<Status> FanOut::RunStatement(rpc::Operation operation) {
   const bool is_recorded = operation == rpc::WRITE && transaction_ != nullptr;
-  const size_t request_concurrency = GetRequestConcurrency();
+  NodeMemoryCharge charge;
+  CO_ASSIGN_OR_RETURN(const size_t request_concurrency, ReserveRequests(charge));
   CallGroup group(client_);
   Status status;
   size_t next_index = 0;
@@ -320,7 +323,7 @@ bool FanOut::HasMoreInput(size_t index) const {
              statement_.partitioned_input->GetBatchCount(statement_.targets[index].partition);
 }
 
-size_t FanOut::GetRequestConcurrency() const {
+Result<size_t> FanOut::ReserveRequests(NodeMemoryCharge& charge) const {
   uint64_t request_size_bytes = 1 + statement_.statement.ByteSizeLong();
   if (statement_.partitioned_input != nullptr && !statement_.targets.empty()) {
     const uint64_t mean_size_bytes =
@@ -329,8 +332,9 @@ size_t FanOut::GetRequestConcurrency() const {
                               ? std::min(mean_size_bytes, kInputBatchSizeBytes.value())
                               : mean_size_bytes;
   }
-  return std::clamp<uint64_t>(kMaxBytesInFlight / request_size_bytes, 1,
-                              GetRowlessConcurrency(client_.GetNodeCount()));
+  const size_t max_count =
+      std::min(statement_.targets.size(), GetRowlessConcurrency(client_.GetNodeCount()));
+  return ReserveConcurrentRequests(request_size_bytes, max_count, charge);
 }
 
 // Shards are hash partitions, so the responses so far are a random sample of the rest. Of as many

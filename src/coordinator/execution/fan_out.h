@@ -109,7 +109,8 @@ class FanOut {
   size_t FindTarget(ShardId shard_id) const;
   bool HasMoreInput(size_t index) const;
   // The limits that bound the memory of requests, and of responses.
-  size_t GetRequestConcurrency() const;
+  // Returns how many requests may be in flight.
+  Result<size_t> ReserveRequests(NodeMemoryCharge& charge) const;
   size_t GetResponseConcurrency() const;
 
   ShardClient& client_;

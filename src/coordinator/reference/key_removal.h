@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "common/memory_account.h"
 #include "rpc/data.pb.h"
 
 namespace kintsugi::coordinator {
@@ -31,6 +33,7 @@ struct ReferenceEffect {
   rpc::StatementContext context;
   rpc::TransactionState constraint_modes;
   std::vector<rpc::DeferredCheck> deferred_checks;  // Between reference tables.
+  std::shared_ptr<NodeMemoryCharge> charge;         // For the copies of `change`. May be null.
 };
 
 // Removals of one statement, as statements for the shards of one group.

@@ -22,6 +22,10 @@ storage::ExecuteResult ReadReferenceRows(storage::Database& database, const rpc:
   return result;
 }
 
+uint64_t GetMaxReferenceBytes() {
+  return std::min<uint64_t>(kMaxReferenceBytes, GetNodeMemoryLimitBytes() / 4);
+}
+
 Status CheckReferenceGrowth(const catalog::Catalog& catalog,
                             const storage::ReferenceSnapshot& old_rows,
                             const storage::ReferenceSnapshot& new_rows, uint64_t max_bytes) {
@@ -35,8 +39,9 @@ Status CheckReferenceGrowth(const catalog::Catalog& catalog,
   };
   if (measure_bytes(new_rows) <= std::max(max_bytes, measure_bytes(old_rows))) return {};
   return MakeError(sqlstate::kProgramLimitExceeded,
-                   "all reference tables together can hold at most {} MiB of rows",
-                   max_bytes >> 20);
+                   "all reference tables together can hold at most {} MiB of rows{}",
+                   max_bytes >> 20,
+                   max_bytes < kMaxReferenceBytes ? ", a quarter of max_node_memory_bytes" : "");
 }
 
 Result<std::string_view> ReadEncodedValues(types::RowReader& reader, size_t value_count) {

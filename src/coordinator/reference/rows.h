@@ -25,12 +25,15 @@ storage::ExecuteResult ReadReferenceRows(storage::Database& database, const rpc:
 
 // The Raft image holds all reference rows in one protobuf message, which is limited to 2 GiB.
 inline constexpr uint64_t kMaxReferenceBytes = uint64_t{1} << 30;
+// At most that, and a quarter of max_node_memory_bytes: with the Raft log and the old and the new
+// image, a coordinator holds up to eight copies of the rows.
+uint64_t GetMaxReferenceBytes();
 
 // Fails with 54000 if `new_rows` exceed both `old_rows` and `max_bytes`.
 Status CheckReferenceGrowth(const catalog::Catalog& catalog,
                             const storage::ReferenceSnapshot& old_rows,
                             const storage::ReferenceSnapshot& new_rows,
-                            uint64_t max_bytes = kMaxReferenceBytes);
+                            uint64_t max_bytes = GetMaxReferenceBytes());
 
 // Returns the bytes of the next `value_count` values.
 Result<std::string_view> ReadEncodedValues(types::RowReader& reader, size_t value_count);

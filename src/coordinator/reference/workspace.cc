@@ -100,6 +100,8 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::Execute(const catalog::C
   RETURN_IF_ERROR(status);
   Result<Outcome> outcome = ExecuteAndCollect(catalog, table_ids, statement);
   if (content_ == nullptr) database_ = nullptr;
+  // An upper bound: only the connected tables are in the database.
+  charge_.Resize(content_ == nullptr ? 0 : content_->GetSizeBytes());
   return outcome;
 }
 
@@ -122,6 +124,10 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::ExecuteAndCollect(
     }
   }
   RETURN_IF_ERROR(CheckReferenceChangeSize(outcome.effect.change.size()));
+  // The effect, the private rows, and the merged change and the command of the commit.
+  constexpr size_t kCopyCount = 4;
+  outcome.effect.charge = std::make_shared<NodeMemoryCharge>();
+  RETURN_IF_ERROR(outcome.effect.charge->Resize(kCopyCount * outcome.effect.change.size()));
   for (auto& entry : removals) outcome.effect.removals.push_back(std::move(entry.second));
   outcome.effect.context = statement.context();
   outcome.effect.constraint_modes = statement.transaction_state();

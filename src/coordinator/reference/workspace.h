@@ -62,6 +62,7 @@ class ReferenceWorkspace {
   std::unique_ptr<storage::Database> database_;
   Schema schema_;
   ReferenceSnapshotPtr content_;  // What the database holds. Null after a failure.
+  CacheMemoryCharge charge_;
 };
 
 }  // namespace kintsugi::coordinator

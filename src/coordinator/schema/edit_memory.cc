@@ -35,6 +35,18 @@ void EditMemory::AddCatalog(const std::shared_ptr<const EditedCatalog>& edited) 
   catalogs_.push_back({edited});
 }
 
+Status EditMemory::ReserveCopies(const catalog::CatalogData& catalog) {
+  constexpr size_t kCopyCount = 10;
+  const size_t size_bytes = kCopyCount * catalog.SpaceUsedLong();
+  const Status status = copies_charge_.Resize(size_bytes);
+  if (status.ok()) return {};
+  Error error = status.error();
+  error.detail = fmt::format(
+      "Each transaction that changes the schema needs {} bytes for copies of the catalog.",
+      size_bytes);
+  return error;
+}
+
 Status EditMemory::CheckLimits(const EditedCatalog* current) {
   RemoveExpiredEntries(statements_);
   int64_t size_bytes = 0;

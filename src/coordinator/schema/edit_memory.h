@@ -21,8 +21,11 @@ class EditMemory {
   void AddStatement(const sql::ParsedStatement& statement);
   void AddCatalog(const std::shared_ptr<const EditedCatalog>& edited);
 
-  // Fails with 53200. `current` does not count, so a large catalog can always be changed.
+  // Fails with 53200. `current` counts only toward the node's limit, so a large catalog can always
+  // be changed.
   Status CheckLimits(const EditedCatalog* current);
+  // Charges the node for the copies that editing and committing `catalog` take. Fails with 53200.
+  Status ReserveCopies(const catalog::CatalogData& catalog);
 
  private:
   template <typename Object>
@@ -34,6 +37,7 @@ class EditMemory {
   std::vector<Entry<pg_query::Node>> statements_;
   std::vector<Entry<EditedCatalog>> catalogs_;
   MemoryAccount account_;
+  NodeMemoryCharge copies_charge_;
 };
 
 }  // namespace kintsugi::coordinator

@@ -97,9 +97,10 @@ Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
     std::vector<ShardId> shard_ids = service.ListShards(estimate.colocation_id);
     if (scope == ShardScope::kParticipants)
       std::erase_if(shard_ids, [&](ShardId id) { return !runner.IsParticipant(id); });
-    Task<Status> visit = service.VisitShards(std::move(shard_ids), [&](ShardId id) {
-      return AddShardSize(&runner, id, estimate.sql, &shard_sizes[id]);
-    });
+    Task<Status> visit = service.VisitShards(
+        std::move(shard_ids),
+        [&](ShardId id) { return AddShardSize(&runner, id, estimate.sql, &shard_sizes[id]); },
+        estimate.sql.size());
     CO_RETURN_IF_ERROR(co_await visit);
   }
   co_return CheckWorkers(*service.metadata().snapshot(), shard_sizes, reserve_bytes);

@@ -58,6 +58,11 @@ class ReferenceCommit {
     if (change_.empty()) co_return Status();
     while (true) {
       const metadata::SnapshotPtr snapshot = service_.metadata().snapshot();
+      // Transactions on other tables may have committed since the statements were checked.
+      const storage::ReferenceSnapshot& rows = *snapshot->references;
+      if (rows.GetSizeBytes() + change_.size() > GetMaxReferenceBytes()) {
+        CO_RETURN_IF_ERROR(CheckReferenceGrowth(*snapshot->catalog, rows, *rows.Apply(change_)));
+      }
       const bool is_staged = RemovesReferencedKeys(*snapshot->catalog, effects_);
       metadata::SchemaChange command = is_staged ? MakeRetirement(*snapshot) : MakeWrite(*snapshot);
       locks_.AddTo(&command, !is_staged);
@@ -238,14 +243,24 @@ class ReferenceCommit {
                      "the reference write was rolled back after its coordinator lost its session");
   }
 
+  size_t MeasureLargestAction() const {
+    size_t size_bytes = 0;
+    for (const auto& entry : statements_) {
+      for (const RemovalStatements& statements : entry.second) {
+        size_bytes = std::max(size_bytes, statements.action.ByteSizeLong());
+      }
+    }
+    return size_bytes;
+  }
+
   // Leaves the cascade, if any, in `transaction_`.
   Task<Status> ApplyActions() {
     for (const auto& entry : statements_) {
       const ColocationId group_id = entry.first;
       CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id, fenced_table_ids_));
-      Task<Status> search =
-          service_.VisitShards(service_.ListShards(group_id),
-                               [this, group_id](ShardId id) { return Search(group_id, id); });
+      Task<Status> search = service_.VisitShards(
+          service_.ListShards(group_id),
+          [this, group_id](ShardId id) { return Search(group_id, id); }, MeasureLargestAction());
       CO_RETURN_IF_ERROR(co_await search);
     }
     if (referencing_shards_.empty()) co_return Status();
@@ -262,8 +277,8 @@ class ReferenceCommit {
                                    : service_.config().request_timeout_ms;
     Task<Status> locking = transaction_->Lock(shard_ids, timeout_ms);
     CO_RETURN_IF_ERROR(co_await locking);
-    Task<Status> cascade =
-        service_.VisitShards(std::move(shard_ids), [this](ShardId id) { return Cascade(id); });
+    Task<Status> cascade = service_.VisitShards(
+        std::move(shard_ids), [this](ShardId id) { return Cascade(id); }, MeasureLargestAction());
     CO_RETURN_IF_ERROR(co_await cascade);
     // A statement that begins after another has shown a row with a new key must find that key.
     // Those that are running read one snapshot, which has all of the cascade or nothing.

@@ -245,12 +245,12 @@ class SchemaCommit {
     catalog::CatalogPtr catalog = snapshot_->catalog;
     if (plan_.is_staged()) {
       const auto staged_catalog = std::make_shared<const catalog::Catalog>(MakeStagedCatalog());
-      Task<Status> staging = DryRunMigration(
-          service_.loop(), std::exchange(catalog, staged_catalog), staged_catalog, {});
+      Task<Status> staging =
+          DryRunMigration(service_, std::exchange(catalog, staged_catalog), staged_catalog, {});
       CO_RETURN_IF_ERROR(co_await staging);
     }
     Task<Status> migration =
-        DryRunMigration(service_.loop(), catalog, new_catalog_, MakeMigrationOptions());
+        DryRunMigration(service_, catalog, new_catalog_, MakeMigrationOptions());
     CO_RETURN_IF_ERROR(co_await migration);
     dry_run_object_count_ = plan_.operation.objects_size();
     co_return Status();
@@ -331,7 +331,8 @@ class SchemaCommit {
     }
     Task<Status> visit = service_.VisitShards(
         service_.ListShards(validation.colocation_id),
-        [&](ShardId id) { return ValidateShard(&locks_.shard_runner(), id, statement); });
+        [&](ShardId id) { return ValidateShard(&locks_.shard_runner(), id, statement); },
+        statement.ByteSizeLong());
     co_return co_await visit;
   }
 

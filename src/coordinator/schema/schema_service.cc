@@ -9,6 +9,7 @@
 #include "common/probe.h"
 #include "coordinator/reference/workspace.h"
 #include "coordinator/schema/pending_commit.h"
+#include "coordinator/schema/request_memory.h"
 #include "coordinator/schema/wait_graph.h"
 #include "io/future.h"
 #include "sql/ddl/draft.h"
@@ -136,6 +137,8 @@ std::shared_ptr<ReferenceWorkspace> SchemaService::TakeWorkspace(TableId table_i
 void SchemaService::ReturnWorkspace(TableId table_id,
                                     std::shared_ptr<ReferenceWorkspace> workspace) {
   if (workspaces_.size() >= kMaxCachedWorkspaceCount) workspaces_.erase(workspaces_.begin());
+  if (CacheMemoryCharge::IsLimitExceeded()) workspaces_.clear();
+  if (CacheMemoryCharge::IsLimitExceeded()) return;
   workspaces_[table_id] = std::move(workspace);
 }
 
@@ -170,14 +173,16 @@ Task<Status> SchemaService::ClearUnwrittenFlag(TableId table_id) {
 }
 
 Task<Status> SchemaService::VisitShards(std::vector<ShardId> shard_ids,
-                                        std::function<Task<Status>(ShardId)> visit) {
+                                        std::function<Task<Status>(ShardId)> visit,
+                                        size_t request_bytes) {
   if (shard_ids.empty()) co_return Status();
   ShardVisit state{std::move(shard_ids), std::move(visit), Promise<Status>(loop_)};
+  NodeMemoryCharge charge;
+  const size_t max_count = std::min(state.shard_ids.size(), shard_runner_.GetConcurrency());
+  CO_ASSIGN_OR_RETURN(const size_t concurrency,
+                      ReserveConcurrentRequests(request_bytes, max_count, charge));
   TaskScope scope;
-  const size_t concurrency = shard_runner_.GetConcurrency();
-  for (size_t i = 0; i < std::min(state.shard_ids.size(), concurrency); ++i) {
-    scope.Spawn(VisitRemainingShards(&state));
-  }
+  for (size_t i = 0; i < concurrency; ++i) scope.Spawn(VisitRemainingShards(&state));
   const Future<Status> future = state.result.GetFuture();
   co_return co_await future;
 }

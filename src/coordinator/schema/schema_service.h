@@ -56,8 +56,10 @@ class SchemaService {
   Task<Status> MarkTableWritten(TableId table_id);
 
   // Runs `visit` for the shards, a bounded number at a time, and stops at the first failure.
+  // `request_bytes` is the size of a statement that each visit copies. Fails with 53200 if the node
+  // has no room for one.
   Task<Status> VisitShards(std::vector<ShardId> shard_ids,
-                           std::function<Task<Status>(ShardId)> visit);
+                           std::function<Task<Status>(ShardId)> visit, size_t request_bytes = 0);
   // Empty if the group has been dropped.
   std::vector<ShardId> ListShards(ColocationId group_id) const;
   // Ends when every shard of the group has the current schema version, so that it refuses older

@@ -69,6 +69,7 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
                  std::bind_front(&Implementation::MayBeReferenced, this))) {
     CO_RETURN_IF_ERROR(co_await ApplyRemovals());
   }
+  CO_RETURN_IF_ERROR(edit_memory_.ReserveCopies(GetCatalog()->data()));
   edit.context = MakeEditContext(context);
   State state = GetState();
   EditedCatalog edited = state.edited_catalog != nullptr ? *state.edited_catalog : StartEditing();
@@ -81,6 +82,7 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
     if (edit.statement->node->has_vacuum_stmt()) co_return result;
   }
   CO_RETURN_IF_ERROR(CheckCatalogSize(edited.draft.catalog));
+  CO_RETURN_IF_ERROR(edit_memory_.ReserveCopies(edited.draft.catalog));
   if (edit.statement.has_value()) edit_memory_.AddStatement(*edit.statement);
   CO_RETURN_IF_ERROR(edit_memory_.CheckLimits(state.edited_catalog.get()));
   CO_ASSIGN_OR_RETURN(result.altered_sequence_ids, StartCounters(edited.draft, &state.sequences));

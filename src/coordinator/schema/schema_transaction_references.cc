@@ -276,9 +276,10 @@ Task<Result<bool>> SchemaTransaction::Implementation::PrepareRemoval(
 Task<Status> SchemaTransaction::Implementation::RunRemovalsInGroup(
     ColocationId group_id, const RemovalStatements& statements) {
   CO_RETURN_IF_ERROR(ConvertStageError(co_await interruption.Run(locks_.FenceGroup(group_id))));
-  Task<Status> visit = service_.VisitShards(service_.ListShards(group_id), [&](ShardId id) {
-    return RunRemovalOnShard(owner_.shards_, &statements, id);
-  });
+  Task<Status> visit = service_.VisitShards(
+      service_.ListShards(group_id),
+      [&](ShardId id) { return RunRemovalOnShard(owner_.shards_, &statements, id); },
+      statements.action.ByteSizeLong());
   co_return co_await interruption.Run(std::move(visit));
 }
 

@@ -247,7 +247,7 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
             : ddl::RemoveUnvalidatedRules(table, validated_table);
   }
   Task<Status> dry_run =
-      DryRunMigration(service_.loop(), catalog, std::make_shared<const catalog::Catalog>(data), {});
+      DryRunMigration(service_, catalog, std::make_shared<const catalog::Catalog>(data), {});
   CO_RETURN_IF_ERROR(co_await dry_run);
   CO_ASSIGN_OR_RETURN(const bool is_published,
                       co_await TryPublish(catalog, std::move(data), metadata::SchemaChange()));

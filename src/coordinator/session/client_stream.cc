@@ -11,6 +11,9 @@ namespace {
 
 constexpr size_t kMaxIncomingBytes = size_t{256} << 10;
 constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
+// While a session waits for its next request.
+constexpr size_t kMaxIdleBufferBytes = size_t{32} << 10;
+constexpr size_t kHeaderBytes = 5;
 // A request takes about ten batch intervals, so several replies can share a packet.
 constexpr int64_t kReplyDelayIntervalCount = 80;
 constexpr int64_t kMaxReplyDelayUs = 30 * kMicrosecondsPerMillisecond;
@@ -42,6 +45,7 @@ ClientStream::ClientStream(EventLoop& loop, std::unique_ptr<Connection> connecti
       .on_close = [this](const Status&) { ReportClose(); },
       .on_drained =
           [this] {
+            if (output_.empty()) output_charge_.Release();
             SetSignal(drain_signal_);
             if (IsWaitingForInput()) ScheduleEndCheck();
           },
@@ -167,7 +171,34 @@ Status ClientStream::PeekFrame(pgwire::Frame& frame) {
   }
   offset_ = 0;
   ResumeReading();
+  RETURN_IF_ERROR(DecodeFrame(frame));
+  if (frame.size > 0 && input_charge_.is_empty()) return {};
+  frame.size = 0;
+  RETURN_IF_ERROR(ReserveInput());
   return DecodeFrame(frame);
+}
+
+Status ClientStream::ReserveInput() {
+  const bool has_header = phase_ == Phase::kSession && input_.size() >= kHeaderBytes;
+  const size_t message_bytes = has_header ? static_cast<size_t>(pgwire::LoadInt32(&input_[1])) : 0;
+  // The session copies a query's text or parameters, and serializes them for a shard.
+  constexpr size_t kCopyCount = 3;
+  const bool is_large = message_bytes > kMaxIncomingBytes;
+  RETURN_IF_ERROR(input_charge_.Resize(is_large ? kCopyCount * message_bytes : 0));
+  if (input_.capacity() > 2 * (std::max(message_bytes, input_.size()) + kMaxRetainedBytes)) {
+    input_.shrink_to_fit();
+  }
+  if (is_large) input_.reserve(message_bytes + 2 * kMaxIncomingBytes);
+  return {};
+}
+
+void ClientStream::ShrinkBuffers() {
+  for (std::string* buffer : {&input_, &incoming_, &output_}) {
+    if (buffer->capacity() > kMaxIdleBufferBytes && buffer->empty()) buffer->shrink_to_fit();
+  }
+  if (!output_charge_.is_empty() && connection_->GetPendingOutputSize() == 0) {
+    output_charge_.Release();
+  }
 }
 
 Task<Result<pgwire::Frame>> ClientStream::ReadFrame(Cancellation* cancellation) {

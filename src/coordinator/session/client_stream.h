@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/function.h"
+#include "common/memory_account.h"
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
 #include "io/connection.h"
@@ -33,6 +34,7 @@ class ClientStream {
     void await_suspend(std::coroutine_handle<> waiter) {
       stream_.input_waiter_ = waiter;
       stream_.ScheduleEndCheck();
+      if (stream_.input_.empty()) stream_.ShrinkBuffers();
     }
     void await_resume() const {}
 
@@ -67,8 +69,8 @@ class ClientStream {
   InputAwaiter WaitForInput() { return InputAwaiter(*this); }
   // Waits for the next frame and consumes it. `cancellation` may be null.
   Task<Result<pgwire::Frame>> ReadFrame(Cancellation* cancellation);
-  // Requires that PeekFrame() has failed with 54000. Drops that message as it arrives, which makes
-  // the stream usable again, and returns its type. Returns nullopt if the client stops sending it.
+  // Requires that PeekFrame() has failed with 54000 or 53200. Drops that message as it arrives,
+  // which makes the stream usable again, and returns its type, or nullopt if the client stops.
   Task<std::optional<char>> SkipOversizedFrame();
   bool HasUnreadInput() const { return offset_ < input_.size() || !incoming_.empty(); }
   // Keeps the start of `text`, a part of the current frame, until the next call. Usually that
@@ -91,6 +93,8 @@ class ClientStream {
   void FlushIfLarge() {
     if (output_.size() >= kFlushBytes) Flush();
   }
+  // Charges `size_bytes` to the node until all output has been sent. Fails with 53200.
+  Status ReserveOutput(size_t size_bytes) { return output_charge_.Resize(size_bytes); }
   bool IsOutputFull() const { return connection_->GetPendingOutputSize() >= kMaxPendingBytes; }
   Task<Status> WaitUntilWritable(Cancellation* cancellation);
 
@@ -103,6 +107,8 @@ class ClientStream {
   void ReportClose();
   void ResumeReading();
   void MoveRetainedText();
+  // Frees what an idle session does not need.
+  void ShrinkBuffers();
   void ScheduleEndCheck() {
     if (has_input_ended_) end_timer_.Start(0, [this] { CheckEnd(0); });
   }
@@ -111,6 +117,8 @@ class ClientStream {
   void CheckEnd(int64_t waited_us);
   void SendDelayedReplies();
   Status DecodeFrame(pgwire::Frame& frame) const;
+  // Sizes `input_` for the message at its start, and charges that to the node. Fails with 53200.
+  Status ReserveInput();
 
   EventLoop& loop_;
   Phase phase_ = Phase::kStartup;
@@ -118,6 +126,8 @@ class ClientStream {
   std::string input_;
   size_t offset_ = 0;
   std::string incoming_;
+  NodeMemoryCharge input_charge_;
+  NodeMemoryCharge output_charge_;
   std::string retained_input_;
   size_t retained_offset_ = 0;
   size_t retained_size_ = 0;

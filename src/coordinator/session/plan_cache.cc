@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/work_meter.h"
+#include "coordinator/session/portal.h"
 #include "io/future.h"
 #include "pgwire/bytes.h"
 
@@ -19,6 +20,7 @@ constexpr size_t kMaxStepParameterCount = 4096;
 constexpr size_t kMaxGenerationEntryCount = 1024;
 // A syntax tree and a plan take some tens of times the size of their text.
 constexpr size_t kMaxGenerationKeyBytes = size_t{512} << 10;
+constexpr size_t kPlanBytesPerKeyByte = 16;
 
 // Other utility statements are rare, and may hold passwords.
 bool IsWorthCaching(const CompiledStatement& statement) {
@@ -73,7 +75,9 @@ void PlanCache::AddEntry(const std::string& key, CompiledStatementPtr statement)
     older_ = std::exchange(newer_, {});
     newer_key_bytes_ = 0;
   }
-  newer_key_bytes_ += key.size();
+  // A short query can have a large plan, through views and constants.
+  newer_key_bytes_ +=
+      std::max(key.size(), EstimatePlanBytes(statement->plan()) / kPlanBytesPerKeyByte);
   newer_[key] = std::move(statement);
 }
 

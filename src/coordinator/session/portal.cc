@@ -18,15 +18,20 @@ void MarkClosed(Portal& portal) {
 
 }  // namespace
 
-size_t EstimateMemoryBytes(const CompiledStatementPtr& statement) {
-  size_t size_bytes =
-      sizeof(CompiledStatement) + sql::EstimateParseMemoryBytes(statement->parsed.text);
-  for (const sql::Step& step : statement->plan().steps) {
+size_t EstimatePlanBytes(const sql::Plan& plan) {
+  size_t size_bytes = 0;
+  for (const sql::Step& step : plan.steps) {
     size_bytes += sizeof(step) + step.sql.size();
     for (const sql::ValueSource& source : step.parameters) {
       size_bytes += sizeof(source) + source.constant.view().bytes().size();
     }
   }
+  return size_bytes;
+}
+
+size_t EstimateMemoryBytes(const CompiledStatementPtr& statement) {
+  const size_t size_bytes = sizeof(CompiledStatement) + EstimatePlanBytes(statement->plan()) +
+                            sql::EstimateParseMemoryBytes(statement->parsed.text);
   // One reference may be the cache's.
   return size_bytes / std::max<size_t>(statement.use_count() - 1, 1);
 }

@@ -27,6 +27,7 @@ struct PreparedStatement {
 
 // Sessions share a cached plan, so each pays for a part.
 size_t EstimateMemoryBytes(const CompiledStatementPtr& statement);
+size_t EstimatePlanBytes(const sql::Plan& plan);
 
 struct Portal {
   enum class State { kClosed, kReady, kSuspended, kDone };

@@ -102,6 +102,14 @@ Status ResultWriter::EncodeRows(uint64_t row_count, RowBatchView& batch) {
 
 Status ResultWriter::AppendRows(RowBatchView batch) {
   if (batch.row_count == 0) return {};
+  // Only a large row makes such a batch. It is copied into a message, and into the socket's buffer.
+  constexpr size_t kMinChargedBytes = 2 << 20;
+  constexpr size_t kCopyCount = 3;
+  if (batch.rows.size() >= kMinChargedBytes) {
+    // Other statements may have committed already.
+    const Status status = stream_.ReserveOutput(kCopyCount * batch.rows.size());
+    if (can_stop_early_) RETURN_IF_ERROR(status);
+  }
   SendDescription();
   RETURN_IF_ERROR(
       EncodeRows(std::min(batch.row_count, options_.max_row_count - row_count_), batch));

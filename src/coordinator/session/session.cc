@@ -89,7 +89,7 @@ Task<Status> Session::Run() {
     if (++message_count % kMessagesPerYield == 0) co_await Sleep(state_.context.loop(), 0);
     pgwire::Frame frame;
     Status status = stream.PeekFrame(frame);
-    if (status.HasCode(sqlstate::kProgramLimitExceeded)) {
+    if (status.HasCode(sqlstate::kProgramLimitExceeded) || status.HasCode(sqlstate::kOutOfMemory)) {
       // Drivers report a fatal error as a lost connection, whose outcome is unknown.
       const std::optional<char> type = co_await stream.SkipOversizedFrame();
       if (!type) co_return status;

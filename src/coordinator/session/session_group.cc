@@ -103,6 +103,8 @@ Task<Status> SessionGroup::ServeClient(Client& client) {
   }
   CO_ASSIGN_OR_RETURN(const Login login, co_await Authenticate(client.stream, context_, startup,
                                                                server_.tls_context.get()));
+  // A superuser must be able to end other sessions.
+  if (!login.role.is_superuser()) CO_RETURN_IF_ERROR(CheckProcessMemory(0));
   client.removal_timer.Cancel();
   client.identity.backend_pid =
       SessionDirectory::MakeBackendPid(context_, client.identity.process_id);

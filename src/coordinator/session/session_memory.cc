@@ -23,6 +23,12 @@ SessionMemory::Charge::~Charge() {
 }
 
 Status SessionMemory::CheckLimits() {
+  // The account always grants its first MiB, which thousands of sessions would multiply.
+  constexpr int64_t kCheckIntervalBytes = 64 << 10;
+  if (size_bytes_ > checked_bytes_ + kCheckIntervalBytes) {
+    RETURN_IF_ERROR(CheckProcessMemory(0));
+    checked_bytes_ = size_bytes_;
+  }
   if (account_.SetUsage(size_bytes_)) return {};
   Error error = account_.failure().error();
   error.detail = fmt::format(

@@ -32,6 +32,7 @@ class SessionMemory {
 
  private:
   MemoryAccount account_;
+  int64_t checked_bytes_ = 0;  // The largest size that has passed CheckProcessMemory.
   int64_t size_bytes_ = 0;
 };
 

@@ -56,6 +56,11 @@ void WorkerFeed::RefreshGroup(const Snapshot& snapshot, ColocationId id) {
   const Group* group = snapshot.FindGroup(id);
   if (group == nullptr) {
     sent_schema_versions_.erase(sent);
+    auto& changes = *message_.mutable_schema_changes();
+    changes.erase(std::remove_if(changes.begin(), changes.end(),
+                                 [id](const auto& change) { return change.colocation_id() == id; }),
+                  changes.end());
+    message_.add_dropped_colocation_ids(id);
     return;
   }
   while (sent->second < group->schema_version) {

@@ -8,6 +8,10 @@ namespace {
 const ShrinkableLimit<size_t> kMaxEntryCount("statement_cache.max_entry_count", 256, 2);
 // A prepared statement takes about 20 times the memory of its text.
 constexpr size_t kMaxSqlBytes = 128 << 10;
+// A statement also holds a copy of each trigger that it fires, whatever the size of its text.
+constexpr size_t kMaxMemoryBytes = 32 << 20;
+// A connection may keep this much even if the node's caches are full.
+constexpr size_t kMinMemoryBytes = 64 << 10;
 
 }  // namespace
 
@@ -15,8 +19,19 @@ void StatementCache::Lease::Release() {
   owned_.reset();
   if (entry_ == nullptr) return;
   sqlite3_reset(entry_->handle.get());
-  entry_->is_leased = false;
-  entry_ = nullptr;
+  cache_->EndLease(*std::exchange(entry_, nullptr));
+}
+
+void StatementCache::EndLease(Entry& entry) {
+  entry.is_leased = false;
+  sqlite3_stmt* statement = entry.handle.get();
+  const bool was_recompiled = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_REPREPARE, 1) != 0;
+  if (entry.memory_bytes != 0 && !was_recompiled) return;
+  const size_t other_bytes = charge_.size_bytes() - entry.memory_bytes;
+  entry.memory_bytes =
+      static_cast<uint32_t>(sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_MEMUSED, 0));
+  charge_.Resize(other_bytes + entry.memory_bytes);
+  EvictExcess();
 }
 
 int StatementCache::AcquireUncached(sqlite3* connection, std::string_view* sql, Lease* lease) {
@@ -50,18 +65,25 @@ int StatementCache::Acquire(sqlite3* connection, std::string_view sql, Lease* le
     entries_by_sql_.emplace(entries_.front().sql, entries_.begin());
     sql_bytes_ += sql.size();
   }
+  lease->cache_ = this;
   lease->entry_ = &entries_.front();
   lease->entry_->is_leased = true;
   EvictExcess();
   return SQLITE_OK;
 }
 
+bool StatementCache::HasExcess() const {
+  return entries_.size() > kMaxEntryCount || sql_bytes_ > kMaxSqlBytes ||
+         charge_.size_bytes() > kMaxMemoryBytes ||
+         (charge_.size_bytes() > kMinMemoryBytes && CacheMemoryCharge::IsLimitExceeded());
+}
+
 void StatementCache::EvictExcess() {
   auto entry = entries_.end();
-  while ((entries_.size() > kMaxEntryCount || sql_bytes_ > kMaxSqlBytes) &&
-         entry != entries_.begin()) {
+  while (HasExcess() && entry != entries_.begin()) {
     if ((--entry)->is_leased) continue;
     sql_bytes_ -= entry->sql.size();
+    charge_.Resize(charge_.size_bytes() - entry->memory_bytes);
     entries_by_sql_.erase(entry->sql);
     entry = entries_.erase(entry);
   }

@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "common/memory_account.h"
+
 namespace kintsugi::storage {
 
 struct StatementFinalizer {
@@ -22,6 +24,7 @@ class StatementCache {
     std::string sql;
     StatementHandle handle;
     bool is_leased = false;
+    size_t memory_bytes = 0;
   };
 
  public:
@@ -40,6 +43,7 @@ class StatementCache {
    private:
     friend class StatementCache;
 
+    StatementCache* cache_ = nullptr;
     Entry* entry_ = nullptr;
     StatementHandle owned_;
   };
@@ -50,11 +54,15 @@ class StatementCache {
   static int AcquireUncached(sqlite3* connection, std::string_view* sql, Lease* lease);
 
  private:
+  // Measures the entry if SQLite has compiled it since its last use, and may then evict it.
+  void EndLease(Entry& entry);
+  bool HasExcess() const;
   void EvictExcess();
 
   std::list<Entry> entries_;  // Most recently used first.
   absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_sql_;
   size_t sql_bytes_ = 0;
+  CacheMemoryCharge charge_;
 };
 
 }  // namespace kintsugi::storage

@@ -1,0 +1,207 @@
+"""Memory that sessions, shards or schema changes multiply stays within the node's limit."""
+
+import contextlib
+import os
+import re
+import resource
+import socket
+import struct
+from pathlib import Path
+
+import pytest
+from psycopg import errors
+
+from harness import wait_until
+from limit_checks import MIB, create_table
+from process_status import read_peak_memory_bytes
+
+NODE_LIMIT_BYTES = 64 * MIB
+LARGE_CONSTANT = "repeat('x', 900000)"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, cache_size_bytes=8 * MIB,
+                            max_node_memory_bytes=NODE_LIMIT_BYTES, failure_timeout_ms=10_000)
+    yield cluster
+    assert cluster.list_placement_faults() == []
+
+
+@pytest.fixture
+def connect(cluster):
+    """Opens sessions that last until the end of the test."""
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(contextlib.closing(cluster.connect()))
+
+
+@contextlib.contextmanager
+def assert_growth_below(cluster, node_name, max_bytes):
+    pid = cluster.get_node(node_name)["pid"]
+    Path(f"/proc/{pid}/clear_refs").write_text("5")
+    initial_bytes = read_peak_memory_bytes(pid)
+    yield
+    assert read_peak_memory_bytes(pid) - initial_bytes < max_bytes
+
+
+def assert_refused(error_type, text="max_node_memory_bytes"):
+    return pytest.raises(error_type, match=text)
+
+
+def try_execute(connection, sql):
+    try:
+        connection.execute(sql)
+        return True
+    except errors.OutOfMemory:
+        return False
+
+
+def create_reference_table(cluster, name):
+    cluster.query(f"CREATE TABLE {name} (content text)")
+    cluster.query(f"SELECT create_reference_table('{name}')")
+
+
+def create_large_view(cluster, index):
+    cluster.query(f"CREATE VIEW texts{index} AS SELECT '{'x' * 250_000}'::text")
+
+
+def test_unfinished_messages_are_charged(cluster, connect):
+    padding = b" " * (6 * MIB)
+    with assert_growth_below(cluster, "coordinator-1", 150 * MIB), contextlib.ExitStack() as stack:
+        for _ in range(60):
+            connection = stack.enter_context(contextlib.closing(cluster.connect()))
+            with socket.socket(fileno=os.dup(connection.pgconn.socket)) as client:
+                client.settimeout(30)
+                client.sendall(b"Q" + struct.pack("!I", len(padding) + 100) + padding)
+        connection = connect()
+        sql = f"SELECT 1 --{'x' * MIB}"
+        with assert_refused(errors.OutOfMemory):
+            connection.execute(sql)
+        connection.execute("CREATE TABLE notes (body text)")
+        with assert_refused(errors.OutOfMemory), connection.cursor().copy("COPY notes FROM STDIN"):
+            connection.pgconn.put_copy_data(b"x\n" * MIB)
+        assert connection.execute("TABLE notes").fetchall() == []
+    wait_until(lambda: try_execute(connection, sql), 30)
+
+
+def test_unread_results_are_charged(cluster, connect):
+    create_table(cluster, "items")
+    cluster.query("INSERT INTO items VALUES (1, 'x')")
+    with assert_growth_below(cluster, "coordinator-1", 200 * MIB):
+        for _ in range(40):
+            connection = connect()
+            connection.pgconn.send_query(b"SELECT repeat(content, 9999999) FROM items WHERE id = 1")
+            with socket.socket(fileno=os.dup(connection.pgconn.socket)) as client:
+                client.settimeout(30)
+                client.recv(1)
+
+
+def test_the_catalogs_of_open_transactions_are_charged(cluster, connect):
+    cluster.query(f"CREATE TABLE defaults (body text DEFAULT {LARGE_CONSTANT})")
+    connections = [connect() for _ in range(40)]
+    with assert_refused(errors.OutOfMemory):
+        for index, connection in enumerate(connections):
+            connection.execute(f"BEGIN; CREATE TABLE notes{index} (id int)")
+    for connection in connections:
+        connection.execute("COMMIT")
+    cluster.query("DROP TABLE notes0")
+
+
+def test_a_full_catalog_can_shrink(cluster):
+    with assert_refused(errors.ProgramLimitExceeded, "definitions of all objects"):
+        for index in range(40):
+            create_large_view(cluster, index)
+    cluster.query("DROP VIEW texts0")
+
+
+@pytest.mark.parametrize("statement", [
+    f"ALTER TABLE items ADD CHECK (content <> {LARGE_CONSTANT}) NOT VALID",
+    f"ALTER TABLE items ADD CHECK (content <> {LARGE_CONSTANT}); UPDATE items SET content = ''",
+    f"ALTER TABLE items ALTER content TYPE text USING nullif(content, {LARGE_CONSTANT})",
+    f"CREATE INDEX ON items (id) WHERE content <> {LARGE_CONSTANT}",
+])
+def test_a_definition_counts_once_for_each_shard(cluster, statement):
+    create_table(cluster, "items", shard_count=32)
+    cluster.query("INSERT INTO items SELECT generate_series(1, 100), 'a'")
+    with assert_refused(errors.ProgramLimitExceeded, "schemas of one worker's shards"):
+        cluster.query(statement)
+    cluster.query("DROP TABLE items; CREATE TABLE items (id int, content text)")
+    cluster.query(statement)
+
+
+def test_the_requests_of_a_validation_are_charged(cluster):
+    create_table(cluster, "items", shard_count=128)
+    cluster.query("INSERT INTO items SELECT generate_series(1, 500), NULL")
+    create_reference_table(cluster, "depots")
+    with assert_growth_below(cluster, "coordinator-1", 150 * MIB):
+        cluster.query(f"ALTER TABLE depots ADD name text UNIQUE; "
+                      f"INSERT INTO depots VALUES ({LARGE_CONSTANT}, 'a'); "
+                      "ALTER TABLE items ADD FOREIGN KEY (content) REFERENCES depots (name)")
+
+
+def test_cached_statements_count_with_their_triggers(cluster, connect):
+    connection = connect()
+    connection.execute(f"CREATE TABLE notes (body text CHECK (body <> {LARGE_CONSTANT}))")
+    connection.execute("INSERT INTO notes VALUES ('a')")
+    with assert_growth_below(cluster, "worker-1", 120 * MIB):
+        for index in range(256):
+            calls = "".join("lower(" if index >> bit & 1 else "upper(" for bit in range(8))
+            connection.execute(f"UPDATE notes SET body = {calls}body{')' * 8}")
+
+
+def test_a_worker_forgets_dropped_triggers(cluster, connect):
+    connection = connect()
+    connection.execute("CREATE TABLE notes (body text)")
+    with assert_growth_below(cluster, "worker-1", 120 * MIB):
+        for _ in range(100):
+            connection.execute(f"ALTER TABLE notes ADD CHECK (body <> {LARGE_CONSTANT})")
+            connection.execute("ALTER TABLE notes DROP CONSTRAINT notes_body_check")
+
+
+def test_a_full_schema_history_still_allows_drops(cluster):
+    cluster.query("CREATE TABLE notes (body text); INSERT INTO notes VALUES ('a')")
+    with assert_refused(errors.ProgramLimitExceeded, "history of schema changes"):
+        for _ in range(12):
+            cluster.query(f"CREATE INDEX large ON notes (body) WHERE body <> {LARGE_CONSTANT}")
+            cluster.query("DROP INDEX large")
+    cluster.query("CREATE ROLE readers; DROP TABLE notes")
+
+
+def test_reference_rows_are_limited_by_the_memory_of_the_node(cluster, connect):
+    insert = "INSERT INTO {} SELECT repeat('x', 100000) FROM generate_series(1, 40)"
+    names = [f"depots{index}" for index in range(6)]
+    for name in names:
+        create_reference_table(cluster, name)
+    for _ in range(3):
+        cluster.query(insert.format(names[0]))
+    connections = [connect() for _ in names]
+    with assert_refused(errors.OutOfMemory):
+        for name, connection in zip(names, connections):
+            connection.execute("BEGIN; " + insert.format(name))
+    for connection in connections[2:]:
+        connection.execute("ROLLBACK")
+    connections[0].execute("COMMIT")
+    for sql in ["COMMIT", insert.format(names[1])]:
+        with assert_refused(errors.ProgramLimitExceeded):
+            connections[1].execute(sql)
+    cluster.query(f"DELETE FROM {names[0]}")
+    cluster.query(insert.format(names[1]))
+
+
+def test_a_node_near_its_resource_limit_refuses_to_grow(cluster, connect):
+    pid = cluster.get_node("coordinator-1")["pid"]
+    status = Path(f"/proc/{pid}/status").read_text()
+    data_bytes = int(re.search(r"VmData:\s*(\d+)", status)[1]) << 10
+    if data_bytes > 1 << 40:
+        pytest.skip("a sanitizer's shadow memory counts toward RLIMIT_DATA")
+    for index in range(20):
+        create_large_view(cluster, index)
+    resource.prlimit(pid, resource.RLIMIT_DATA, (data_bytes + 600 * MIB,) * 2)
+    # Each idle session keeps the catalog of its last statement, for which nothing is charged.
+    connections = [connect() for _ in range(250)]
+    with assert_refused(errors.OutOfMemory, "RLIMIT_DATA"):
+        for index, connection in enumerate(connections):
+            connection.execute(f"CREATE SEQUENCE numbers{index}")
+    for connection in connections:
+        connection.close()
+    connection = connect()
+    wait_until(lambda: try_execute(connection, "CREATE SEQUENCE numbers"), 30)
