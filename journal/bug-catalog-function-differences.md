@@ -20,6 +20,7 @@ The pretty form drops the parentheses of an index key and of the operands of `AN
 | `pg_locks` had no table locks. | A condition that asks for them is refused. |
 | `pg_stat_activity` and `pg_locks` showed no session that waits for a row or table lock. | They show the waits that the deadlock detector's graph has (`tests/cluster/test_lock_wait_views.py`). |
 | The pretty form kept the parentheses of arithmetic and casts. | `pretty_expression.cc` removes them. |
+| After that fix, a tester saw `r[1:(a + b) * 2]` printed as `r[1:(a + b * 2)]`. | A group after a slice's colon is an operand, and no argument list. |
 | A view's result column had the OID and number of the underlying table's. | It has the view's. |
 
 Other queries of `pg_locks`, such as one by `pid` or `mode`, still lacked granted table and transaction locks silently. Listing our own would not give PostgreSQL's

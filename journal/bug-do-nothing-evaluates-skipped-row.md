@@ -6,7 +6,7 @@
 
 **Cause.** SQLite computes each index's key as it checks that index, and without a target it checks the newest index first.
 
-**Fix.** For a table with an expression or partial index, a clause for the first unique index on plain columns precedes the general one. A row that conflicts only in another index
-can still get the error.
+**Fix.** For a table with an expression or partial index, a clause for each unique index precedes the general one, in PostgreSQL's order. The first fix had only one such clause, so a row that conflicted in a second
+index still failed. Two clauses must never resolve to one index, which SQLite 3.40 mishandles, so an index gets none if SQLite may take another one for its target.
 
-**Test.** The script "DO NOTHING computes no index expression for a row that it skips" of `tests/cluster/sql_corpus/evaluation_rules.sql`.
+**Test.** The two scripts on `DO NOTHING` in `tests/cluster/sql_corpus/evaluation_rules.sql`.

@@ -12,3 +12,6 @@ Django generates the latter. Two calls over one window whose key had a subquery 
 **Cost.** The binder copies each subquery's syntax tree. Not measured.
 
 **Test.** The script "a repeated subquery matches in GROUP BY, DISTINCT, ORDER BY and windows" of `tests/cluster/sql_corpus/evaluation_rules.sql`.
+
+A later tester, also a model, found that `GROUP BY (a, b) = (SELECT 1, 2)` still gave `42803`, because a row comparison binds its subquery by itself. It is now matched as a whole
+(the script "the comparison of a row with a subquery matches in GROUP BY").

@@ -24,7 +24,7 @@ after the calls, because only then is it known that rows remain.
 the rows before the call, so an `UPDATE` of a reference table was refused, and by reading an advisory lock came after the row
 locks. The guard was then dropped for these statements, and they made the call even if no row matched. It is now back, with two changes.
 A reference table's guard scans a copy of the table's scan, or is refused if that has a join, a subquery or a volatile condition. And
-`pg_advisory_xact_lock` has no guard there, so that it precedes the row locks: a needless one changes no result, and ends with the transaction.
+`pg_advisory_xact_lock` had no guard there, so that it preceded the row locks.
 
 **Cost.** None for statements without such a call.
 
@@ -35,8 +35,11 @@ write or in a shared WITH query runs only if it is read".
 Cursors have the script "a cursor reads its tables when it is declared, and makes its calls when it is fetched", and
 `test_portal_takes_only_the_locks_of_the_fetched_rows` in `tests/cluster/test_portals.py`.
 
-**Not fixed.** A cursor with `WITH HOLD`, or with `nextval` under `LIMIT` or a join, draws values for rows that are not fetched. No fix was attempted: the refusal that routines get
-would fail working queries only to avoid a gap in a sequence.
+**`nextval`** was at first left out, as it seemed to cause only a gap. But `SELECT * FROM (SELECT id, nextval('s') FROM t) x WHERE id = 5` also returned another value than PostgreSQL.
+The pass and the cursors now treat it like a routine, with the same refusals. Calls of a write in `WITH` are exempt, since they always run. The `OFFSET` above a sorted select list counted as a sort, so
+a partial fetch through it was not refused, for routines either.
 
-**Expected to fail.** `test_cursor_with_a_limit_draws_values_only_for_fetched_rows` and `test_update_of_no_row_takes_no_advisory_lock` in
-`tests/cluster/test_known_evaluation_differences.py`.
+**`pg_advisory_xact_lock`** in a subquery of `SET` or of `FOR UPDATE` is now refused, since a needless lock blocks other sessions. We first gave it the reference table's kind of guard, a scan without locks.
+The steps were then in the right order, but a statement with a read takes its row locks before its snapshot. A test showed it holding them while it waited, which can deadlock where PostgreSQL does not.
+
+The scripts "nextval draws values only for the rows that are read" and "a statement that changes or locks no row awaits no advisory lock" test these.

@@ -187,7 +187,7 @@ enum class Command { kSelect, kInsert, kUpdate, kDelete, kExplain };
 
 // When PostgreSQL makes a query's calls of nextval and of routines.
 enum class CallOrder {
-  kAtOnce,  // Before its first row, apart from draws that only leave a gap.
+  kAtOnce,  // Before its first row.
   // For each row in turn. The steps from the first call on return at most one row for each input
   // row of that call, and may run on any part of these.
   kPerRow,

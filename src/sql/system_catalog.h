@@ -47,7 +47,7 @@ struct SystemFunction {
   bool returns_set = false;  // Otherwise each call returns exactly one row.
   bool is_volatile = false;  // A host function that is evaluated for each row.
   // A routine that waits for a lock which the transaction's end releases. It must precede the row
-  // locks of its statement, and a needless call changes no result.
+  // locks of its statement.
   bool awaits_transaction_lock = false;
   // What a routine does to the sequence in its first argument, or without arguments to any
   // sequence.

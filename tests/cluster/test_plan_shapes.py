@@ -11,8 +11,6 @@ from sql_outcomes import distribute_table, get_outcome
 
 SEED_COUNT = int(os.environ.get("KINTSUGI_SHAPE_SEEDS", "12"))
 STATEMENTS_PER_SEED = 250
-# (seed, index) of the statements of the first 500 seeds that exceed SQLite's parser stack.
-TOO_DEEP_STATEMENTS = {(228, 184), (450, 40), (451, 146)}
 
 
 def create_tables(random, kintsugi, postgres):
@@ -44,7 +42,7 @@ def test_nested_statements_give_the_outcomes_of_postgres(module_cluster, postgre
             psycopg.connect(postgres_url, autocommit=True) as postgres:
         postgres.execute("SET jit = off")
         create_tables(random, kintsugi, postgres)
-        for index in range(STATEMENTS_PER_SEED):
+        for _ in range(STATEMENTS_PER_SEED):
             depth, table = random.choice([1, 2, 2, 3]), random.choice(TABLES)
             if random.random() < 0.75:
                 statement = generator.generate_select(depth)
@@ -55,6 +53,4 @@ def test_nested_statements_give_the_outcomes_of_postgres(module_cluster, postgre
                             for side in (kintsugi, postgres)]
             (actual, message), (expected, postgres_message) = outcomes
             assert not postgres_message or b"not-null" in postgres_message, statement
-            if (seed, index) in TOO_DEEP_STATEMENTS:
-                expected = b"54001"
             assert actual == expected, f"{statement}\n expected {expected}\n got {actual} {message}"

@@ -133,7 +133,7 @@ PRETTY_CHECKS = [
     "a * 2 + 1 > 0", "a * (b + 1) - (a - b) - 1 > a / (b * 2) % 3", "-a + -(a + b) < 0",
     "NOT (a > 0 AND b > 0) OR NOT a > b", "(a > 0 OR b > 0) AND a IS NOT NULL",
     "a > 0 AND b IN (1, 2)", "abs(a + b) > coalesce(a * 2, b)",
-    "(a + b) IS NULL OR (a & b) + 1 = 0",
+    "(a + b) IS NULL OR (a & b) + 1 = 0", "tags[(a - b) * 2:(a + b) * 2] IS NULL",
     "a::bigint <> (a + b)::bigint", "(a > 0) = (b > 0)", "\"x (y\" || ') AND (' <> 'it''s'",
     "tags[1] + (array_append(tags, a + 1))[b] > 0", "a + 1 = ANY (ARRAY[b * 2, 3])"]
 

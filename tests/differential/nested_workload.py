@@ -85,7 +85,6 @@ class EvaluationShapeGenerator(ShapeGenerator):
         return f"({query}) {alias}", alias
 
     def generate_shared_lookup(self, table):
-        """These are not nested further, which would exceed SQLite's parser stack."""
         self._common_tables = []
         source, alias = self._generate_lookup(["t"])
         shared = (f"WITH x AS (SELECT {alias}.k + {self._random.choice([0, VOLATILE_ZERO])} AS k, "

@@ -156,7 +156,8 @@ Task<Result<CommandTag>> ExecuteDeclareCursor(SessionContext& session,
                         "DECLARE CURSOR can only be used in transaction blocks");
   }
   // PostgreSQL makes the calls for the unfetched rows only if the transaction commits.
-  if (is_holdable && statement.calls_routine && session.transaction.is_in_block()) {
+  if (is_holdable && sql::HasCallStep(statement.plan()) &&
+      session.transaction.state() != TransactionBlock::State::kNone) {
     co_return sql::MakeUnsupportedError(
         "a cursor WITH HOLD over a function with side effects in a transaction block");
   }

@@ -91,7 +91,7 @@ std::string FormatWord(std::string_view word, Operation parent, bool is_left_ope
     }
     std::string_view content = word.substr(start + 1, end - start - 2);
     const std::string_view rest = word.substr(end);
-    const bool is_operand = start == 0 && !is_list;
+    const bool is_operand = start == 0 ? !is_list : word[start - 1] == ':';
     if (is_operand && content.starts_with('(') && SkipElement(content, 0) == content.size()) {
       content = content.substr(1, content.size() - 2);
     }

@@ -108,7 +108,8 @@ Result<ExpressionPtr> Binder::BindNode(const Node& node, const Clause& clause) {
     case Node::kFuncCall:
       return BindFunction(node.func_call(), clause);
     case Node::kSubLink:
-      return BindComparableSubquery(node.sub_link(), clause);
+      return BindComparableSubquery(node.sub_link(), clause,
+                                    [&] { return BindSubquery(node.sub_link(), clause); });
     case Node::kSetToDefault:
       return MakeError(sqlstate::kSyntaxError, "DEFAULT is not allowed in this context");
     default:

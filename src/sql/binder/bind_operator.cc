@@ -188,10 +188,14 @@ Result<ExpressionPtr> Binder::BindOperator(const pg_query::A_Expr& node, const C
   }
   const bool has_row_subquery = node.lexpr().has_row_expr() && options_.catalog != nullptr &&
                                 node.rexpr().sub_link().sub_link_type() == pg_query::EXPR_SUBLINK;
-  if (!has_row_subquery) RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
+  if (has_row_subquery) {
+    return BindComparableSubquery(node, clause, [&]() -> Result<ExpressionPtr> {
+      ASSIGN_OR_RETURN(const ExpressionList row, BindRow(node.lexpr(), clause));
+      return CompareWithSubqueryRow(symbol, row, node.rexpr().sub_link(), clause);
+    });
+  }
+  RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
   ASSIGN_OR_RETURN(const ExpressionList left, BindRow(node.lexpr(), clause));
-  if (has_row_subquery)
-    return CompareWithSubqueryRow(symbol, left, node.rexpr().sub_link(), clause);
   ASSIGN_OR_RETURN(const ExpressionList right, BindRow(node.rexpr(), clause));
   return CompareRows(symbol, left, right);
 }

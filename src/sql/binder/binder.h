@@ -120,7 +120,10 @@ class Binder {
                                              const ExpressionList& arguments);
 
   // equal_subqueries.cc
-  Result<ExpressionPtr> BindComparableSubquery(const pg_query::SubLink& node, const Clause& clause);
+  // Calls `bind`, which binds `node`: a subquery, or the comparison of a row with one.
+  Result<ExpressionPtr> BindComparableSubquery(const google::protobuf::Message& node,
+                                               const Clause& clause,
+                                               const std::function<Result<ExpressionPtr>()>& bind);
 
   // bind_coercion.cc
   // Requires that the cast exists. A `type` without a modifier keeps the value's modifier.

@@ -1,3 +1,4 @@
+#include <memory>
 #include <utility>
 
 #include "sql/binder/binder.h"
@@ -21,17 +22,20 @@ void ClearLocations(google::protobuf::Message* message) {
   }
 }
 
-std::string SerializeSyntax(pg_query::SubLink node) {
-  ClearLocations(&node);
-  return node.SerializeAsString();
+std::string SerializeSyntax(const google::protobuf::Message& node) {
+  const std::unique_ptr<google::protobuf::Message> copy(node.New());
+  copy->CopyFrom(node);
+  ClearLocations(copy.get());
+  return copy->GetTypeName() + copy->SerializeAsString();
 }
 
 }  // namespace
 
-Result<ExpressionPtr> Binder::BindComparableSubquery(const pg_query::SubLink& node,
-                                                     const Clause& clause) {
+Result<ExpressionPtr> Binder::BindComparableSubquery(
+    const google::protobuf::Message& node, const Clause& clause,
+    const std::function<Result<ExpressionPtr>()>& bind) {
   std::set<size_t> other_literals = std::exchange(bound_literals_, {});
-  Result<ExpressionPtr> value = BindSubquery(node, clause);
+  Result<ExpressionPtr> value = bind();
   if (value.ok() && ContainsSubquery(**value)) {
     const auto first = clause.scope->subqueries.try_emplace(SerializeSyntax(node), *value).first;
     context_->AddSubquery(*value,

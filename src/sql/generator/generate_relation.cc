@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/generator/access_paths.h"
+#include "sql/generator/hoist_subqueries.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/parser.h"
 #include "sql/tree/table_layout.h"
@@ -492,7 +493,7 @@ Result<std::string> SqlGenerator::GenerateQuery(const Relation& relation,
                                                 const std::vector<VariableId>& columns) {
   root_ = &relation;
   const std::string select = RenderSelect(relation, columns);
-  return Finish(RenderWithClause() + select);
+  return Finish(HoistDeepSubqueries(RenderWithClause() + select, name_count_));
 }
 
 }  // namespace kintsugi::sql

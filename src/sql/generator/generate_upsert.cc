@@ -64,17 +64,60 @@ std::string RenderTypedKey(const catalog::Table& table) {
   return fmt::format("{}, {}", column.type_oid(), catalog::GetPhysicalColumnName(column.id()));
 }
 
-// SQLite computes each index's key as it checks that index, and starts with the conflict targets.
-// This clause makes it skip a duplicate before the expression of another index can fail on it.
-std::string RenderEarlyConflict(const catalog::Table& table) {
-  if (std::ranges::none_of(table.indexes(), ddl::HasExpressions)) return "";
-  for (const catalog::Index& index : table.indexes()) {
-    if (!index.is_unique() || ddl::HasExpressions(index)) continue;
-    std::vector<std::string> keys;
-    for (const catalog::IndexKey& key : index.keys()) keys.push_back(RenderIndexKey(key));
-    return fmt::format(" ON CONFLICT ({}) DO NOTHING", fmt::join(keys, ", "));
+// Texts that SQLite takes for one expression when it resolves a conflict target give equal results.
+std::string NormalizeExpression(std::string sql) {
+  constexpr std::string_view kCollate = " COLLATE ";
+  for (size_t start = sql.find(kCollate); start != std::string::npos; start = sql.find(kCollate)) {
+    sql.erase(start, sql.find_first_of(" ,)", start + kCollate.size()) - start);
   }
-  return "";
+  std::erase_if(sql, [](char byte) { return byte == '(' || byte == ')'; });
+  return sql;
+}
+
+struct ConflictTarget {
+  // Whether SQLite may take the index of `other` for this target. A conflict in this target's
+  // index is then one in that index too.
+  bool MayResolveTo(const ConflictTarget& other) const {
+    return key_count == other.key_count && std::ranges::includes(keys, other.keys) &&
+           (other.predicate.empty() || predicate == other.predicate);
+  }
+
+  std::string sql;
+  int key_count = 0;
+  // These are normalized.
+  std::set<std::string> keys;
+  std::string predicate;
+};
+
+ConflictTarget DescribeTarget(const catalog::Index& index) {
+  ConflictTarget target{.key_count = index.keys_size(),
+                        .predicate = NormalizeExpression(index.predicate().sql())};
+  std::vector<std::string> keys;
+  for (const catalog::IndexKey& key : index.keys()) {
+    target.keys.insert(NormalizeExpression(keys.emplace_back(RenderIndexKey(key))));
+  }
+  target.sql = fmt::format("({})", fmt::join(keys, ", "));
+  if (index.has_predicate()) target.sql += " WHERE " + index.predicate().sql();
+  return target;
+}
+
+// SQLite computes each index's key as it checks that index, and starts with the conflict targets.
+// These clauses make it skip a duplicate before the expression of a later index can fail on it.
+// SQLite 3.40 damages the indexes if two clauses resolve to the same one.
+std::string RenderEarlyConflicts(const catalog::Table& table) {
+  if (std::ranges::none_of(table.indexes(), ddl::HasExpressions)) return "";
+  std::vector<ConflictTarget> targets;
+  for (const catalog::Index& index : table.indexes()) {
+    if (index.is_unique()) targets.push_back(DescribeTarget(index));
+  }
+  std::string sql;
+  for (const ConflictTarget& target : targets) {
+    const bool is_redundant = std::ranges::any_of(targets, [&](const ConflictTarget& other) {
+      return target.MayResolveTo(other) && (&other < &target || !other.MayResolveTo(target));
+    });
+    if (!is_redundant) sql += fmt::format(" ON CONFLICT {} DO NOTHING", target.sql);
+  }
+  return sql;
 }
 
 }  // namespace
@@ -101,7 +144,7 @@ std::string SqlGenerator::RenderConflictClause(const Relation& write) {
                            ddl::RenderRaise(MakeUniqueViolation(table, *index)));
   }
   if (conflict.assignments.empty()) {
-    if (conflict.keys.empty()) sql = RenderEarlyConflict(table) + sql;
+    if (conflict.keys.empty()) sql = RenderEarlyConflicts(table) + sql;
     if (failures.empty()) return sql + " DO NOTHING";
     return fmt::format("{0} DO UPDATE SET {1} = {1} WHERE CASE{2} END", sql,
                        GetPhysicalName(table, 0), failures);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/generator/hoist_subqueries.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/tree/table_layout.h"
 
@@ -130,7 +131,7 @@ Result<std::string> SqlGenerator::GenerateWrite(const Relation& write,
   }
   if (write_->may_meet_written_row) names.at(0) = RenderWrittenRowMark(*write.table, names.at(0));
   if (!names.empty()) sql += fmt::format(" RETURNING {}", fmt::join(names, ", "));
-  return Finish(write_->sql_prefix + RenderWithClause() + sql);
+  return Finish(write_->sql_prefix + HoistDeepSubqueries(RenderWithClause() + sql, name_count_));
 }
 
 }  // namespace kintsugi::sql

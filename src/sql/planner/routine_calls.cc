@@ -18,14 +18,17 @@ struct Demand {
   bool is_exact = true;     // It stops after `row_count` rows of this relation.
 };
 
-bool ContainsRoutine(const Relation& relation) {
-  const auto is_routine = [](const Relation& node) { return node.kind == Kind::kRoutine; };
-  return ContainsRelation(relation, is_routine, /*enters_steps=*/true);
+bool IsCall(const Relation& node) {
+  return node.kind == Kind::kRoutine || node.kind == Kind::kSequence;
 }
 
-bool ContainsRoutine(const Expression& expression) {
+bool ContainsCall(const Relation& relation) {
+  return ContainsRelation(relation, IsCall, /*enters_steps=*/true);
+}
+
+bool ContainsCall(const Expression& expression) {
   return ContainsNode(expression, [](const Expression& node) {
-    return node.relation != nullptr && ContainsRoutine(*node.relation);
+    return node.relation != nullptr && ContainsCall(*node.relation);
   });
 }
 
@@ -34,9 +37,23 @@ bool ContainsOperand(const Relation& relation, const Relation& operand) {
   return ContainsRelation(relation, is_operand, /*enters_steps=*/true);
 }
 
+// The calls that run only if `relation` is read. Those of a write in WITH run in any case.
+std::vector<const Relation*> ListLazyCalls(const Relation& relation) {
+  std::vector<const Relation*> nodes = {&relation};
+  std::set<const Relation*> listed = {&relation};
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    if (nodes[i]->kind == Kind::kWrite) continue;
+    for (const Relation* operand : GetOperands(*nodes[i])) {
+      if (listed.insert(operand).second) nodes.push_back(operand);
+    }
+  }
+  std::erase_if(nodes, [](const Relation* node) { return !IsCall(*node); });
+  return nodes;
+}
+
 // Whether `condition` may be evaluated in an earlier step, or twice.
 bool IsMovable(const Expression& condition) {
-  return !IsVolatile(condition) && !ContainsRoutine(condition);
+  return !IsVolatile(condition) && !ContainsCall(condition);
 }
 
 // Returns EXISTS of the step `rows`.
@@ -45,6 +62,10 @@ ExpressionPtr MakeExistenceTest(const RelationPtr& rows) {
   const RelationPtr reference = MakeRelation({.kind = Kind::kGather, .children = {rows}});
   return MakeExpression(
       {.kind = Expression::Kind::kExists, .type = oid::kBool, .relation = reference});
+}
+
+ExpressionPtr MakeNonzeroTest(const ExpressionPtr& limit) {
+  return MakeNot(MakeNotDistinct(limit, MakeInteger(oid::kInt8, 0)));
 }
 
 // What the references to a WITH query read of it together.
@@ -56,10 +77,8 @@ Demand MergeDemands(const std::vector<Demand>& demands) {
   bool stops_early = false;
   for (Demand demand : demands) {
     // These may depend on the calls of the WITH query itself.
-    std::erase_if(demand.guards,
-                  [](const ExpressionPtr& guard) { return ContainsRoutine(*guard); });
-    if (demand.row_count != nullptr && ContainsRoutine(*demand.row_count))
-      demand.row_count = nullptr;
+    std::erase_if(demand.guards, [](const ExpressionPtr& guard) { return ContainsCall(*guard); });
+    if (demand.row_count != nullptr && ContainsCall(*demand.row_count)) demand.row_count = nullptr;
     if (demand.guards.empty() && demand.row_count == nullptr) return {};
     guards.push_back(demand.guards.empty() ? MakeBoolean(true) : MakeAnd(demand.guards));
     ExpressionPtr row_count = MakeInteger(oid::kInt8, INT64_MAX);
@@ -84,10 +103,16 @@ const Relation& SkipSelectList(const Relation& relation) {
   return is_skipped ? SkipSelectList(*relation.children[0]) : relation;
 }
 
+// False for the OFFSET above a select list with calls, whose rows were sorted before those.
+bool SortsRows(const Relation& relation) {
+  return !relation.order_keys.empty() &&
+         !(relation.offset != nullptr && SkipSelectList(*relation.children[0]).keeps_offset_rows);
+}
+
 bool CallsInLaterBranch(const Relation& relation) {
   return relation.kind == Kind::kUnion && relation.keeps_duplicates &&
          std::any_of(relation.children.begin() + 1, relation.children.end(),
-                     [](const RelationPtr& child) { return ContainsRoutine(*child); });
+                     [](const RelationPtr& child) { return !ListLazyCalls(*child).empty(); });
 }
 
 Status MakeLimitError() {
@@ -100,7 +125,7 @@ class CallRestrictor {
   explicit CallRestrictor(StatementContext* context) : context_(context) {}
 
   Status Visit(Relation* relation, Demand demand) {
-    if (!ContainsRoutine(*relation) || !visited_.insert(relation).second) return {};
+    if (!ContainsCall(*relation) || !visited_.insert(relation).second) return {};
     if (relation->kind == Kind::kWrite || relation->kind == Kind::kGather) demand = {};
     if (relation->write) {
       target_variables_.insert(relation->write->target_variables.begin(),
@@ -121,8 +146,8 @@ class CallRestrictor {
     switch (relation->kind) {
       case Kind::kFilter:
       case Kind::kCompute:
-      case Kind::kSequence:
         break;
+      case Kind::kSequence:
       case Kind::kRoutine:
         RETURN_IF_ERROR(RestrictInput(relation, &demand));
         break;
@@ -173,14 +198,25 @@ class CallRestrictor {
   }
 
   // Whether the calls of `subquery`, in a select list over `rows`, must wait for the first row.
-  bool NeedsRowGuard(const Relation& subquery, const Relation& rows) const {
-    const bool locks_rows = ContainsRelation(
-        rows, [&](const Relation& node) { return node.is_locked || IsWrittenScan(node); });
-    const auto needs_guard = [&](const Relation& node) {
-      return node.kind == Kind::kRoutine && !(locks_rows && node.awaits_transaction_lock) &&
-             !ContainsOperand(rows, node);
+  static bool NeedsRowGuard(const Relation& subquery, const Relation& rows) {
+    return std::ranges::any_of(ListLazyCalls(subquery),
+                               [&](const Relation* call) { return !ContainsOperand(rows, *call); });
+  }
+
+  // A statement locks its rows before a guard can read them, but an awaited advisory lock must
+  // precede the row locks.
+  Status CheckLockOrder(const Relation& subquery, const Relation& rows) const {
+    const auto locks_rows = [&](const Relation& node) {
+      return node.is_locked || IsWrittenScan(node);
     };
-    return ContainsRelation(subquery, needs_guard, /*enters_steps=*/true);
+    const auto awaits_lock = [&](const Relation* call) {
+      return call->awaits_transaction_lock && !ContainsOperand(rows, *call);
+    };
+    if (!ContainsRelation(rows, locks_rows) ||
+        std::ranges::none_of(ListLazyCalls(subquery), awaits_lock))
+      return {};
+    return MakeUnsupportedError(
+        "pg_advisory_xact_lock in a subquery of SET, or of the select list of FOR UPDATE,");
   }
 
   // Returns a step that has a row if `*rows` has one.
@@ -230,12 +266,13 @@ class CallRestrictor {
   Status VisitSubqueries(Relation* relation, const Demand& demand) {
     RelationPtr row_guard;
     for (const Expression* subquery : GetSubqueries(*relation)) {
-      if (!ContainsRoutine(*subquery->relation)) continue;
+      if (!ContainsCall(*subquery->relation)) continue;
       Demand inner{.guards = demand.guards};
       if (subquery->kind == Expression::Kind::kExists) inner.row_count = MakeInteger(oid::kInt8, 1);
       // A subquery of a select list is evaluated when the first row needs it.
       if (relation->kind == Kind::kCompute && !IsEmptyRow(SkipSelectList(*relation)) &&
           NeedsRowGuard(*subquery->relation, *relation->children[0])) {
+        RETURN_IF_ERROR(CheckLockOrder(*subquery->relation, *relation->children[0]));
         if (row_guard == nullptr) {
           ASSIGN_OR_RETURN(row_guard, AddRowGuard(&relation->children.front()));
         }
@@ -248,7 +285,8 @@ class CallRestrictor {
 
   void ApplyConditions(Relation* relation, Demand* demand) {
     Relation& child = *relation->children[0];
-    const bool filters_calls = relation->kind == Kind::kFilter && child.is_select_item;
+    const bool filters_calls =
+        relation->kind == Kind::kFilter && (child.is_select_item || child.kind == Kind::kSequence);
     if (filters_calls && !child.is_in_common_table) {
       const VariableSet inputs = GetOutputVariables(*child.children[0]);
       ExpressionList moved;
@@ -284,7 +322,7 @@ class CallRestrictor {
     const bool stops_earlier = demand->row_count != nullptr;
     if (order.limit != nullptr) {
       const ExpressionPtr zero = MakeInteger(oid::kInt8, 0);
-      demand->guards.push_back(MakeNot(MakeNotDistinct(order.limit, zero)));
+      demand->guards.push_back(MakeNonzeroTest(order.limit));
       demand->row_count = order.limit;
       if (order.offset != nullptr) {
         demand->row_count = MakeOperatorCall(
@@ -293,7 +331,7 @@ class CallRestrictor {
       }
     }
     if (order.limit != nullptr || order.offset != nullptr) demand->is_exact = !stops_earlier;
-    if (!order.order_keys.empty()) *demand = {.guards = demand->guards};
+    if (SortsRows(order)) *demand = {.guards = demand->guards};
   }
 
   static void FilterInput(Relation* routine, ExpressionList conditions) {
@@ -326,10 +364,6 @@ class CallRestrictor {
   VariableSet target_variables_;             // Of the writes above the visited relation.
 };
 
-bool IsCall(const Relation& node) {
-  return node.kind == Kind::kRoutine || node.kind == Kind::kSequence;
-}
-
 bool HasSeveralInputRows(const Relation& call) {
   return !HasAtMostOneRow(SkipSelectList(*call.children[0]));
 }
@@ -341,16 +375,17 @@ bool CallsPerRow(const Relation& relation) {
                          (relation.is_select_item && relation.limit == nullptr);
   if (!maps_rows || !GetSubqueries(relation).empty()) return false;
   const Relation& child = *relation.children[0];
-  if (ContainsRelation(child, IsCall, /*enters_steps=*/true)) return CallsPerRow(child);
+  if (ContainsCall(child)) return CallsPerRow(child);
   return HasSeveralInputRows(relation);
 }
 
-// Whether PostgreSQL may call a routine after the first row of `relation`.
+// Whether PostgreSQL may make a call after the first row of `relation`.
 bool MayCallBetweenRows(const Relation& relation, std::set<const Relation*>* visited) {
-  const bool reads_all_rows_first =
-      (relation.kind == Kind::kAggregate && relation.keys.empty()) || !relation.order_keys.empty();
+  const bool reads_all_rows_first = relation.kind == Kind::kWrite ||
+                                    (relation.kind == Kind::kAggregate && relation.keys.empty()) ||
+                                    SortsRows(relation);
   if (reads_all_rows_first || !visited->insert(&relation).second) return false;
-  if (relation.kind == Kind::kRoutine && HasSeveralInputRows(relation)) return true;
+  if (IsCall(relation) && HasSeveralInputRows(relation)) return true;
   return CallsInLaterBranch(relation) ||
          std::ranges::any_of(GetOperands(relation), [&](const Relation* operand) {
            return MayCallBetweenRows(*operand, visited);
@@ -360,7 +395,7 @@ bool MayCallBetweenRows(const Relation& relation, std::set<const Relation*>* vis
 }  // namespace
 
 CallOrder FindCallOrder(const Relation& query) {
-  if (!ContainsRelation(query, IsCall, /*enters_steps=*/true)) return CallOrder::kAtOnce;
+  if (!ContainsCall(query)) return CallOrder::kAtOnce;
   if (CallsPerRow(query)) return CallOrder::kPerRow;
   std::set<const Relation*> visited;
   return MayCallBetweenRows(query, &visited) ? CallOrder::kIrregular : CallOrder::kAtOnce;

@@ -543,3 +543,72 @@ CREATE SEQUENCE drafts_numbers OWNED BY drafts.id;
 SELECT relname, relpersistence FROM pg_class WHERE relname LIKE 'drafts%';
 CREATE TABLE IF NOT EXISTS notes (id int REFERENCES drafts); -- fails
 DROP TABLE drafts;
+
+-- DO NOTHING skips a row that conflicts in any unique index before it computes a later expression
+CREATE TABLE codes (id int, a int, b int, label text, code text, UNIQUE (id, a), UNIQUE (id, b));
+INSERT INTO codes VALUES (1, 1, 1, 'a', '1');
+CREATE UNIQUE INDEX ON codes (a, id);
+CREATE UNIQUE INDEX ON codes (id, (b));
+CREATE UNIQUE INDEX ON codes (id, b) WHERE a > 0;
+CREATE UNIQUE INDEX ON codes (id, lower(label)) WHERE b > 0;
+CREATE UNIQUE INDEX ON codes (id, (code::int));
+CREATE INDEX ON codes ((code::int));
+INSERT INTO codes VALUES (1, 1, 2, 'b', 'x'), (1, 2, 1, 'b', 'x'), (1, 2, 2, 'A', 'x'), (1, 2, 2, 'b', '2') ON CONFLICT DO NOTHING RETURNING *;
+INSERT INTO codes VALUES (1, 3, -3, 'A', 'x') ON CONFLICT DO NOTHING; -- fails
+INSERT INTO codes VALUES (1, 3, 3, 'c', '02') ON CONFLICT DO NOTHING;
+DELETE FROM codes WHERE code::int = 2 RETURNING *;
+CREATE UNIQUE INDEX ON codes (id, id);
+INSERT INTO codes VALUES (1, 4, 4, 'd', '4'), (2, 1, 1, 'a', '1') ON CONFLICT DO NOTHING RETURNING *;
+DELETE FROM codes WHERE a = 1 RETURNING *;
+
+-- nextval draws values only for the rows that are read
+CREATE TABLE jobs (job_id int PRIMARY KEY, state bigint);
+CREATE TABLE tags (name text, tag_id serial);
+CREATE SEQUENCE numbers;
+INSERT INTO jobs SELECT generate_series(1, 10);
+SELECT * FROM (SELECT job_id, nextval('numbers') FROM jobs) j WHERE job_id = 5;
+SELECT * FROM (SELECT job_id, nextval('numbers') FROM jobs ORDER BY 1) j LIMIT 2;
+SELECT (SELECT nextval('numbers')) FROM jobs WHERE job_id > 10;
+SELECT * FROM (SELECT nextval('numbers') FROM jobs) j WHERE false;
+UPDATE jobs SET state = (SELECT nextval('numbers')) WHERE job_id > 10;
+UPDATE jobs SET state = (SELECT nextval('numbers')) WHERE job_id > 8 RETURNING *;
+WITH j AS (SELECT job_id, nextval('numbers') FROM (SELECT * FROM jobs ORDER BY 1) sorted) SELECT * FROM j WHERE job_id = 5;
+SELECT nextval('numbers');
+SELECT * FROM (SELECT nextval('numbers') AS n FROM jobs) j WHERE n % 2 = 0 LIMIT 1; -- refused
+WITH added AS (INSERT INTO tags SELECT n::text FROM generate_series(1, 1) n RETURNING tag_id)
+  SELECT tag_id FROM tags UNION ALL SELECT tag_id FROM added LIMIT 1;
+DECLARE held CURSOR WITH HOLD FOR SELECT nextval('numbers') FROM jobs;
+FETCH held;
+BEGIN;
+DECLARE limited CURSOR FOR SELECT job_id, nextval('numbers') FROM jobs ORDER BY 1 LIMIT 5;
+FETCH 2 FROM limited;
+SELECT nextval('numbers');
+DECLARE whole CURSOR FOR SELECT job_id, nextval('numbers') FROM jobs ORDER BY 1 LIMIT 5 OFFSET 1;
+SELECT nextval('numbers');
+FETCH ALL FROM whole;
+DECLARE sorted CURSOR FOR SELECT job_id, nextval('numbers') FROM jobs ORDER BY 1 LIMIT 5 OFFSET 1;
+DECLARE unsorted CURSOR FOR SELECT nextval('numbers') FROM generate_series(1, 9) LIMIT 5 OFFSET 1;
+SAVEPOINT attempt;
+FETCH sorted; -- refused
+ROLLBACK TO attempt;
+FETCH unsorted; -- refused
+ROLLBACK TO attempt;
+DECLARE holdable CURSOR WITH HOLD FOR SELECT nextval('numbers') FROM jobs; -- refused
+ROLLBACK;
+DROP SEQUENCE numbers;
+
+-- a statement that changes or locks no row awaits no advisory lock
+CREATE TABLE jobs (job_id int PRIMARY KEY, note text);
+UPDATE jobs SET note = (SELECT pg_advisory_xact_lock(1)::text); -- refused
+SELECT (SELECT pg_advisory_xact_lock(1)) FROM jobs FOR UPDATE; -- refused
+BEGIN;
+SELECT (SELECT pg_advisory_xact_lock(1)) FROM jobs;
+SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid();
+ROLLBACK;
+
+-- the comparison of a row with a subquery matches in GROUP BY
+CREATE TABLE pairs (a int, b int);
+INSERT INTO pairs VALUES (1, 2), (1, 3), (2, 2);
+SELECT (a, b) = (SELECT 1, 2), count(*) FROM pairs GROUP BY (a, b) = (SELECT 1, 2);
+SELECT (a, b) = (SELECT 1, 3), count(*) FROM pairs GROUP BY (a, b) = (SELECT 1, 2); -- fails
+SELECT DISTINCT (a, b) < (SELECT max(a), min(b) FROM pairs) FROM pairs ORDER BY (a, b) < (SELECT max(a), min(b) FROM pairs); -- ordered
