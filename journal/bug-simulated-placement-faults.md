@@ -4,7 +4,7 @@
 
 **How it showed.** At 64b3a8f, 26 of the 15,000 seeds from 1200000 failed, and at 8a5854a none of 30,000. 24 had
 `placement fault without damage`. We examined three of those: 1200217, 1200234 and 1200857. The other two seeds have
-causes of their own: [1212127](bug-restore-fails-at-migrated-commit.md), and 1213380, in which no primary was elected.
+causes of their own: [1212127](bug-restore-fails-at-migrated-commit.md), and [1213380](bug-obsolete-incarnation-blocks-election.md), in which no primary was elected.
 
 **Cause.** `accept_data_loss` brought back a row that had been deleted before an index or a conversion was validated, and
 the step divided by zero. The leader took every failed step for a storage fault. Its follower took over and failed alike,

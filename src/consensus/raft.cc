@@ -44,6 +44,7 @@ void Raft::Tick(Time now) {
     }
   }
   if (role_ == Role::kLeader) return TickLeader();
+  if (now_ >= next_incarnation_notice_at_) SendKnownIncarnations();
   if (now_ >= election_deadline_) Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);
 }
 

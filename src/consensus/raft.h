@@ -186,6 +186,9 @@ class Raft {
   void RequestRecovery();
   // Sends recovery requests to the members that a recovery has skipped, so that they accept it.
   void AnnounceIncarnation();
+  // Followers exchange no other messages. If one refused another's process only in an election,
+  // that process could not recover without the failed leader.
+  void SendKnownIncarnations();
   void RepeatRecovery();
   void HandleRecoveryRequest(const Message& message);
   void HandleRecoveryResponse(const Message& message);
@@ -247,6 +250,7 @@ class Raft {
   std::map<PeerId, uint64_t> peer_incarnations_;
   Time next_recovery_request_at_{};
   Time next_recovery_refresh_at_{};
+  Time next_incarnation_notice_at_{};
   std::set<PeerId> answered_peer_ids_;
   std::set<PeerId> informed_peer_ids_;  // Any process of theirs has ever answered incarnation_.
   std::set<PeerId> intact_peer_ids_;    // Those that answered with is_log_intact.

@@ -119,6 +119,7 @@ bool Raft::AdmitSender(const Message& message) {
     return false;
   }
   RecordIncarnation(message.from(), message.incarnation());
+  if (!message.peer_incarnations().empty()) next_incarnation_notice_at_ = now_;
   for (const MemberIncarnation& member : message.peer_incarnations()) {
     if (member.id() != options_.id) RecordIncarnation(member.id(), member.incarnation());
   }
@@ -190,6 +191,18 @@ void Raft::AnnounceIncarnation() {
   next_recovery_request_at_ = now_ + options_.heartbeat_interval;
   for (const Member& member : ListContacts()) {
     if (!informed_peer_ids_.contains(member.id())) SendRecoveryRequest(member.id());
+  }
+}
+
+void Raft::SendKnownIncarnations() {
+  if (role_ != Role::kFollower || leader_id_.empty() ||
+      configuration().stage() != Configuration::STABLE || !IsVoter(configuration(), options_.id)) {
+    return;
+  }
+  next_incarnation_notice_at_ = now_ + options_.election_timeout;
+  for (const auto& [id, incarnation] : peer_incarnations_) {
+    if (id == leader_id_ || !IsVoter(configuration(), id)) continue;
+    outbox_.emplace_back(MakeMessage(id)).set_superseding_incarnation(incarnation);
   }
 }
 

@@ -85,6 +85,23 @@ TEST_F(MembershipTest, NewMemberReplacesDeadVoterAndEmptyDiskThenRecovers) {
   EXPECT_TRUE(group_.HasApplied("1", "before"));
 }
 
+TEST_F(MembershipTest, ReportOfObsoleteIncarnationDoesNotBlockNextElection) {
+  // A former voter remembers a dead process of "3", whose incarnation was higher.
+  Message request;
+  request.set_from("4");
+  request.set_to("2");
+  request.set_incarnation(1);
+  request.mutable_recovery_request();
+  MemberIncarnation& obsolete = *request.add_peer_incarnations();
+  obsolete.set_id("3");
+  obsolete.set_incarnation(UINT32_MAX);
+  GetRaft(group_, "2").Receive(request, group_.now());
+  group_.RunFor(300ms);
+  group_.Crash("1");
+  group_.RunFor(5s);
+  ExpectCommit("after", {"2", "3"});
+}
+
 TEST_F(MembershipTest, RestartOfAllDoesNotWaitForReplacedVoter) {
   group_.Crash("3");
   CompleteChange(group_, {"1", "2", "4"});
