@@ -7,13 +7,12 @@
 | The simulator's lock release | It disconnected the running clients after 4 s, and made 30 attempts of 5 s after any error. | No client is disconnected. A live coordinator must answer within 5 s in all, and only class 40 is tried again. |
 | The simulator's sessions | They accepted classes 08, 40, 53, 55, 57, 58 and `XX001` in every run. | Each SQLSTATE needs its cause earlier in the run: a full disk, damage, an allocation fault, or the connection's own timeout. Before the first fault, `40001` must name a conflict. |
 | The black-box lock release | A takeover was not checked if its shard was down after 9 s. | It has 10 s from the last time that its shard was seen down. |
-| The black-box lock holders | They have their own co-location groups, as they had from the start. | Unchanged; see below. |
+| The black-box lock holders | They had their own co-location groups from the start. | They are in the lists' group, each on a key that no other table has. |
 
-The stricter checks found no violation in the product.
+The first three found no violation in the product.
 
-We moved the holders into the lists' group and ran the three fault tests once. One reported 30 writes over the 2 s bound of a cutover. By reading, the audit's
-`FOR UPDATE` of a whole table waits for a 2 s holder and reserves the shard, as designed, so single-key writes queue behind it, and the bound would measure lock
-waits instead of repair. What the separation could hide has its own tests in `tests/cluster/test_lock_progress.py`.
+The holders' move gave writes over the 2 s bound of a cutover. We first took that for a flaw of the check, which would measure lock waits instead of repair, and
+moved them back. It was [a fault of the product](bug-unfiltered-row-lock-takes-shards.md).
 
 **A changed workload.** The black-box checker's invalid migration sometimes added its `CHECK` to a table with pending deferred checks. That now gives
 `55006`, as in PostgreSQL, and failed two fault tests. In that order it now runs `SET CONSTRAINTS ALL IMMEDIATE` first, and must still get `23514`.
@@ -27,5 +26,5 @@ only while the parent's insert is unacknowledged. It also confirmed these by rea
 | The differential test | Only `0A000` is a refusal. |
 | The random schema change test | It keeps failing statements under a savepoint, and compares distribution calls. |
 | The simulated operator | An accepted loss without a fault that explains it is a violation. |
-| The lock holders, and [the slow-worker scenario](bug-false-suspicion-and-flapping.md) | Still separate, and still partly eased. |
+| The lock holders, and [the slow-worker scenario](bug-false-suspicion-and-flapping.md) | Not restored at the time of that review. |
 | Lost updates under a row lock | With 0.4.0, 25 s of black-box load reported 184 lost writes, 11 of them to a reference list. The simulator catches the removal of both rules. |

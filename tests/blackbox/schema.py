@@ -7,6 +7,8 @@ GUARDED_TABLES = ("guarded_lists", "guarded_reference_lists")
 LIST_TABLES = ("lists", "plain_lists", "reference_lists", *GUARDED_TABLES)
 ACCOUNT_COUNT = 12
 INITIAL_BALANCE = 1000
+# Lock holder N locks this key plus N, which no co-located table has.
+FIRST_HELD_KEY = 1 << 62
 # The table of each key that snapshot_workloads.run_ordered_writes increments.
 STEP_TABLES = ("steps",) * 4 + ("plain_steps", "reference_steps") + ("steps",) * 4
 COUNTER_SHARD_COUNT = 6
@@ -181,13 +183,10 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     create_migration_tables(client)
     client.execute("CREATE SEQUENCE tickets")
     for index in range(coordinator_count):
-        # Its long transactions would stall each DELETE of parents, which waits for shards of lists.
-        client.execute(f"CREATE TABLE key_lock_{index} (key bigint PRIMARY KEY, counter bigint)")
-        client.execute(f"SELECT create_distributed_table('key_lock_{index}', 'key', "
-                       "colocate_with => 'none', shard_count => 1)")
+        create_colocated_table(f"key_lock_{index}", "counter bigint")
         create_reference_table(f"reference_lock_{index}", "counter bigint")
         for table in (f"key_lock_{index}", f"reference_lock_{index}"):
-            client.execute(f"INSERT INTO {table} VALUES (0, 0)")
+            client.execute(f"INSERT INTO {table} VALUES ($1, 0)", FIRST_HELD_KEY + index)
     create_colocated_table("static_rows", "payload text NOT NULL")
     insert_static_rows(client, "static_rows", static_row_count)
     create_counters(client, coordinator_count,

@@ -9,7 +9,7 @@ from .checks import NO_ROW_CHANGED, UNIQUE_VIOLATION
 from .client import CONNECTION_LOST, NOT_CONNECTED, Client, QueryError
 from .history import (ACKNOWLEDGED, KEYS_PER_GENERATION, REFUSED, UNKNOWN, Operation,
                       get_first_key, summarize_list)
-from .schema import ACCOUNT_COUNT, GUARDED_TABLES
+from .schema import ACCOUNT_COUNT, FIRST_HELD_KEY, GUARDED_TABLES
 
 MAX_SESSION_COUNT = 1000
 RECONNECT_DELAY = 0.05
@@ -296,13 +296,13 @@ def run_default_change(session):
                               "INSERT INTO versions VALUES ($1) RETURNING version", version)
 
 
-def is_shard_down(url, table):
-    """Returns whether url confirms that no active placement of key 0 is on a worker that is up."""
+def is_shard_down(url, table, key):
+    """Returns whether url confirms that no active placement of key is on a worker that is up."""
     with Client(url, LOCK_HOLDER_TIMEOUT) as client, contextlib.suppress(QueryError):
         rows = client.execute(
             "SELECT is_up FROM kintsugi.placements JOIN kintsugi.nodes USING (node_name) "
             "WHERE state = 'active' AND shard_id = $1",
-            client.execute(f"SELECT get_shard_id_for_distribution_column('{table}', 0)")[0][0])
+            client.execute(f"SELECT get_shard_id_for_distribution_column('{table}', {key})")[0][0])
         return {is_up for is_up, in rows} == {"f"}
     return False
 
@@ -315,7 +315,8 @@ def run_lock_holder(session, table_prefix):
     or None}.
     """
     table = f"{table_prefix}_{session.coordinator}"
-    update = f"UPDATE {table} SET counter = counter + 1 WHERE key = 0"
+    key = FIRST_HELD_KEY + session.coordinator
+    update = f"UPDATE {table} SET counter = counter + 1 WHERE key = {key}"
     holder = session.clients[session.coordinator]
     last_answer_time = None
     try:
@@ -339,7 +340,7 @@ def run_lock_holder(session, table_prefix):
     def probe_shard():
         delay = last_answer_time + SHARD_PROBE_DELAY - time.monotonic()
         while not is_finished.wait(delay):
-            if is_shard_down(url, table):
+            if is_shard_down(url, table, key):
                 data["shard_down_time"] = time.monotonic()
             delay = SHARD_PROBE_INTERVAL
 

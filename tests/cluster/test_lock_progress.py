@@ -314,3 +314,15 @@ def test_a_cycle_through_a_reservation_ends_without_a_victim(cluster, lock):
                       blocker.start_statement(f"{lock}; ROLLBACK")]
         assert [statement.result(30) for statement in statements] == ["ROLLBACK"] * 2
         assert update.result(30) == "UPDATE 3"
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY id"])
+def test_locking_a_whole_table_does_not_wait_for_other_keys_of_its_group(cluster, order):
+    create_accounts(cluster, account_count=4, shard_count=2)
+    cluster.query("CREATE TABLE notes (id bigint); "
+                  "SELECT create_distributed_table('notes', 'id', colocate_with => 'accounts')")
+    with open_sessions(cluster, 3) as (holder, audit, writer):
+        holder.execute("BEGIN; INSERT INTO notes VALUES (99)")
+        audit.execute("BEGIN")
+        assert audit.execute(f"SELECT 1 FROM accounts {order} FOR UPDATE NOWAIT") == [(1,)] * 4
+        assert writer.execute("SELECT FROM accounts WHERE id = 2 FOR UPDATE NOWAIT") == "55P03"

@@ -15,8 +15,7 @@ VariableId GetKeyVariable(const catalog::Table& table, const std::vector<Variabl
 }  // namespace
 
 VariableId FindLockedKey(const Relation& relation) {
-  if (relation.kind != Kind::kFilter) return 0;
-  const Relation& scan = *relation.children[0];
+  const Relation& scan = relation.kind == Kind::kFilter ? *relation.children[0] : relation;
   const bool has_key = scan.kind == Kind::kTable && scan.is_locked &&
                        scan.table->kind() == catalog::TABLE_DISTRIBUTED;
   return has_key ? GetKeyVariable(*scan.table, scan.variables) : 0;

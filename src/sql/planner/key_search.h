@@ -12,7 +12,8 @@ struct SearchedRows {
   VariableId key = 0;  // The distribution column of the locked scan.
 };
 
-// Returns the distribution column if `relation` filters a locked scan of a distributed table, or 0.
+// Returns the distribution column if `relation` is or filters a locked scan of a distributed table,
+// or 0.
 VariableId FindLockedKey(const Relation& relation);
 
 // `step` is a write or a query whose used variables are marked. Returns nothing unless it runs on
