@@ -165,6 +165,7 @@ struct Session {
   int64_t renewal_sent_at_us = 0;
   uint64_t last_sequence = 0;
   int64_t lease_ms = 0;  // The holder's session_lease_ms, or 0 if version 0.4 opened the session.
+  uint32_t fencing_count = 0;  // Of its commands with `raises_fencing_token`.
 };
 
 struct SequenceCounter {

@@ -152,6 +152,7 @@ void Encode(const Session& session, image::Session& output) {
   output.set_renewal_sent_at_us(session.renewal_sent_at_us);
   output.set_last_sequence(session.last_sequence);
   output.set_lease_ms(session.lease_ms);
+  output.set_fencing_count(session.fencing_count);
 }
 
 Session Decode(const image::Session& input) {
@@ -161,7 +162,8 @@ Session Decode(const image::Session& input) {
           .renewal_index = input.renewal_index(),
           .renewal_sent_at_us = input.renewal_sent_at_us(),
           .last_sequence = input.last_sequence(),
-          .lease_ms = input.lease_ms()};
+          .lease_ms = input.lease_ms(),
+          .fencing_count = input.fencing_count()};
 }
 
 void Encode(const SequenceCounter& counter, image::SequenceCounter& output) {

@@ -96,6 +96,11 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
       return ReserveSequenceValues(command.sequence_reservation(), result);
     case Command::kSequenceReset:
       return ResetSequence(command.sequence_reset());
+    case Command::kRaisesFencingToken:
+      for (Session& session : state_.sessions) {
+        if (session.id == command.session_id()) ++session.fencing_count;
+      }
+      return {};
     case Command::kBarrier:
       return {};
     case Command::kEviction:

@@ -11,6 +11,7 @@
 #include "replication/page_read_queue.h"
 #include "rpc/control.pb.h"
 #include "rpc/data.pb.h"
+#include "rpc/fencing_tokens.h"
 #include "rpc/peer.pb.h"
 #include "storage/log/statement_log.h"
 #include "storage/reference/reference_snapshot.h"
@@ -106,6 +107,7 @@ class Host {
   virtual ClientTransport& clients() = 0;
   virtual EmptyShardCache& empty_shards() = 0;
   virtual SnapshotRegistry& snapshots() = 0;
+  virtual rpc::FencingTokens& fencing_tokens() = 0;
   virtual ResourceScheduler& resources() = 0;
 
   // A coarse clock that stops while the process does not run, so that a worker that resumes after a

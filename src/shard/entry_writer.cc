@@ -80,6 +80,8 @@ void EntryWriter::Write(rpc::LogEntry entry, const PendingRequest* request) {
 
 void EntryWriter::WriteTransaction(rpc::LogEntry entry, const PendingRequest& request,
                                    StatementList statements, WriteResult result) {
+  last_origin_ = request.origin;
+  last_fencing_token_ = request.request.fencing_token();
   if (entry.kind() == rpc::LogEntry::WRITE) replication::AttachResult(result, entry);
   statements.SwapHead(replication::GetStatements(entry));
   PendingEntry pending{.entry = std::move(entry),
@@ -113,6 +115,12 @@ void EntryWriter::Start(PendingEntry& pending) {
 }
 
 bool EntryWriter::IsWritingRows() const { return large_entry_ && large_entry_->changes_rows; }
+
+bool EntryWriter::HasInvisibleStaleWrite() const {
+  const ShardStore::FrozenCommit* frozen = store_.frozen_commit();
+  return (IsWritingRows() || (frozen != nullptr && frozen->hidden_lsn != 0)) &&
+         host_.fencing_tokens().IsStale(last_origin_, last_fencing_token_);
+}
 
 void EntryWriter::NoteChangedKeys(std::span<const uint64_t> key_hashes) {
   if (key_hashes.empty()) all_keys_lsn_ = store_.last_lsn();

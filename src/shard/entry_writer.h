@@ -24,6 +24,8 @@ class EntryWriter {
   bool is_busy() const { return store_.connection_owner() == ConnectionOwner::kEntryWriter; }
   // The same, except for a PREPARE entry.
   bool IsWritingRows() const;
+  // Whether a write that can no longer be refused has a stale fencing token, and reads miss it.
+  bool HasInvisibleStaleWrite() const;
 
   // Logs `entry`, and answers `request`, if not null, once it is committed.
   void Write(rpc::LogEntry entry, const PendingRequest* request);
@@ -66,6 +68,9 @@ class EntryWriter {
   std::string buffer_;
   std::shared_ptr<LargeEntry> large_entry_;
   std::unique_ptr<HiddenAnswer> hidden_answer_;
+  // Of the request of the last WriteTransaction().
+  uint32_t last_origin_ = 0;
+  uint64_t last_fencing_token_ = 0;
 
   Lsn all_keys_lsn_;
   std::vector<std::pair<Lsn, uint64_t>> changed_keys_;  // (LSN, key hash), ascending.

@@ -309,10 +309,15 @@ void Leader::RaiseReferenceVersion(rpc::Request& message) {
 
 Step Leader::Run(const RequestPointer& request) {
   if (request->HasStaleReferences(host_.cluster()))
-    return responder_.RefuseStaleReferences(*request);
+    return responder_.RefuseStaleRequest(*request, rpc::STALE_REFERENCES);
+  if (request->HasStaleFencingToken(host_)) {
+    KINTSUGI_PROBE("leader.stale_fencing_token");
+    return responder_.RefuseStaleRequest(*request, rpc::STALE_FENCING_TOKEN);
+  }
   RaiseReferenceVersion(request->request);
   switch (request->request.operation()) {
     case rpc::READ:
+      if (writer_.HasInvisibleStaleWrite() && !request->is_cancelled) return Step::kBlocked;
       if (const auto step = snapshot_resolver_.AwaitDecidedCommits(*request)) return *step;
       if (IsFrozen()) return reader_.RunOnFrozenCommit(request);
       return request->request.has_transaction() ? executor_.RunStatement(request)
@@ -454,7 +459,12 @@ void Leader::StartBatch() {
 
 void Leader::FinishBatch() {
   const std::shared_ptr<StatementBatch> batch = std::exchange(queues_.batch(), nullptr);
+  const bool is_reverted = std::ranges::any_of(batch->items(), [this](const auto& item) {
+    return item.request->HasStaleFencingToken(host_);
+  });
+  if (is_reverted) scheduler_.Revert();
   for (auto& [request, options, result] : batch->items()) {
+    if (is_reverted) result.reset();
     Step step = Step::kStalled;
     if (result && options.is_read_only) {
       step = reader_.FinishRead(request, *std::move(result),

@@ -50,6 +50,10 @@ struct PendingRequest {
             (request.operation() == rpc::WRITE && !request.statement().sql().empty()));
   }
 
+  bool HasStaleFencingToken(replication::Host& host) const {
+    return host.fencing_tokens().IsStale(origin, request.fencing_token());
+  }
+
   // Starts the request's wait for other transactions if it is new, and returns its duration.
   int64_t MeasureWaitUs(int64_t now_us) {
     if (blocked_since_us == 0) blocked_since_us = now_us;

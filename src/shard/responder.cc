@@ -32,11 +32,11 @@ Step Responder::FailLostTransaction(const PendingRequest& request) {
                                  transactions_.FindAbortCause(request.request.transaction())));
 }
 
-Step Responder::RefuseStaleReferences(const PendingRequest& request) {
+Step Responder::RefuseStaleRequest(const PendingRequest& request, rpc::Outcome outcome) {
   if (request.IsExactlyOnce()) {
     if (const auto step = AnswerRepeatedRequest(request)) return *step;
   }
-  return Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_REFERENCES));
+  return Answer(request, MakeResponse(request.request.sequence(), outcome));
 }
 
 Step Responder::FailStatement(PendingRequest& request, const storage::ExecuteResult& result) {

@@ -26,7 +26,7 @@ class Responder {
   Step FailCancelled(const PendingRequest& request);
   Step FailLostTransaction(const PendingRequest& request);
   // An attempt that was applied before the schema change keeps its answer.
-  Step RefuseStaleReferences(const PendingRequest& request);
+  Step RefuseStaleRequest(const PendingRequest& request, rpc::Outcome outcome);
   // Also recovers the connection from the failure.
   Step FailStatement(PendingRequest& request, const storage::ExecuteResult& result);
   // Sets `is_committed` and `timestamp` if this shard holds a decision for the request's

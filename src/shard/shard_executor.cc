@@ -126,6 +126,11 @@ Step ShardExecutor::Execute(const RequestPointer& request,
           transaction->last_statement_time_us = host_.loop().GetMonotonicTimeUs();
         }
         if (skips_undo && !result->ok()) return RepeatWithUndo(finished, *transaction);
+        // Reads of the next holder of its table locks may have run meanwhile.
+        if (!transaction && result->ok() && finished->HasStaleFencingToken(host_)) {
+          scheduler_.Revert();
+          return queues_.writes().push_front(finished);
+        }
         FinishStatement(*finished, transaction.get(), std::move(*result));
       }),
       ConnectionOwner::kLongStatement, request->GetJobGroupId());

@@ -86,6 +86,7 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
   ScheduleClientCheck();
   host_.loop().SuggestBatchInterval(received_batch_.batch_interval_us());
   host_.loop().SuggestBusyPolling(received_batch_.is_latency_bound());
+  host_.fencing_tokens().MergeFrom(received_batch_);
   const LogicalTime sender_clock = LogicalTime::FromMessage(received_batch_.clock());
   host_.snapshots().RaiseClock(sender_clock);
   host_.snapshots().RaiseCommitTime(

@@ -102,9 +102,10 @@ void ShardClient::SendCall(Call& call, const rpc::ShardRoute& route) {
 
 rpc::RequestBatch ShardClient::MakeBatch(const Connection& connection) const {
   rpc::RequestBatch batch;
-  batch.set_origin(host_.cluster().own_node_id << 8);
+  batch.set_origin(host_.cluster().own_node_id << rpc::kOriginNodeIdShift);
   batch.set_connection_sequence(connection.sequence);
   host_.snapshots().clock().CopyTo(batch.mutable_clock());
+  host_.fencing_tokens().CopyTo(batch);
   return batch;
 }
 

@@ -46,6 +46,7 @@ class WorkerNode : public replication::Host {
   replication::ClientTransport& clients() override { return clients_; }
   replication::EmptyShardCache& empty_shards() override { return empty_shards_; }
   replication::SnapshotRegistry& snapshots() override { return snapshots_; }
+  rpc::FencingTokens& fencing_tokens() override { return fencing_tokens_; }
   ResourceScheduler& resources() override { return resources_; }
   int64_t GetRunningTimeUs() const override { return scheduler_.running_time_us(); }
   int64_t GetPeakSyncWaitUs() const override { return placements_.GetPeakSyncWaitUs(); }
@@ -102,6 +103,7 @@ class WorkerNode : public replication::Host {
   replication::SnapshotRegistry snapshots_{static_cast<uint64_t>(config_.snapshot_retention_bytes)};
   ClusterMetadata cluster_{loop_, snapshots_, [this] { placements_.Tick(); }};
   replication::EmptyShardCache empty_shards_{cluster_};
+  rpc::FencingTokens fencing_tokens_;
   Scheduler scheduler_;
   repair::CopyService copies_;
   PlacementTable placements_;

@@ -85,6 +85,21 @@ std::vector<NodeId> ListDownWorkers(const metadata::Snapshot& snapshot) {
   return node_ids;
 }
 
+// The end of a session raises the token to the lowest that the next session can have.
+rpc::FencingTokens ListFencingTokens(const metadata::Snapshot& snapshot) {
+  constexpr int kSessionIdShift = 32;
+  rpc::FencingTokens tokens;
+  snapshot.nodes.Visit([&](const metadata::Node& node) {
+    if (node.role != NodeRole::kCoordinator || node.is_up) return;
+    tokens.RaiseToken(node.id, (uint64_t{node.incarnation} + 1) << kSessionIdShift);
+  });
+  for (const metadata::Session& session : snapshot.sessions) {
+    tokens.RaiseToken(session.node_id,
+                      (uint64_t{session.id} << kSessionIdShift) + session.fencing_count);
+  }
+  return tokens;
+}
+
 }  // namespace
 
 LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, size_t loop_index)
@@ -97,7 +112,7 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
       worker_prober_(std::make_unique<WorkerProber>(
           *shard_client_, std::bind_front(&metadata::Client::ReportReachableWorkers, &metadata))),
       reference_visibility_(std::make_unique<ReferenceVisibility>(metadata, *shard_client_)),
-      table_locks_(std::make_unique<TableLocks>(metadata)),
+      table_locks_(std::make_unique<TableLocks>(metadata, *shard_client_)),
       sequence_cache_(std::make_unique<SequenceCache>(metadata)),
       local_engine_(std::make_unique<LocalEngine>(loop(), node.page_pool)),
       shard_runner_(MakeShardRunner(*this)) {
@@ -138,13 +153,14 @@ TemporarySpacePtr LoopContext::MakeTemporarySpace(bool has_statement_limit) cons
 }
 
 void LoopContext::OnMetadataChanged() {
-  shard_client_->SetSession((metadata_.node_id() << kOriginNodeIdShift) + loop_index_,
+  shard_client_->SetSession((metadata_.node_id() << rpc::kOriginNodeIdShift) + loop_index_,
                             metadata_.session_id());
   shard_client_->set_lease_expiry_us(metadata_.lease_expiry_us());
   if (KINTSUGI_SAFETY_RULE("coordinator_clock_follows_metadata")) {
     shard_client_->AdvanceClock({.metadata_index = snapshot()->index});
   }
   if (std::exchange(routed_index_, snapshot()->index) != snapshot()->index) {
+    shard_client_->SetFencingTokens(ListFencingTokens(*snapshot()));
     shard_client_->OnClusterChanged();
   }
   reference_visibility_->OnMetadataChanged();

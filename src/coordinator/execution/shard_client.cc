@@ -97,6 +97,19 @@ void ShardClient::OnClusterChanged() {
   DispatchParkedCalls();
 }
 
+bool ShardClient::HasUnfencedWrite() const {
+  uint64_t max_token = abandoned_write_token_;
+  for (const auto& entry : cancelled_write_tokens_) max_token = std::max(max_token, entry.second);
+  return max_token != 0 && max_token == fencing_tokens_.GetToken(origin_);
+}
+
+void ShardClient::RecordAbandonedWrite(const ShardCall& call) {
+  if (call.IsExactlyOnce() && call.state_ != ShardCall::State::kIdle &&
+      (call.state_ == ShardCall::State::kInFlight || call.may_be_applied_)) {
+    abandoned_write_token_ = std::max(abandoned_write_token_, call.request_.fencing_token());
+  }
+}
+
 void ShardClient::StartCall(ShardCall& call) {
   KINTSUGI_CHECK(next_sequence_ != 0);
   request_count_.Add();
@@ -146,6 +159,9 @@ void ShardClient::CancelCall(ShardCall& call, const Status& reason) {
     return InterruptCall(call, reason);
   }
   call.cancellation_reason_ = reason;
+  if (call.IsExactlyOnce()) {
+    cancelled_write_tokens_[call.first_sequence_] = call.request_.fencing_token();
+  }
   if (call.request_.operation() == rpc::WRITE) {
     call.request_.set_is_cancelled(true);
     if (is_in_flight) SendCancellation(call);
@@ -155,6 +171,7 @@ void ShardClient::CancelCall(ShardCall& call, const Status& reason) {
 }
 
 void ShardClient::AbandonCall(ShardCall& call) {
+  RecordAbandonedWrite(call);
   if (call.state_ == ShardCall::State::kInFlight) SendCancellation(call);
   ReleaseCall(call);
   if (call.ready_position_ != 0) ready_calls_[std::exchange(call.ready_position_, 0) - 1] = nullptr;
@@ -219,6 +236,8 @@ Status ShardClient::StampVersions(ShardCall& call, const ShardLocation& location
     RETURN_IF_ERROR(call.options_.schema_guard->CheckSchema());
   }
   request.set_schema_version(location.schema_version);
+  const bool commits_or_prepares = call.IsExactlyOnce() || request.deciding_shard_id() != 0;
+  request.set_fencing_token(commits_or_prepares ? fencing_tokens_.GetToken(origin_) : 0);
   return {};
 }
 
@@ -329,6 +348,10 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
       call.may_be_applied_ = false;
       return ResendCall(call, /*is_delayed=*/call.request_.sender_reference_version() ==
                                   cluster_.GetReferenceVersion(nullptr));
+    case rpc::STALE_FENCING_TOKEN:
+      call.may_be_applied_ = false;
+      return ResendCall(
+          call, /*is_delayed=*/!fencing_tokens_.IsStale(origin_, call.request_.fencing_token()));
     case rpc::SNAPSHOT_LOST:
       call.may_be_applied_ = false;
       if (call.request_.snapshot().prefers_restart() &&
@@ -374,6 +397,7 @@ void ShardClient::HandleRows(ShardCall& call, rpc::Response& response) {
 }
 
 void ShardClient::InterruptCall(ShardCall& call, const Status& reason) {
+  RecordAbandonedWrite(call);
   if (call.state_ == ShardCall::State::kInFlight) {
     call.may_be_applied_ = true;
     SendCancellation(call);
@@ -415,7 +439,10 @@ void ShardClient::ReleaseCall(ShardCall& call) {
   if (call.state_ == ShardCall::State::kIdle) return;
   WithdrawCall(call);
   call.state_ = ShardCall::State::kIdle;
-  if (call.IsExactlyOnce()) exactly_once_sequences_.erase(call.first_sequence_);
+  if (call.IsExactlyOnce()) {
+    exactly_once_sequences_.erase(call.first_sequence_);
+    cancelled_write_tokens_.erase(call.first_sequence_);
+  }
   if (call.options_.cancellation != nullptr) call.options_.cancellation->RemoveObserver(&call);
   call.grace_timer_.Cancel();
 }

@@ -25,12 +25,10 @@
 #include "io/event_loop.h"
 #include "rpc/channel.h"
 #include "rpc/data.pb.h"
+#include "rpc/fencing_tokens.h"
 #include "rpc/logical_time.h"
 
 namespace kintsugi::coordinator {
-
-// See rpc::RequestBatch::origin.
-inline constexpr int kOriginNodeIdShift = 8;
 
 // One event loop's side of data.proto. It routes each ShardCall to its shard's leader, sends one
 // batch per worker and loop iteration, moves calls when leaders change, reports silent workers to
@@ -54,8 +52,12 @@ class ShardClient {
   // zero while it has none.
   void SetSession(uint32_t origin, uint64_t session_id);
   uint64_t session_id() const { return session_id_; }
-  // Must follow every change of the ClusterView.
+  // These must follow every change of the ClusterView, in this order.
+  void SetFencingTokens(rpc::FencingTokens tokens);
   void OnClusterChanged();
+  // Whether a write or COMMIT may still take effect under the current fencing token, although its
+  // caller has given up on it, and so may have released its table locks.
+  bool HasUnfencedWrite() const;
 
   rpc::TransactionId MakeTransactionId(int64_t start_time_us);
   uint64_t MakeSnapshotId() { return next_sequence_++; }
@@ -112,6 +114,7 @@ class ShardClient {
   void HandleRows(ShardCall& call, rpc::Response& response);
   // Fails the call without a definite response.
   void InterruptCall(ShardCall& call, const Status& reason);
+  void RecordAbandonedWrite(const ShardCall& call);
   void FinishCall(ShardCall& call, Status status);
   void WithdrawCall(ShardCall& call);
   void ReleaseCall(ShardCall& call);
@@ -152,6 +155,7 @@ class ShardClient {
   uint64_t session_id_ = 0;
   int64_t lease_expiry_us_ = INT64_MAX;
   uint64_t next_sequence_ = 0;
+  rpc::FencingTokens fencing_tokens_;
   LogicalTime clock_;
   int64_t commit_time_us_ = 0;  // The highest that a worker has sent.
   uint64_t worker_reference_version_ = 0;
@@ -179,6 +183,10 @@ class ShardClient {
   uint64_t tick_count_ = 0;
   // The sequences of unfinished exactly-once calls. The lowest is the sequence floor.
   absl::btree_set<uint64_t> exactly_once_sequences_;
+  // The fencing tokens of those that are cancelled, by the same sequences.
+  absl::flat_hash_map<uint64_t, uint64_t> cancelled_write_tokens_;
+  // The highest fencing token of an exactly-once call that ended without a definite outcome.
+  uint64_t abandoned_write_token_ = 0;
   std::vector<ShardCall*> ready_calls_;  // Null for a call that was abandoned.
 
   // (tick, sequence) of each read whose rows arrived before its confirmation.

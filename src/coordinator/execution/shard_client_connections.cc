@@ -51,7 +51,18 @@ WorkerConnection* ShardClient::OpenConnection(NodeId node_id) {
     CloseConnection(*connection, reason);
   };
   connection->Open(loop_, credentials_, *endpoint, next_sequence_++, std::move(handlers));
+  fencing_tokens_.CopyTo(connection->control_fields());
   return connection;
+}
+
+void ShardClient::SetFencingTokens(rpc::FencingTokens tokens) {
+  if (tokens == fencing_tokens_) return;
+  fencing_tokens_ = std::move(tokens);
+  for (const auto& connection : connections_) {
+    if (connection != nullptr && connection->is_open()) {
+      fencing_tokens_.CopyTo(connection->control_fields());
+    }
+  }
 }
 
 void ShardClient::CloseConnection(WorkerConnection& connection, const Status& reason) {

@@ -20,8 +20,8 @@ constexpr int64_t kKeepAliveIntervalUs = kMicrosecondsPerSecond;
 // others.
 class SessionGuard final : public SchemaGuard {
  public:
-  explicit SessionGuard(const ShardClient& client)
-      : client_(client), session_id_(client.session_id()) {}
+  SessionGuard(const ShardClient& client, uint64_t session_id)
+      : client_(client), session_id_(session_id) {}
 
   Status CheckSchema() override {
     if (session_id_ != 0 && client_.session_id() == session_id_) return {};
@@ -142,6 +142,7 @@ void ShardTransaction::AttachRead(rpc::Request& request) const {
 
 Status ShardTransaction::AttachWrite(rpc::Request& request) {
   RETURN_IF_ERROR(failure_);
+  if (participants_.empty()) session_id_ = client_.session_id();
   Participant& participant = participants_[request.shard_id()];
   if (participant.has_pending_write) return CheckIntact();
   participant.size_bytes += request.statement().ByteSizeLong();
@@ -317,7 +318,7 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
 
 Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepared,
                                       Cancellation* cancellation) {
-  SessionGuard guard(client_);
+  SessionGuard guard(client_, session_id_);
   const CallOptions options{.cancellation = cancellation, .schema_guard = &guard};
   if (!prepared.empty()) {
     rpc::Request request = MakeRequest(rpc::PREPARE);

@@ -111,6 +111,7 @@ class ShardTransaction {
   uint64_t statement_number_ = 0;
   rpc::Timestamp commit_timestamp_;  // Set by Decide().
   // Why the transaction cannot continue, even from a savepoint.
+  uint64_t session_id_ = 0;  // The coordinator's, at the first write that is not rolled back.
   Status failure_;
 
   bool is_busy_ = true;

@@ -174,8 +174,22 @@ void TableLocks::AcknowledgeExclusiveLocks() {
       if (!drains_.contains(lock->id)) drains_[lock->id] = {++generation_, held_count};
       held_count = drains_[lock->id].remaining_count;
     }
-    if (held_count == 0) metadata_.AcknowledgeLock(lock->id);
+    if (held_count != 0) continue;
+    if (lock->mode == metadata::LOCK_DRAIN || !WaitsFor(*lock, /*uses_snapshot=*/false) ||
+        !shard_client_.HasUnfencedWrite()) {
+      metadata_.AcknowledgeLock(lock->id);
+    } else if (!std::exchange(is_fencing_, true)) {
+      tasks_.Spawn(FenceAbandonedWrites());
+    }
   }
+}
+
+// After a failure, the next change of the metadata starts it again.
+Task<> TableLocks::FenceAbandonedWrites() {
+  metadata::Command command;
+  command.set_raises_fencing_token(true);
+  std::ignore = co_await metadata_.Propose(std::move(command));
+  is_fencing_ = false;
 }
 
 }  // namespace kintsugi::coordinator

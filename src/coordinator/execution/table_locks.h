@@ -8,14 +8,16 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "coordinator/execution/shard_client.h"
+#include "io/task.h"
 #include "metadata/client.h"
 #include "sql/plan.h"
 
 namespace kintsugi::coordinator {
 
 // One event loop's shared counts on tables. An exclusive lock in the metadata keeps new statements
-// off its tables, and is acknowledged once their counts are zero. A drain lock is acknowledged once
-// the counts that were taken before it are released.
+// off its tables, and is acknowledged once their counts are zero and the loop's abandoned writes
+// are fenced. A drain lock is acknowledged once the counts that were taken before it are released.
 class TableLocks {
  public:
   struct HeldTable {
@@ -28,7 +30,8 @@ class TableLocks {
   // The tables that one transaction holds, in the order of acquisition.
   using Holder = absl::InlinedVector<HeldTable, 4>;
 
-  explicit TableLocks(metadata::Client& metadata) : metadata_(metadata) {}
+  TableLocks(metadata::Client& metadata, const ShardClient& shard_client)
+      : metadata_(metadata), shard_client_(shard_client) {}
 
   // Takes all of `tables` or none. After a failure, try again when the metadata has changed.
   bool TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder,
@@ -64,11 +67,15 @@ class TableLocks {
   bool IsBlocked(const sql::TableAccess& access, const Holder& holder) const;
   // Whether `lock` is a drain lock whose `remaining_count` includes `held`.
   bool IsCounted(const metadata::Lock& lock, HeldTable held) const;
+  Task<> FenceAbandonedWrites();
 
   metadata::Client& metadata_;
+  const ShardClient& shard_client_;
   absl::flat_hash_map<TableId, Counts> counts_;
   absl::flat_hash_map<metadata::LockId, Drain> drains_;
   uint32_t generation_ = 0;
+  bool is_fencing_ = false;
+  TaskScope tasks_;
 };
 
 }  // namespace kintsugi::coordinator

@@ -1,5 +1,6 @@
 #include "coordinator/expiry/shard_expiry.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include "common/shrinkable_limit.h"
 #include "coordinator/execution/shard_call.h"
 #include "coordinator/execution/shard_requests.h"
+#include "coordinator/execution/table_locks.h"
 #include "io/future.h"
 #include "sql/tree/table_layout.h"
 #include "types/hash.h"
@@ -30,12 +32,17 @@ constexpr int64_t kMinPauseUs = 2 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxPauseUs = kMicrosecondsPerSecond;
 // Writers of the other keys of a batch queue behind a delete that waits.
 constexpr uint32_t kLockTimeoutMs = 1;
+constexpr int64_t kSchemaCheckIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kDayUs = 86'400 * kMicrosecondsPerSecond;
 
 struct ExpiredRow {
   std::string identity;  // Row codec.
   uint64_t key_hash = 0;
 };
+
+Status MakeInterruptionError() {
+  return MakeError(sqlstate::kSerializationFailure, "a schema change has interrupted the expiry");
+}
 
 class ShardExpiry final : private SchemaGuard {
  public:
@@ -94,7 +101,13 @@ class ShardExpiry final : private SchemaGuard {
         !has_blocked_tables && snapshot.draining_locks.empty()) {
       return {};
     }
-    return MakeError(sqlstate::kSerializationFailure, "a schema change has interrupted the expiry");
+    return MakeInterruptionError();
+  }
+
+  // Keeps a request to an unreachable shard from holding its table lock against a schema change.
+  Task<> CancelOnSchemaChange(Cancellation* cancellation) {
+    while (CheckSchema().ok()) co_await Sleep(context_.loop(), kSchemaCheckIntervalUs);
+    cancellation->Cancel(MakeInterruptionError());
   }
 
   // Rows expire early only if this coordinator's clock and the primary's are both ahead.
@@ -182,18 +195,30 @@ class ShardExpiry final : private SchemaGuard {
   }
 
   // Returns only the first part of a long result.
+  Task<Result<rpc::Response>> CallUnderTableLock(rpc::Request request) {
+    TableLocks& locks = context_.table_locks();
+    const sql::TableAccess access{.table_id = table_.id()};
+    TableLocks::Holder holder;
+    if (!locks.TryAcquire({&access, 1}, holder, /*own_operation_id=*/0, /*uses_snapshot=*/false)) {
+      co_return MakeInterruptionError();
+    }
+    const absl::Cleanup release = [&] { locks.Release(holder, /*retained_count=*/0); };
+    Cancellation cancellation;
+    TaskScope scope;
+    scope.Spawn(CancelOnSchemaChange(&cancellation));
+    ShardCall call(context_.shard_client());
+    call.request() = std::move(request);
+    call.Start({.cancellation = &cancellation, .schema_guard = this});
+    CO_RETURN_IF_ERROR(co_await call.Wait());
+    co_return std::move(call.response());
+  }
+
   Task<Result<rpc::Response>> SendRequest(rpc::Request request) {
     EventLoop& loop = context_.loop();
     const int64_t start_time_us = loop.GetMonotonicTimeUs();
-    ShardCall call(context_.shard_client());
-    call.request() = std::move(request);
-    call.Start({.schema_guard = this});
-    const Status status = co_await call.Wait();
-    rpc::Response response = std::move(call.response());
-    call.Abandon();
+    Result<rpc::Response> response = co_await CallUnderTableLock(std::move(request));
     co_await Sleep(loop, std::clamp(kPauseFactor * (loop.GetMonotonicTimeUs() - start_time_us),
                                     kMinPauseUs, kMaxPauseUs));
-    CO_RETURN_IF_ERROR(status);
     co_return response;
   }
 
