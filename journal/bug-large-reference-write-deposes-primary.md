@@ -1,4 +1,4 @@
-# A large reference write on a slow link deposes the primary
+# A large reference write on a slow link deposes the primary (open)
 
 **Found by:** a model that checked histories under faults independently.
 
@@ -12,11 +12,15 @@ The timer resends commands only after a later renewal has been applied. A new pr
 
 **Failed attempt.** With only the first change, both cases of the cluster test still lost their sessions.
 
-**Cost.** A primary whose frame keeps trickling in is not replaced by the election timeout.
+**Regression.** At first a partial frame counted without a bound. A second tester slowed only the primary's link: it kept its role while
+all leases ended, and every statement of the cluster stopped for 15 to 42 s, instead of 0.3 s. A partial frame now counts only until three quarters of
+`session_lease_ms`, less 1.2 s, have passed since the last applied entry. That is 1.05 s by default, and leaves time for an election.
 
-**Still open.** Renewals are log entries, and wait behind the large one. A transfer that outlasts `session_lease_ms` therefore still ends the leases,
-and disconnects the holders of advisory locks. A fix needs commands that are split over several entries, which was not tried.
+**Cost.** A slow primary is replaced that much later.
+
+**Still open.** Renewals are log entries, and wait behind the large one. A longer transfer therefore still deposes the primary, ends its session
+and gives the write `40001`. A fix needs commands that are split over several entries, which was not tried.
 The finder also saw followers deactivated after a large reference write on a slow link from the primary to a worker. That was not diagnosed, and has no test.
 
 **Test.** `tests/cluster/test_slow_links.py`, and `RaftTest.PartlyReceivedMessageDoesNotDeposeLeader`.
-`test_transfer_that_exceeds_the_lease_keeps_the_sessions` is expected to fail. The finder's write now commits at the first attempt, in 3.2 s (one run).
+`test_transfer_that_exceeds_the_lease_keeps_the_sessions` is expected to fail.

@@ -63,19 +63,20 @@ std::unique_ptr<ReplicatedLog> ReplicatedLog::Open(EventLoop& loop, const NodeCo
     voter.set_id(coordinator.name);
     voter.set_address(coordinator.address);
   }
-  return std::unique_ptr<ReplicatedLog>(
-      new ReplicatedLog(loop, network, std::move(stored.file), std::move(options),
-                        std::move(stored.state), std::move(on_progress)));
+  return std::unique_ptr<ReplicatedLog>(new ReplicatedLog(
+      loop, network, std::move(stored.file), std::move(options), std::move(stored.state),
+      std::chrono::milliseconds(config.session_lease_ms), std::move(on_progress)));
 }
 
 ReplicatedLog::ReplicatedLog(EventLoop& loop, MemberNetwork& network,
                              std::shared_ptr<consensus::LogFile> file,
                              consensus::RaftOptions options, consensus::PersistentState state,
-                             ProgressHandler on_progress)
+                             consensus::Time session_lease, ProgressHandler on_progress)
     : loop_(loop),
       network_(network),
       file_(std::move(file)),
       random_seed_(options.random_seed),
+      max_transfer_time_(session_lease * 3 / 4 - 2 * options.election_timeout),
       raft_(std::move(options), std::move(state), GetTime()),
       on_progress_(std::move(on_progress)),
       write_retry_timer_(loop) {}
@@ -112,6 +113,7 @@ void ReplicatedLog::ReportDisconnected(const std::string& peer_name) {
 }
 
 void ReplicatedLog::ReportPartialMessage(const std::string& peer_name) {
+  if (GetTime() - applied_at_ >= max_transfer_time_) return;
   raft_.ReportPartialMessage(peer_name, GetTime());
   ScheduleWork();
 }
@@ -181,6 +183,7 @@ void ReplicatedLog::DoWork() {
   const LogIndex previous_index = state().index;
   bool was_restored = ApplyCommittedEntries();
   if (was_restored || state().index != previous_index) {
+    applied_at_ = GetTime();
     std::vector<std::string> voter_names;
     for (const consensus::Member& member : ListMembers(raft_.applied_configuration())) {
       voter_names.push_back(member.id());

@@ -65,7 +65,7 @@ class ReplicatedLog {
  private:
   ReplicatedLog(EventLoop& loop, MemberNetwork& network, std::shared_ptr<consensus::LogFile> file,
                 consensus::RaftOptions options, consensus::PersistentState state,
-                ProgressHandler on_progress);
+                consensus::Time session_lease, ProgressHandler on_progress);
 
   consensus::Time GetTime() { return std::chrono::microseconds(loop_.GetMonotonicTimeUs()); }
   void ScheduleWork();
@@ -81,6 +81,10 @@ class ReplicatedLog {
   MemberNetwork& network_;
   std::shared_ptr<consensus::LogFile> file_;
   const uint64_t random_seed_;
+  // Renewals wait behind a large entry. So a partial message counts as a sign of life only this
+  // long after `applied_at_`, which leaves time to elect another leader before the leases end.
+  const consensus::Time max_transfer_time_;
+  consensus::Time applied_at_{};
   consensus::Raft raft_;
   StateMachine state_machine_;
   ProgressHandler on_progress_;
