@@ -21,7 +21,7 @@ VIOLATING_SHARD_WRITES = [
     "INSERT INTO children VALUES (2, 2) ON CONFLICT (id) DO UPDATE SET parent_id = 9"]
 CHANGES = ["ALTER TABLE children ADD note text", "ALTER TABLE parents ADD note text",
            "CREATE INDEX ON children (id)", "TRUNCATE children", "DROP TABLE public.children",
-           "ALTER TABLE children DROP CONSTRAINT parent_key"]
+           "ALTER TABLE children DROP CONSTRAINT parent_key", "TRUNCATE parents CASCADE"]
 
 
 @pytest.mark.parametrize("table_kind", "pr")
@@ -50,3 +50,20 @@ def test_schema_change_after_a_write_has_the_outcome_of_postgres(module_cluster,
             for change in CHANGES:
                 assert (get_change_outcome(kintsugi, write, change) ==
                         get_change_outcome(postgres, write, change)), f"{write}; {change}"
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "SET CONSTRAINTS ALL IMMEDIATE; COMMIT"])
+def test_deferred_key_may_break_between_the_cascades_of_a_mixed_transaction(module_cluster, ending):
+    module_cluster.query("DROP TABLE IF EXISTS rates, prices, offers")
+    module_cluster.query("CREATE TABLE rates (id int PRIMARY KEY);"
+                         "SELECT create_reference_table('rates')")
+    module_cluster.query(
+        "CREATE TABLE prices (rate int UNIQUE REFERENCES rates ON UPDATE CASCADE);"
+        "CREATE TABLE offers (rate int REFERENCES prices (rate) INITIALLY DEFERRED)")
+    module_cluster.query("INSERT INTO rates VALUES (1), (2)")
+    module_cluster.query("INSERT INTO prices VALUES (1), (2); INSERT INTO offers VALUES (1)")
+    writes = "BEGIN; INSERT INTO prices VALUES (NULL); UPDATE rates SET id = 6 WHERE id = 1"
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        module_cluster.query(f"{writes}; {ending}")
+    module_cluster.query(f"{writes}; UPDATE rates SET id = 1 WHERE id = 2; {ending}")
+    assert module_cluster.query("SELECT rate FROM prices ORDER BY 1") == [(1,), (6,), (None,)]

@@ -238,7 +238,8 @@ Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
   CO_RETURN_IF_ERROR(
       co_await self.session.context.WaitUntilServing(&self.session.statement.cancellation()));
   CO_ASSIGN_OR_RETURN(DdlContext context, self.MakeDdlContext(role_id, session_role_id));
-  if (const Status status = self.session.queued_checks.AdmitStatement(*statement.node);
+  if (const Status status =
+          self.session.queued_checks.AdmitStatement(*statement.node, *GetCatalog());
       !status.ok()) {
     co_return self.control.FailStatement(status);
   }

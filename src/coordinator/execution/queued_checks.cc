@@ -1,17 +1,35 @@
 #include "coordinator/execution/queued_checks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "rpc/deferred_checks.h"
 
 namespace kintsugi::coordinator {
+namespace {
 
-std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& statement) {
+void AddTruncatedChildren(const catalog::Table& table, const catalog::Catalog& catalog,
+                          std::map<std::string, std::string_view>* tables) {
+  for (const catalog::TableConstraint& key : catalog.GetReferencingConstraints(table.id())) {
+    if (tables->emplace(key.table->name(), "TRUNCATE").second) {
+      AddTruncatedChildren(*key.table, catalog, tables);
+    }
+  }
+}
+
+}  // namespace
+
+std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& statement,
+                                                          const catalog::Catalog& catalog) {
   std::map<std::string, std::string_view> tables;
   tables[statement.alter_table_stmt().relation().relname()] = "ALTER TABLE";
   tables[statement.index_stmt().relation().relname()] = "CREATE INDEX";
   for (const pg_query::Node& table : statement.truncate_stmt().relations()) {
     tables[table.range_var().relname()] = "TRUNCATE";
+    const catalog::Table* parent = catalog.FindTable(table.range_var().relname());
+    if (parent != nullptr && statement.truncate_stmt().behavior() == pg_query::DROP_CASCADE) {
+      AddTruncatedChildren(*parent, catalog, &tables);
+    }
   }
   tables.erase("");
   if (statement.drop_stmt().remove_type() != pg_query::OBJECT_TABLE) return tables;
@@ -75,10 +93,10 @@ void QueuedChecks::Remove(std::span<const catalog::ObjectId> constraint_ids,
   }
 }
 
-Status QueuedChecks::AdmitStatement(const pg_query::Node& statement) {
-  // A name may then stand for another object.
-  if (statement.has_rename_stmt()) checks_.clear();
-  for (const auto& [name, command] : ListAlteredTables(statement)) {
+Status QueuedChecks::AdmitStatement(const pg_query::Node& statement,
+                                    const catalog::Catalog& catalog) {
+  if (statement.has_rename_stmt()) ApplyRename(statement.rename_stmt());
+  for (const auto& [name, command] : ListAlteredTables(statement, catalog)) {
     RETURN_IF_ERROR(CheckTable(name, command));
   }
   // Dropping a foreign key also alters the table that it references.
@@ -92,6 +110,21 @@ Status QueuedChecks::AdmitStatement(const pg_query::Node& statement) {
     }
   }
   return {};
+}
+
+void QueuedChecks::ApplyRename(const pg_query::RenameStmt& statement) {
+  const std::string& table_name = statement.relation().relname();
+  for (Check check : std::exchange(checks_, {})) {
+    if (statement.subname().empty()) {
+      if (check.written_table_name == table_name) check.written_table_name = statement.newname();
+      if (check.child_table_name == table_name) check.child_table_name = statement.newname();
+    } else if (statement.rename_type() == pg_query::OBJECT_TABCONSTRAINT &&
+               check.child_table_name == table_name &&
+               check.constraint_name == statement.subname()) {
+      check.constraint_name = statement.newname();
+    }
+    checks_.insert(std::move(check));
+  }
 }
 
 Status QueuedChecks::CheckTable(const std::string& table_name, std::string_view command) const {

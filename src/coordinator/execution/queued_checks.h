@@ -15,7 +15,8 @@ namespace kintsugi::coordinator {
 
 // Returns the tables that PostgreSQL requires to be unused for the schema change `statement`, each
 // with the name of the command.
-std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& statement);
+std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& statement,
+                                                          const catalog::Catalog& catalog);
 
 // The tables on which PostgreSQL would certainly have pending trigger events for deferred foreign
 // keys. It refuses to alter those. They are known by name, since a migration may renumber them.
@@ -30,7 +31,7 @@ class QueuedChecks {
   // For SET CONSTRAINTS ... IMMEDIATE. An empty `constraint_ids` means all.
   void Remove(std::span<const catalog::ObjectId> constraint_ids, const catalog::Catalog& catalog);
   // Fails with 55006 if the schema change `statement` needs a table to have no pending events.
-  Status AdmitStatement(const pg_query::Node& statement);
+  Status AdmitStatement(const pg_query::Node& statement, const catalog::Catalog& catalog);
 
  private:
   struct Check {
@@ -42,6 +43,7 @@ class QueuedChecks {
     std::string constraint_name;
   };
 
+  void ApplyRename(const pg_query::RenameStmt& statement);
   Status CheckTable(const std::string& table_name, std::string_view command) const;
 
   std::set<Check> checks_;

@@ -103,10 +103,14 @@ Task<Status> TransactionControl::CommitTransaction() {
 
 Task<Status> TransactionControl::SetConstraints(std::vector<catalog::ObjectId> constraint_ids,
                                                 bool is_deferred) {
+  // This also runs the pending cascades of reference writes, which need the former modes.
+  if (!is_deferred) {
+    Task<Status> checks = CheckDeferredConstraints(session_, constraint_ids);
+    CO_RETURN_IF_ERROR(co_await checks);
+  }
   session_.constraint_modes =
       ChangeConstraintModes(session_.constraint_modes.get(), constraint_ids, is_deferred);
-  if (is_deferred) co_return Status();
-  co_return co_await CheckDeferredConstraints(session_, std::move(constraint_ids));
+  co_return Status();
 }
 
 Status TransactionControl::ReleaseAllTables() {

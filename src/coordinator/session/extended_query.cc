@@ -17,10 +17,11 @@ bool IsCopyFrom(const CompiledStatement& statement) {
 
 // PostgreSQL commits these at once if they are the first statement before a Sync.
 bool MustCommitByItself(const CompiledStatement& statement) {
+  if (statement.kind == CompiledStatement::Kind::kEmpty) return true;
   if (statement.kind != CompiledStatement::Kind::kUtility) return false;
   const pg_query::Node& node = *statement.parsed.node;
   return node.vacuum_stmt().is_vacuumcmd() || node.index_stmt().concurrent() ||
-         node.drop_stmt().concurrent();
+         node.drop_stmt().concurrent() || node.discard_stmt().target() == pg_query::DISCARD_ALL;
 }
 
 // PostgreSQL runs a portal that writes as a whole at its first Execute, and any other row by row.

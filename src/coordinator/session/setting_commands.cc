@@ -1,14 +1,35 @@
 #include "coordinator/session/setting_commands.h"
 
 #include "coordinator/system/setting_definitions.h"
+#include "sql/table_expression.h"
 #include "types/io.h"
 #include "types/row.h"
+#include "types/values/interval.h"
 
 namespace kintsugi::coordinator {
 namespace {
 
+// Returns the name that PostgreSQL gives the zone of SET TIME ZONE INTERVAL.
+Result<std::string> FormatZoneInterval(const pg_query::TypeCast& cast) {
+  ASSIGN_OR_RETURN(const types::Type type, sql::ResolveTypeName(cast.type_name()));
+  const std::string& text = cast.arg().a_const().sval().sval();
+  ASSIGN_OR_RETURN(const types::Value value, types::ParseText(type, text, {}));
+  const auto interval = types::Interval::Decode(value.bytes());
+  if (interval.months != 0 || interval.days != 0) {
+    return MakeError(sqlstate::kInvalidParameterValue,
+                     "time zone interval \"{}\" must not have months or days", text);
+  }
+  const int64_t offset_seconds = interval.microseconds / kMicrosecondsPerSecond;
+  const int64_t seconds = std::abs(offset_seconds);
+  std::string offset = fmt::format("{:02}", seconds / 3600);
+  if (seconds % 3600 != 0) offset += fmt::format(":{:02}", seconds / 60 % 60);
+  if (seconds % 60 != 0) offset += fmt::format(":{:02}", seconds % 60);
+  return offset_seconds < 0 ? fmt::format("<-{0}>+{0}", offset) : fmt::format("<+{0}>-{0}", offset);
+}
+
 Result<std::string> FormatArgument(const pg_query::Node& node, bool quotes_names) {
-  if (!node.has_a_const()) return sql::MakeUnsupportedError("SET TIME ZONE INTERVAL");
+  if (node.has_type_cast()) return FormatZoneInterval(node.type_cast());
+  if (!node.has_a_const()) return sql::MakeUnsupportedError("SET to a value that is no constant");
   const pg_query::A_Const& constant = node.a_const();
   if (constant.has_ival()) return std::to_string(constant.ival().ival());
   if (constant.has_fval()) return constant.fval().fval();

@@ -41,7 +41,7 @@ Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatem
   if (!statement.node->has_vacuum_stmt()) {
     CO_RETURN_IF_ERROR(session.CheckWritable(sql::GetDdlCommandTag(*statement.node)));
   }
-  for (const auto& [name, command] : ListAlteredTables(*statement.node)) {
+  for (const auto& [name, command] : ListAlteredTables(*statement.node, *session.catalog)) {
     const catalog::Table* table = session.catalog->FindTable(name);
     if (table == nullptr || !session.portals.HasCursorOn(table->id())) continue;
     co_return MakeError(
@@ -79,7 +79,7 @@ Result<CommandTag> ExecuteDiscard(SessionContext& session, const pg_query::Disca
     default:
       break;
   }
-  if (session.transaction.is_in_block()) {
+  if (session.transaction.state() != TransactionBlock::State::kNone) {
     return MakeError(sqlstate::kActiveSqlTransaction,
                      "DISCARD ALL cannot run inside a transaction block");
   }

@@ -30,8 +30,6 @@ constexpr RelationDefinition kRelations[] = {
      "laninline oid, lanvalidator oid, lanacl _aclitem"},
     {2995, "pg_largeobject_metadata", "oid oid, lomowner oid, lomacl _aclitem"},
     {12038, "pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"},
-    {2616, "pg_opclass",
-     "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcdefault bool"},
     {2753, "pg_opfamily", "oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid"},
     {6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem"},
     {3350, "pg_partitioned_table",

@@ -1,6 +1,7 @@
 // The relations of pg_catalog that list the built-in functions, operators and casts. Their OIDs are
 // Kintsugi's own, and below those of user objects.
 
+#include "coordinator/system/operator_classes.h"
 #include "coordinator/system/relation.h"
 #include "coordinator/system/system_catalog.h"
 #include "types/array.h"
@@ -81,6 +82,10 @@ constexpr RelationDefinition kRelations[] = {
     {2605, "pg_cast",
      "oid oid, castsource oid, casttarget oid, castfunc oid=0, castcontext char, castmethod char",
      ReadCasts},
+    {2616, "pg_opclass",
+     "oid oid, opcmethod oid=403, opcname name, opcnamespace oid=11, opcowner oid=10, "
+     "opcintype oid, opcdefault bool=t",
+     ReadOperatorClasses},
 };
 
 }  // namespace

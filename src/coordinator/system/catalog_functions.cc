@@ -233,50 +233,75 @@ Result<Value> GetDefaultAccessList(Arguments arguments, Context context) {
   return FormatDefaultAccessList(context.catalog, arguments[0].bytes(), GetOid(arguments[1]));
 }
 
-Result<uint32_t> ParsePrivilege(const std::string& name) {
+Result<uint32_t> ParsePrivilege(const std::string& name, uint32_t valid_privileges) {
   catalog::Privilege privilege = catalog::PRIVILEGE_NONE;
   if (catalog::Privilege_Parse("PRIVILEGE_" + absl::AsciiStrToUpper(name), &privilege) &&
-      privilege != catalog::PRIVILEGE_NONE) {
+      (privilege & valid_privileges) != 0) {
     return static_cast<uint32_t>(privilege);
   }
   return MakeError(sqlstate::kInvalidParameterValue, "unrecognized privilege type: \"{}\"", name);
 }
 
-// The arguments are [role name,] table name or OID, and a list of privileges of which any suffices.
-Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
-  catalog::RoleId role_id = context.role_id;
-  if (arguments.size() == 3) {
-    role_id = catalog::kPublicRoleId;
-    if (arguments[0].bytes() != "public") {
-      ASSIGN_OR_RETURN(
-          role_id, ResolveRoleName(context.catalog, types::QuoteIdentifier(arguments[0].bytes())));
-    }
-    arguments = arguments.subspan(1);
-  }
-  ASSIGN_OR_RETURN(const types::Oid id, ResolveNameOrOid(arguments[0], context));
-  const catalog::AccessControl* access = nullptr;
-  if (const auto* table = context.catalog.FindTableOrView(id)) access = &table->access();
-  if (const auto* sequence = context.catalog.FindSequence(id)) access = &sequence->access();
-  if (access == nullptr && FindSystemRelation(id) == nullptr) return Value::Null();
+// The arguments of a has_*_privilege function are [role name,] the object's name or OID, and a list
+// of privileges of which any suffices.
+Result<catalog::RoleId> TakeRoleArgument(Arguments* arguments, Context context) {
+  if (arguments->size() == 2) return context.role_id;
+  const std::string_view name = arguments->front().bytes();
+  *arguments = arguments->subspan(1);
+  if (name == "public") return catalog::kPublicRoleId;
+  return ResolveRoleName(context.catalog, types::QuoteIdentifier(name));
+}
+
+// `access` is null for a system object, on which the role has `system_privileges`.
+Result<Value> HasAnyPrivilege(Context context, catalog::RoleId role_id,
+                              const catalog::AccessControl* access, std::string_view list,
+                              uint32_t valid_privileges, uint32_t system_privileges) {
   bool has_any = false;
-  const std::vector<std::string> names = absl::StrSplit(std::string(arguments[1].bytes()), ',');
+  const std::vector<std::string> names = absl::StrSplit(std::string(list), ',');
   for (std::string name : names) {
     constexpr std::string_view kGrantOption = " WITH GRANT OPTION";
     absl::StripAsciiWhitespace(&name);
     const bool needs_grant_option = absl::AsciiStrToUpper(name).ends_with(kGrantOption);
     if (needs_grant_option) name.resize(name.size() - kGrantOption.size());
-    ASSIGN_OR_RETURN(const uint32_t privilege, ParsePrivilege(name));
+    ASSIGN_OR_RETURN(const uint32_t privilege, ParsePrivilege(name, valid_privileges));
     if (needs_grant_option) {
       // GRANT refuses the option, so only an owner has it.
       has_any |= access == nullptr
                      ? context.catalog.IsSuperuser(role_id)
                      : context.catalog.HasPrivilegesOfRole(role_id, access->owner_role_id());
     } else {
-      has_any |= access == nullptr ? privilege == catalog::PRIVILEGE_SELECT
+      has_any |= access == nullptr ? (privilege & system_privileges) != 0
                                    : context.catalog.HasPrivileges(role_id, *access, privilege);
     }
   }
   return Value::Boolean(has_any);
+}
+
+constexpr uint32_t kSchemaPrivileges = catalog::PRIVILEGE_USAGE | catalog::PRIVILEGE_CREATE;
+
+Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
+  ASSIGN_OR_RETURN(const catalog::RoleId role_id, TakeRoleArgument(&arguments, context));
+  ASSIGN_OR_RETURN(const types::Oid id, ResolveNameOrOid(arguments[0], context));
+  const catalog::AccessControl* access = nullptr;
+  if (const auto* table = context.catalog.FindTableOrView(id)) access = &table->access();
+  if (const auto* sequence = context.catalog.FindSequence(id)) access = &sequence->access();
+  if (access == nullptr && FindSystemRelation(id) == nullptr) return Value::Null();
+  return HasAnyPrivilege(context, role_id, access, arguments[1].bytes(), ~kSchemaPrivileges,
+                         catalog::PRIVILEGE_SELECT);
+}
+
+Result<Value> HasSchemaPrivilege(Arguments arguments, Context context) {
+  ASSIGN_OR_RETURN(const catalog::RoleId role_id, TakeRoleArgument(&arguments, context));
+  const bool is_name = arguments[0].storage_class() == types::StorageClass::kText;
+  ASSIGN_OR_RETURN(const types::Oid id,
+                   is_name ? ResolveSchemaName(types::QuoteIdentifier(arguments[0].bytes()))
+                           : Result<types::Oid>(GetOid(arguments[0])));
+  if (std::ranges::count(kSchemas, id, &Schema::oid) == 0) return Value::Null();
+  return HasAnyPrivilege(
+      context, role_id, id == kPublicSchema.oid ? &context.catalog.data().schema_access() : nullptr,
+      arguments[1].bytes(), kSchemaPrivileges,
+      context.catalog.IsSuperuser(role_id) ? kSchemaPrivileges
+                                           : uint32_t{catalog::PRIVILEGE_USAGE});
 }
 
 // Conversions of the reg* types.
@@ -360,6 +385,8 @@ constexpr CatalogFunction kFunctions[] = {
     {"current_setting", "text text;text text bool", GetCurrentSetting},
     {"current_user", "name", GetCurrentUser},
     {"format_type", "text oid int4", FormatTypeName, /*is_strict=*/false},
+    {"has_schema_privilege", "bool text text;bool oid text;bool name text text;bool name oid text",
+     HasSchemaPrivilege},
     {"has_table_privilege", "bool text text;bool oid text;bool name text text;bool name oid text",
      HasTablePrivilege},
     {"obj_description", "text oid;text oid name", GetObjectDescription},

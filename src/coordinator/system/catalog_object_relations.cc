@@ -4,6 +4,7 @@
 
 #include "coordinator/system/access_lists.h"
 #include "coordinator/system/object_definitions.h"
+#include "coordinator/system/operator_classes.h"
 #include "coordinator/system/relation.h"
 #include "sql/ddl/dump_annotations.h"
 #include "sql/tree/table_layout.h"
@@ -155,10 +156,14 @@ void ReadIndexes(const SystemContext& context, RowBuilder& rows) {
   for (const Table& table : context.catalog.data().tables()) {
     for (const catalog::Index& index : table.indexes()) {
       std::vector<uint32_t> columns;
+      std::vector<uint32_t> classes;
       std::vector<uint32_t> options;
       std::string expressions;
       for (const catalog::IndexKey& key : index.keys()) {
         columns.push_back(key.column_id());
+        classes.push_back(GetOperatorClass(
+            key.column_id() == 0 ? key.expression().type_oid()
+                                 : catalog::FindColumn(table, key.column_id())->type_oid()));
         options.push_back((key.is_descending() ? 1 : 0) | (key.is_nulls_first() ? 2 : 0));
         if (key.column_id() != 0) continue;
         expressions.append(expressions.empty() ? "" : ", ").append(key.expression().source());
@@ -167,8 +172,8 @@ void ReadIndexes(const SystemContext& context, RowBuilder& rows) {
                      index.included_column_ids().end());
       rows.Add({index.id(), table.id(), CountIndexColumns(index), index.keys_size(),
                 index.is_unique(), index.is_primary(), MakeNumberArray(oid::kInt2, columns, 0),
-                MakeNumberArray(oid::kInt2, options, 0), KeepIfNotEmpty(expressions),
-                KeepIfNotEmpty(index.predicate().source())});
+                MakeNumberArray(oid::kOid, classes, 0), MakeNumberArray(oid::kInt2, options, 0),
+                KeepIfNotEmpty(expressions), KeepIfNotEmpty(index.predicate().source())});
     }
   }
 }
@@ -269,8 +274,8 @@ constexpr RelationDefinition kRelations[] = {
      "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
      "indnullsnotdistinct bool=f, indisprimary bool, indisexclusion bool=f, indimmediate bool=t, "
      "indisclustered bool=f, indisvalid bool=t, indcheckxmin bool=f, indisready bool=t, "
-     "indislive bool=t, indisreplident bool=f, indkey int2vector, indoption int2vector, "
-     "indexprs pg_node_tree, indpred pg_node_tree",
+     "indislive bool=t, indisreplident bool=f, indkey int2vector, indclass oidvector, "
+     "indoption int2vector, indexprs pg_node_tree, indpred pg_node_tree",
      ReadIndexes},
     {kConstraintOid, "pg_constraint",
      "oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool, "

@@ -51,10 +51,17 @@ Result<ScopeItem> Binder::BindView(const catalog::Table& view) {
   }
   ScopeItem item{
       .columns = std::move(query->outputs), .relation = query->relation, .definition = &view};
+  VariableSet variables;
+  std::vector<Definition> copies;
   for (int i = 0; i < view.columns_size(); ++i) {
+    // A variable can be the origin of only one column.
+    if (ExpressionPtr& value = item.columns[i].value; !variables.insert(value->id).second) {
+      value = context_->MakeReference(context_->AddDefinition(value, &copies));
+    }
     item.columns[i].name = item.field_names.emplace_back(view.columns(i).name());
     context_->SetViewColumn(item.columns[i].value->id, view.id(), view.columns(i).id());
   }
+  item.relation = MakeCompute(item.relation, std::move(copies));
   return item;
 }
 

@@ -11,6 +11,18 @@ std::string_view GetScannedColumn(const LockScan& scan, const Expression& value)
   return scan.at(value.id);
 }
 
+// Whether a condition reads a column that the wait for a row or table lock does not have as in
+// PostgreSQL.
+bool SearchesWaitDetails(const LockScan& scan, const Relation& relation) {
+  const auto is_detail = [&](const Expression& node) {
+    const std::string_view column = GetScannedColumn(scan, node);
+    return column == "mode" || column == "database";
+  };
+  return std::ranges::any_of(relation.conditions, [&](const ExpressionPtr& condition) {
+    return ContainsNode(*condition, is_detail);
+  });
+}
+
 bool ExcludesMissingLocks(const LockScan& scan, const Expression& condition,
                           StatementContext* context) {
   using Kind = Expression::Kind;
@@ -52,7 +64,13 @@ bool PassesScannedRows(const LockScan& scan, const Relation& relation) {
 }  // namespace
 
 Status CheckLockScans(std::span<const LockScan> scans, Relation* root, StatementContext* context) {
-  for (const LockScan& scan : scans) {
+  for (LockScan scan : scans) {
+    const auto searches_details = [&](const Relation* relation) {
+      return SearchesWaitDetails(scan, *relation);
+    };
+    if (std::ranges::any_of(ListRelations(root), searches_details)) {
+      std::erase_if(scan, [](const auto& column) { return column.second == "granted"; });
+    }
     const auto restricts_scan = [&](const Relation* relation) {
       const bool is_left_join = relation->kind == Relation::Kind::kLeftJoin;
       return PassesScannedRows(scan, is_left_join ? *relation->children[1] : *relation) &&
@@ -65,7 +83,9 @@ Status CheckLockScans(std::span<const LockScan> scans, Relation* root, Statement
         .sqlstate = std::string(sqlstate::kFeatureNotSupported),
         .message =
             "reading the granted locks of tables and transactions from pg_locks is not supported",
-        .hint = "Add the condition locktype = 'advisory' OR NOT granted."};
+        .hint =
+            "Add the condition locktype = 'advisory' OR NOT granted. A search by mode or database "
+            "needs the former."};
   }
   return {};
 }

@@ -385,8 +385,10 @@ void RegisterStringFunctions(Registry& registry) {
   registry.Add("character_length", {kText}, kInt4, GetLength);
   registry.Add("octet_length", {kBpchar}, kInt4, [](string_view text) { return text.size(); });
   // The overloads of catalog functions that the coordinator lacks.
-  registry.Declare("has_table_privilege", {kOid, kText, kText}, kBool);
-  registry.Declare("has_table_privilege", {kOid, kOid, kText}, kBool);
+  for (const std::string_view name : {"has_schema_privilege", "has_table_privilege"}) {
+    registry.Declare(name, {kOid, kText, kText}, kBool);
+    registry.Declare(name, {kOid, kOid, kText}, kBool);
+  }
   registry.Declare("pg_get_viewdef", {kText}, kText);
   registry.Declare("pg_get_viewdef", {kText, kBool}, kText);
   registry.Declare("pg_get_viewdef", {kOid, kInt4}, kText);
