@@ -9,5 +9,5 @@ If an earlier drop's compaction became due then, `ShardStore::Commit` started it
 
 **Fix.** `Commit` does nothing unless the event loop has the connection. The job starts after the entry.
 
-**Test.** `test_a_full_schema_history_still_allows_drops` in `tests/cluster/test_multiplied_memory.py` runs that loop. Without the fix its worker aborted in
+**Test.** `test_dropped_indexes_leave_the_schema_history` in `tests/cluster/test_multiplied_memory.py` runs that loop. Without the fix its worker aborted in
 the one run that was made; the race is not forced.

@@ -17,4 +17,4 @@ SQL functions can build larger rows, so the limit later became 1 GiB. Such a row
 **Review.** A model that did not write the change accepted that size: it is just above the new limit, and the test requires the same error, line and
 empty table.
 
-With the limit of 1 GiB, that test sends 342 MiB and requires `53200`, which comes first. That change was not reviewed, and no test reaches 1 GiB.
+With the limit of 1 GiB, that test sends 342 MiB and requires `53200`, which comes first. A reviewing model found that weaker, so the unit test `RowsAboveTheSizeLimitsAreRefused` reaches both size limits.

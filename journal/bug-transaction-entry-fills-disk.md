@@ -11,6 +11,9 @@ in the follower's spill file, and in a table while the transaction is prepared.
 
 **Cost.** A follower needs up to four times the size of a load free, instead of twice.
 
-**What remains.** An evicted transaction loses its reservation until its next write, and the repetition of its writes has no limit. Neither was reproduced.
+**A second cause.** An evicted transaction lost its reservation, which was the connection's. A model that tested the fix committed 12 transactions of 30 MB on one
+shard, and a worker exited. An evicted transaction now reserves twice its entry by itself.
+
+**What remains,** by reading. A follower's free space is compared with one transaction at a time, so a follower with much less space than its leader can still fill.
 
 **Test.** `tests/cluster/test_transaction_space.py`.

@@ -67,6 +67,12 @@ Status CheckProcessMemory(int64_t growth_bytes) {
   return check != nullptr ? check(growth_bytes) : Status();
 }
 
+Status CheckRowsInTransit(size_t size_bytes) {
+  constexpr size_t kMinCheckedBytes = 64 << 10;
+  return size_bytes < kMinCheckedBytes ? Status()
+                                       : CheckProcessMemory(static_cast<int64_t>(size_bytes));
+}
+
 int64_t GetStatementMemoryBytes() { return total_reserved_bytes; }
 
 bool IsStatementMemoryScarce() { return total_reserved_bytes > process_limits.node_bytes / 2; }

@@ -35,6 +35,8 @@ int64_t GetNodeMemoryLimitBytes();
 // its cgroup or its rlimits allow. This also covers memory that nothing is charged for. It makes
 // system calls.
 Status CheckProcessMemory(int64_t growth_bytes);
+// CheckProcessMemory for rows in transit between nodes. Few rows always pass.
+Status CheckRowsInTransit(size_t size_bytes);
 // What all accounts use beyond their first MiB, plus each NodeMemoryCharge.
 int64_t GetStatementMemoryBytes();
 // Whether that is over half of the node's limit, so that whatever can spill should do so.

@@ -3,23 +3,82 @@
 #include <algorithm>
 #include <string>
 
+#include "rpc/schema_steps.h"
+
 namespace kintsugi::metadata {
 namespace {
 
-// Removes the last definition of the trigger `name` before `drop_version`.
-void RemoveTriggerDefinition(const std::string& name, uint64_t drop_version,
-                             SchemaHistory& history) {
+using rpc::SchemaStep;
+
+// Whether `step` creates or alters the object that the later step `drop` drops.
+bool IsUndoneBy(const SchemaStep& step, const SchemaStep& drop) {
+  const auto is_dropped = [&drop](SchemaStep::Kind kind, std::string_view name) {
+    return drop.kind() == kind && drop.name() == name;
+  };
+  const auto is_owner_dropped = [&] {
+    return drop.kind() == SchemaStep::DROP_TABLE && drop.name() == rpc::GetOwningTableName(step);
+  };
+  switch (step.kind()) {
+    case SchemaStep::CREATE_TRIGGER:
+      return is_dropped(SchemaStep::DROP_TRIGGER, step.name()) || is_owner_dropped();
+    case SchemaStep::CREATE_INDEX:
+    case SchemaStep::PUBLISH_INDEX:
+      return is_dropped(SchemaStep::DROP_INDEX, step.name()) || is_owner_dropped();
+    case SchemaStep::DECLARE_HIDDEN_INDEX:
+      return is_dropped(SchemaStep::DROP_HIDDEN_INDEX, step.name());
+    case SchemaStep::CREATE_TABLE:
+    case SchemaStep::ADD_COLUMN:
+    case SchemaStep::RENAME_TABLE:
+    case SchemaStep::COPY_ROWS:
+    case SchemaStep::DROP_REBUILT_TABLE:
+      return is_dropped(SchemaStep::DROP_TABLE, step.name());
+    default:
+      return false;
+  }
+}
+
+bool HasStep(const rpc::SchemaChange& change, SchemaStep::Kind kind, const std::string& name) {
+  return std::ranges::any_of(change.steps(), [&](const SchemaStep& step) {
+    return step.kind() == kind && step.name() == name;
+  });
+}
+
+// Removes the steps that `drop` undoes, back to the creation of its object. The drop stays for the
+// shards that have the object, and does nothing on the others.
+void RemoveDefinition(const SchemaStep& drop, uint64_t drop_version, SchemaHistory& history) {
+  const auto is_undone = [&drop](const SchemaStep& step) { return IsUndoneBy(step, drop); };
   for (uint64_t version = drop_version - 1; version > 0; --version) {
-    const auto& steps = history[version - 1]->steps();
-    const auto found = std::find_if(steps.begin(), steps.end(), [&](const rpc::SchemaStep& step) {
-      return step.kind() == rpc::SchemaStep::CREATE_TRIGGER && step.name() == name;
-    });
-    if (found == steps.end()) continue;
-    auto change = std::make_shared<rpc::SchemaChange>(*history[version - 1]);
-    change->mutable_steps()->DeleteSubrange(static_cast<int>(found - steps.begin()), 1);
+    const rpc::SchemaChange& original = *history[version - 1];
+    if (std::ranges::none_of(original.steps(), is_undone)) continue;
+    // A rebuild renames the table, and creates it again.
+    const bool is_creation = drop.kind() != SchemaStep::DROP_TABLE ||
+                             (HasStep(original, SchemaStep::CREATE_TABLE, drop.name()) &&
+                              !HasStep(original, SchemaStep::RENAME_TABLE, drop.name()));
+    auto change = std::make_shared<rpc::SchemaChange>(original);
+    rpc::SchemaSteps& steps = *change->mutable_steps();
+    steps.erase(std::remove_if(steps.begin(), steps.end(), is_undone), steps.end());
     change->set_min_final_version(std::max(change->min_final_version(), drop_version));
     history[version - 1] = std::move(change);
-    return;
+    if (is_creation) return;
+  }
+}
+
+void RemoveDroppedDefinitions(uint64_t version, SchemaHistory& history) {
+  const rpc::SchemaChange& change = *history[version - 1];
+  for (const SchemaStep& step : change.steps()) {
+    switch (step.kind()) {
+      case SchemaStep::DROP_TABLE:
+        // A staged table is dropped only if it exists, and lives on if it was renamed.
+        if (HasStep(change, SchemaStep::RENAME_TABLE, step.name())) break;
+        [[fallthrough]];
+      case SchemaStep::DROP_INDEX:
+      case SchemaStep::DROP_HIDDEN_INDEX:
+      case SchemaStep::DROP_TRIGGER:
+        RemoveDefinition(step, version, history);
+        break;
+      default:
+        break;
+    }
   }
 }
 
@@ -28,12 +87,20 @@ void RemoveTriggerDefinition(const std::string& name, uint64_t drop_version,
 void AppendToHistory(rpc::SchemaChange change, SchemaHistory& history) {
   history.push_back(std::make_shared<const rpc::SchemaChange>(std::move(change)));
   if (history.size() <= kUncompactedVersionCount) return;
-  const uint64_t version = history.size() - kUncompactedVersionCount;
-  for (const rpc::SchemaStep& step : history[version - 1]->steps()) {
-    if (step.kind() == rpc::SchemaStep::DROP_TRIGGER) {
-      RemoveTriggerDefinition(step.name(), version, history);
+  RemoveDroppedDefinitions(history.size() - kUncompactedVersionCount, history);
+}
+
+size_t MeasureLiveDefinitions(SchemaHistory history) {
+  for (size_t age = std::min(history.size(), kUncompactedVersionCount); age > 0; --age) {
+    RemoveDroppedDefinitions(history.size() + 1 - age, history);
+  }
+  size_t size_bytes = 0;
+  for (const auto& change : history) {
+    for (const SchemaStep& step : change->steps()) {
+      if (!step.sql().starts_with("DROP ")) size_bytes += step.sql().size();
     }
   }
+  return size_bytes;
 }
 
 }  // namespace kintsugi::metadata

@@ -13,8 +13,11 @@ using SchemaHistory = std::vector<std::shared_ptr<const rpc::SchemaChange>>;
 // A shard can be migrated to each of the last this many versions.
 inline constexpr size_t kUncompactedVersionCount = 16;
 
-// Appends `change`, and removes the definitions of the triggers that were dropped
-// kUncompactedVersionCount versions earlier. Those are most of a history's size.
+// Appends `change`, and removes the definitions of the tables, indexes and triggers that were
+// dropped kUncompactedVersionCount versions earlier.
 void AppendToHistory(rpc::SchemaChange change, SchemaHistory& history);
+
+// Returns the bytes of the definitions that stay in `history` until more objects are dropped.
+size_t MeasureLiveDefinitions(SchemaHistory history);
 
 }  // namespace kintsugi::metadata

@@ -10,6 +10,15 @@ namespace {
 // Reads may evict a short transaction as soon as its writes are repeated, but not a long one.
 constexpr int kMaxColdRepeatCount = 3;
 
+void ReserveEntrySpace(Transaction& transaction, const std::shared_ptr<storage::PagePool>& pool) {
+  const replication::PooledStatements* tail = transaction.writes.tail();
+  if (tail == nullptr || transaction.has_ended) return;
+  transaction.reservation_pool = pool;
+  transaction.entry_reservation = std::make_unique<storage::DiskReservation>(pool->disk_budget());
+  // For the log, and for the table of a prepared transaction.
+  transaction.entry_reservation->Resize(2 * static_cast<int64_t>(tail->bytes.size_bytes()));
+}
+
 }  // namespace
 
 storage::Database* ConnectionScheduler::Acquire(const std::shared_ptr<Transaction>& transaction,
@@ -93,6 +102,7 @@ bool ConnectionScheduler::Evict() {
     Revert();
     return false;
   }
+  ReserveEntrySpace(*resident_, store_.pool());
   const bool is_long = std::exchange(resident_, nullptr)->is_long;
   if (!is_long && !has_blocking_undo_) {
     const storage::NonBlockingScope scope;
@@ -170,6 +180,7 @@ bool ConnectionScheduler::CheckStatus(const Status& status) {
 }
 
 void ConnectionScheduler::Revert() {
+  if (resident_) ReserveEntrySpace(*resident_, store_.pool());
   resident_ = nullptr;
   store_.FreezeLastCommit(/*hidden_lsn=*/0);
   store_.Revert();

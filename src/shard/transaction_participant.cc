@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/memory_account.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "replication/replay.h"
@@ -9,7 +10,8 @@
 namespace kintsugi::shard {
 namespace {
 
-constexpr uint64_t kMaxTransactionBytes = 900 << 20;
+// Writes spill to the disk, but a little of each stays in memory.
+constexpr uint64_t kMemoryCheckIntervalBytes = 16 << 20;
 // Repeating more writes than this after each eviction would hold other writers too long.
 const ShrinkableLimit<size_t> kLockEscalationWriteCount("transaction.lock_escalation_write_count",
                                                         5000, 3);
@@ -113,11 +115,11 @@ std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request
 
 Status TransactionParticipant::AddWrite(Transaction& transaction, storage::LoggedWrite write,
                                         uint64_t request_bytes) {
-  request_bytes += transaction.GetLastWriteEnd().request_bytes;
-  if (request_bytes > kMaxTransactionBytes) {
-    return MakeError(sqlstate::kProgramLimitExceeded,
-                     "the transaction exceeds the limit of {} MiB on shard {}",
-                     kMaxTransactionBytes >> 20, store_.shard_id());
+  if (request_bytes != 0) transaction.entry_reservation = nullptr;
+  const uint64_t earlier_bytes = transaction.GetLastWriteEnd().request_bytes;
+  request_bytes += earlier_bytes;
+  if (request_bytes / kMemoryCheckIntervalBytes != earlier_bytes / kMemoryCheckIntervalBytes) {
+    RETURN_IF_ERROR(CheckProcessMemory(0));
   }
   RETURN_IF_ERROR(transaction.writes.AddWrite(std::move(write), store_.pool()));
   transaction.write_ends.push_back({transaction.writes.size(), request_bytes});

@@ -34,6 +34,10 @@ struct Transaction {
   int32_t process_id = 0;  // See rpc::Request.
   // The statements of the WRITEs that succeeded. PREPARE moves them into the shard's state.
   StatementList writes;
+  // Disk space for the log entry, from an eviction until the next write. Otherwise the connection
+  // reserves it. The pool owns the budget.
+  std::shared_ptr<storage::PagePool> reservation_pool;
+  std::unique_ptr<storage::DiskReservation> entry_reservation;
   std::vector<WriteEnd> write_ends;  // One for each of those WRITEs.
   bool is_long = false;            // Undoing or repeating `writes` is too slow for the event loop.
   bool needs_undo = false;         // One of its writes has failed without undo information.

@@ -1,10 +1,8 @@
 """Dumps that must load, with the layout of their source."""
 
 import pytest
-from psycopg import errors
 
 from harness import POSTGRES_BINARIES, run_command
-from open_bugs import expect_fixed, mark_open_bug
 
 
 def copy_database(source_url, target):
@@ -48,9 +46,9 @@ def test_copy_of_a_large_shard_loads(start_cluster):
     cluster.query("CREATE TABLE events (body text)")
     with cluster.connect() as connection, connection.cursor() as cursor:
         with cursor.copy("COPY events FROM STDIN") as copy:
-            for _ in range(540):
+            for _ in range(910):
                 copy.write(b"x" * (1 << 20) + b"\n")
-    assert cluster.query_value("SELECT count(*) FROM events") == 540
+    assert cluster.query_value("SELECT count(*) FROM events") == 910
 
 
 def test_dump_of_a_row_that_a_function_built_loads(start_cluster):
@@ -60,18 +58,3 @@ def test_dump_of_a_row_that_a_function_built_loads(start_cluster):
                  "FROM generate_series(85000000, 85000000) n")
     copy_database(source.url, target)
     assert target.query("SELECT length(content) FROM photos") == [(85_000_000,)]
-
-
-@mark_open_bug("dump-of-large-shard-does-not-load", is_strict=True)
-def test_copy_above_a_leaders_transaction_limit_loads(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=1, racks=1, cache_size_bytes=64 << 20)
-    cluster.query("CREATE TABLE events (body text)")
-    try:
-        with cluster.connect() as connection:
-            with connection.cursor().copy("COPY events FROM STDIN") as copy:
-                for _ in range(910):
-                    copy.write(b"x" * (1 << 20) + b"\n")
-    except errors.ProgramLimitExceeded as error:
-        assert cluster.query_value("SELECT count(*) FROM events") == 0
-        assert cluster.list_placement_faults() == []
-        expect_fixed(False, error)

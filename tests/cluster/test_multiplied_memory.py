@@ -157,13 +157,42 @@ def test_a_worker_forgets_dropped_triggers(cluster, connect):
             connection.execute("ALTER TABLE notes DROP CONSTRAINT notes_body_check")
 
 
-def test_a_full_schema_history_still_allows_drops(cluster):
+def test_dropped_indexes_leave_the_schema_history(cluster):
+    cluster.query("CREATE TABLE notes (body text); INSERT INTO notes VALUES ('a')")
+    for _ in range(12):
+        cluster.query(f"CREATE INDEX large ON notes (body) WHERE body <> {LARGE_CONSTANT}")
+        cluster.query("DROP INDEX large")
+
+
+def test_a_drop_makes_room_in_a_full_schema_history(cluster):
+    conversion = f"ALTER TABLE notes ALTER body TYPE text USING nullif(body, {LARGE_CONSTANT})"
     cluster.query("CREATE TABLE notes (body text); INSERT INTO notes VALUES ('a')")
     with assert_refused(errors.ProgramLimitExceeded, "history of schema changes"):
         for _ in range(12):
-            cluster.query(f"CREATE INDEX large ON notes (body) WHERE body <> {LARGE_CONSTANT}")
-            cluster.query("DROP INDEX large")
+            cluster.query(conversion)
     cluster.query("CREATE ROLE readers; DROP TABLE notes")
+    cluster.query("CREATE TABLE notes (body text); INSERT INTO notes VALUES ('a')")
+    cluster.query(conversion)
+
+
+def test_shards_at_every_version_migrate_through_a_compacted_history(cluster):
+    create_table(cluster, "items", shard_count=64)
+    cluster.query("CREATE TABLE moved (id int PRIMARY KEY); INSERT INTO moved VALUES (1), (2)")
+    create_table(cluster, "parts", colocated_table="items")
+    statements = ["SELECT create_distributed_table('moved', 'id', colocate_with => 'items')",
+                  "ALTER TABLE parts ADD FOREIGN KEY (id) REFERENCES items"]
+    for index in range(6):
+        statements += ["INSERT INTO parts VALUES (0, 'a')", "CREATE INDEX texts ON parts (content)",
+                       f"ALTER TABLE parts ADD number{index} int DEFAULT 1",
+                       "ALTER TABLE parts ALTER content TYPE text USING upper(content)",
+                       "DROP INDEX texts", "TRUNCATE parts"]
+    for row_id, statement in enumerate(statements):
+        cluster.query(statement)
+        cluster.query("INSERT INTO items VALUES (%s)", [row_id])
+    cluster.restart("worker-1")
+    cluster.query("INSERT INTO parts SELECT id FROM items")
+    assert cluster.query_value("SELECT sum(number0 * number5) FROM parts") == len(statements)
+    assert cluster.query("SELECT id FROM moved ORDER BY 1") == [(1,), (2,)]
 
 
 def test_reference_rows_are_limited_by_the_memory_of_the_node(cluster, connect):
@@ -205,3 +234,12 @@ def test_a_node_near_its_resource_limit_refuses_to_grow(cluster, connect):
         connection.close()
     connection = connect()
     wait_until(lambda: try_execute(connection, "CREATE SEQUENCE numbers"), 30)
+
+
+def test_wide_rows_of_many_shards_arrive_a_few_at_a_time(cluster):
+    create_table(cluster, "items", shard_count=256)
+    cluster.query("INSERT INTO items SELECT generate_series(1, 1000), 'x'")
+    with assert_growth_below(cluster, "coordinator-1", 80 * MIB):
+        with cluster.connect() as connection:
+            rows = connection.cursor().stream("SELECT repeat(content, 500000) FROM items")
+            assert sum(len(content) for content, in rows) == 1000 * 500_000

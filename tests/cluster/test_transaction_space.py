@@ -1,5 +1,6 @@
 """A transaction's log entry counts against the free space, however few pages it changes."""
 
+import contextlib
 import os
 
 import pytest
@@ -32,3 +33,22 @@ def test_overwrites_of_one_row_stop_before_the_disk_is_full(
         with pytest.raises(errors.DiskFull, match="min_free_disk_bytes"):
             overwrite_row(connection, 60 * MIB)
         assert cluster.query("SELECT md5(content) FROM items") == expected_rows
+
+
+def test_the_open_transactions_of_one_shard_share_the_free_space(
+        start_cluster, restart_on_volume):  # noqa: F811
+    cluster = start_pair(start_cluster, min_free_disk_bytes=16 * MIB)
+    restart_on_volume(cluster, WORKERS, volume_bytes=VOLUME_BYTES)
+    create_table(cluster, "items", shard_count=1)
+    cluster.query("INSERT INTO items SELECT generate_series(0, 19), ''")
+    with assert_no_failover(cluster), contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(cluster.connect()) for _ in range(20)]
+        with pytest.raises(errors.DiskFull, match="min_free_disk_bytes"):
+            for row_id, connection in enumerate(connections):
+                connection.execute("BEGIN")
+                for _ in range(4 * MIB // VALUE_BYTES):
+                    connection.execute("UPDATE items SET content = %s WHERE id = %s",
+                                       [os.urandom(VALUE_BYTES // 2).hex(), row_id])
+        for connection in connections:
+            connection.execute("COMMIT")
+        assert cluster.query_value("SELECT count(*) FROM items WHERE content <> ''") == row_id > 0

@@ -20,6 +20,9 @@ constexpr size_t kMaxSmallWriteBytes = 64 << 10;
 // More than kMaxFanOutConcurrency requests are in flight only if their responses should fit in
 // this.
 constexpr size_t kMaxExpectedResponseBytes = 4 << 20;
+// The responses in flight should fit in this share of the node's memory limit.
+constexpr int64_t kResponseMemoryDivisor = 16;
+constexpr size_t kAssumedResponseBytes = 256 << 10;
 
 // A write of at most this many shards is locked one shard after another once it has met a conflict.
 const ShrinkableLimit<size_t> kMaxSequentialShardCount("fan_out.max_sequential_shard_count", 64, 1);
@@ -111,6 +114,8 @@ Task<Status> FanOut::RunStatement(rpc::Operation operation) {
       continue;
     }
     const size_t index = FindTarget(call->request().shard_id());
+    if (call->response().rows().size() > kAssumedResponseBytes)
+      rpc::Response().Swap(&call->response());
     group.Release(*call);
     if (status.ok() && HasMoreInput(index)) {
       status = co_await StartCall(group, index, operation, true, statement_.lock_timeout_ms);
@@ -341,9 +346,15 @@ Result<size_t> FanOut::ReserveRequests(NodeMemoryCharge& charge) const {
 // more, about one is larger than all of them.
 size_t FanOut::GetResponseConcurrency() const {
   if (sink_ == nullptr) return SIZE_MAX;
-  return std::max(kMaxFanOutConcurrency,
-                  std::min({response_count_, kMaxExpectedResponseBytes / (1 + max_response_bytes_),
-                            GetBatchingConcurrency(client_.GetNodeCount())}));
+  const auto max_bytes = static_cast<size_t>(GetNodeMemoryLimitBytes() / kResponseMemoryDivisor);
+  // Small responses arrive first, so the window opens only gradually.
+  const size_t fitting_count = std::min(max_bytes / kAssumedResponseBytes + response_count_,
+                                        max_bytes / (1 + max_response_bytes_));
+  const size_t useful_count =
+      std::max(kMaxFanOutConcurrency,
+               std::min({response_count_, kMaxExpectedResponseBytes / (1 + max_response_bytes_),
+                         GetBatchingConcurrency(client_.GetNodeCount())}));
+  return std::clamp<size_t>(fitting_count, 1, useful_count);
 }
 
 }  // namespace kintsugi::coordinator

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/memory_account.h"
+#include "metadata/schema_history.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -68,12 +69,7 @@ int64_t EstimateWorkerBytes(const catalog::Catalog& catalog,
 int64_t MeasureHistoryBytes(const metadata::Snapshot& snapshot) {
   size_t size_bytes = 0;
   snapshot.groups.Visit([&](const metadata::Group& group) {
-    for (const auto& change : *group.schema_history) {
-      for (const rpc::SchemaStep& step : change->steps()) {
-        // The history forgets a trigger soon after it is dropped.
-        if (step.kind() != rpc::SchemaStep::CREATE_TRIGGER) size_bytes += step.ByteSizeLong();
-      }
-    }
+    size_bytes += metadata::MeasureLiveDefinitions(*group.schema_history);
   });
   return static_cast<int64_t>(size_bytes);
 }

@@ -45,6 +45,7 @@ class StatementLimits {
   void Detach(const std::string& rows);
   // While SQLite compiles, even its small allocations may fail. Later, a rollback needs them.
   void set_is_compiling(bool is_compiling) { is_compiling_ = is_compiling; }
+  bool is_enforced() const { return is_enforced_; }
   bool is_compiling() const { return is_compiling_; }
   // The size of the resolved changes so far, which will be logged.
   void set_resolved_bytes(uint64_t size_bytes) {

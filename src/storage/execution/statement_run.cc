@@ -145,6 +145,10 @@ void StatementRun::Deactivate() {
   random_state_ = connection_.context().random_state;
   Vfs& vfs = connection_.vfs();
   if (vfs.has_missing_page()) missing_page_number_ = vfs.TakeMissingPageNumber();
+  if (result_->ok() && !is_writing_ && limits_.is_enforced()) {
+    const Status status = CheckRowsInTransit(result_->rows.size());
+    if (!status.ok()) Fail(ExecuteOutcome::kUserError, status);
+  }
   if (!result_->ok() || !result_->has_more_rows) prepared_.Release();
   limits_.Detach(result_->rows);
   meter_.Detach();

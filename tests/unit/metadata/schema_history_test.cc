@@ -53,5 +53,28 @@ TEST(SchemaHistoryTest, RemovesTheDefinitionOfALongDroppedTrigger) {
   EXPECT_EQ(history[1]->min_final_version(), 0);
 }
 
+TEST(SchemaHistoryTest, RemovesADroppedTableButNotARenamedOne) {
+  SchemaHistory history;
+  const auto append = [&history](const std::vector<std::string>& statements) {
+    AppendToHistory(ConvertStatements(statements), history);
+  };
+  append({"CREATE TABLE t1 (c1)", "CREATE INDEX i1 ON t1 (c1)", "CREATE TABLE staged1 (c1)"});
+  append({"ALTER TABLE staged1 RENAME TO t12", "DROP TABLE IF EXISTS staged1"});
+  append({"ALTER TABLE t1 RENAME TO t1_old", "CREATE TABLE t1 (c1)",
+          "INSERT INTO t1 SELECT c1 FROM t1_old", "DROP TABLE t1_old",
+          "CREATE INDEX i2 ON t12 (c1)"});
+  append({"DROP TABLE t1", "CREATE TABLE t1 (c1)"});
+  const size_t live_bytes = MeasureLiveDefinitions(history);
+  for (size_t count = 0; count < kUncompactedVersionCount; ++count) append({});
+
+  EXPECT_THAT(DescribeSteps(*history[0]), ElementsAre("CREATE_TABLE staged1"));
+  EXPECT_EQ(history[1]->steps_size(), 2);
+  EXPECT_THAT(DescribeSteps(*history[2]), ElementsAre("CREATE_INDEX i2"));
+  EXPECT_EQ(history[3]->steps_size(), 2);
+  EXPECT_EQ(history[0]->min_final_version(), 4);
+  EXPECT_EQ(history[2]->min_final_version(), 4);
+  EXPECT_EQ(MeasureLiveDefinitions(history), live_bytes);
+}
+
 }  // namespace
 }  // namespace kintsugi::metadata

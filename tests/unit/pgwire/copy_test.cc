@@ -57,6 +57,18 @@ std::string WriteValues(CopyFormat format, const std::vector<Value>& values) {
   return data;
 }
 
+TEST(CopyTest, RowsAboveTheSizeLimitsAreRefused) {
+  const std::string unfinished_row(kMaxCopyRowBytes + 1, 'x');
+  const Status text_status = ReadValues(CopyFormat::kText, unfinished_row, SIZE_MAX).status();
+  ASSERT_TRUE(text_status.HasCode(sqlstate::kProgramLimitExceeded));
+  EXPECT_TRUE(text_status.error().message.starts_with("COPY row exceeds"));
+
+  const std::string row = "1\t" + unfinished_row.substr(0, (size_t{512} << 20) + 1);
+  const Status value_status = ReadValues(CopyFormat::kText, row, SIZE_MAX).status();
+  ASSERT_TRUE(value_status.HasCode(sqlstate::kProgramLimitExceeded));
+  EXPECT_TRUE(value_status.error().message.starts_with("the values of a COPY row"));
+}
+
 TEST(CopyTest, WrittenRowsAreReadBackInChunksOfAnySize) {
   std::vector<Value> values = {Value::Null(), Value::Null()};
   for (const char* text : {"", "plain", "a,b\tc", "\"", "\r\n", "\\.", "\\N", "\u20ac\\"}) {
