@@ -1,4 +1,4 @@
-# A large reference write on a slow link deposes the primary (open)
+# A large reference write on a slow link deposes the primary
 
 **Found by:** a model that checked histories under faults independently.
 
@@ -16,11 +16,11 @@ The timer resends commands only after a later renewal has been applied. A new pr
 all leases ended, and every statement of the cluster stopped for 15 to 42 s, instead of 0.3 s. A partial frame now counts only until three quarters of
 `session_lease_ms`, less 1.2 s, have passed since the last applied entry. That is 1.05 s by default, and leaves time for an election.
 
-**Cost.** A slow primary is replaced that much later.
+**Second fix.** Renewals are log entries, and still waited behind the large one. A session now sends a command of 128 KiB or more as fragments of 32 KiB, which the state machine
+joins. The number in flight doubles in each round trip until that grows by 100 ms, so renewals pass between them. With only the primary's link at 4 Mbit/s and a write of 10 MB,
+the primary stayed, and the other coordinators' longest gap was 0.5 s (one run).
 
-**Still open.** Renewals are log entries, and wait behind the large one. A longer transfer therefore still deposes the primary, ends its session
-and gives the write `40001`. A fix needs commands that are split over several entries, which was not tried.
-The finder also saw followers deactivated after a large reference write on a slow link from the primary to a worker. That was not diagnosed, and has no test.
+**Cost.** A large command takes several commits. The same coordinator's later commands, such as a sequence reservation, wait behind it. A transfer that outlasts
+`request_timeout_ms` gets `08007`, as that one did. The pace is that of the majority, so a slower coordinator can still lose its lease.
 
-**Test.** `tests/cluster/test_slow_links.py`, and `RaftTest.PartlyReceivedMessageDoesNotDeposeLeader`.
-`test_transfer_that_exceeds_the_lease_keeps_the_sessions` is expected to fail.
+**Test.** `tests/cluster/test_slow_links.py`, and `RaftTest.PartlyReceivedMessageDoesNotDeposeLeader`. A slow link to a worker is [another bug](bug-reference-transfer-deactivates-followers.md).

@@ -23,7 +23,9 @@ and a worker that waits for metadata answers pings. Nothing made a primary's rol
 **Cost.** A broken link between a worker and the primary now leaves its led shards on one placement until they are repaired.
 The scripts' statements waited 3.5 s and 5.6 s.
 
-**Not changed.** A leader that only some coordinators cannot reach stays; their statements get 40001 after `request_timeout_ms`.
+**Only some coordinators.** At first such a leader stayed, and their statements failed after `request_timeout_ms`. After the stall timeout, the primary now has it
+swap roles with each follower that all coordinators reach. That keeps both copies, and one isolated coordinator moves nothing.
+`test_leader_that_one_coordinator_cannot_reach_becomes_the_follower` got 08007 without it.
 
 **Test.** `tests/cluster/test_stalled_nodes.py`: `test_leader_that_loses_the_primary_is_replaced`,
 `test_leader_that_no_coordinator_reaches_is_replaced`, `test_wait_for_the_schema_on_a_sole_placement_times_out` and

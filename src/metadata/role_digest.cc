@@ -1,5 +1,9 @@
 #include "metadata/role_digest.h"
 
+#include <map>
+#include <string>
+#include <utility>
+
 #include "storage/base/checksum.h"
 
 namespace kintsugi::metadata {
@@ -15,10 +19,23 @@ RoleDigest ComputeRoleDigest(const catalog::CatalogData& catalog) {
 
 RoleDigest FindStoredRoleDigest(const consensus::PersistentState& state) {
   RoleDigest roles;
+  // By session id and sequence, because the log also has the copies that were sent again.
+  std::map<std::pair<uint32_t, uint64_t>, std::string> fragments;
   for (const consensus::Entry& entry : state.entries) {
     CommandBatch batch;
     if (!batch.ParseFromString(entry.data())) break;
-    for (const Command& command : batch.commands()) {
+    for (Command& command : *batch.mutable_commands()) {
+      if (command.has_fragment()) {
+        fragments[{command.session_id(), command.sequence()}] = command.fragment().data();
+        std::string bytes;
+        bool is_complete = true;
+        for (uint64_t count = command.fragment().total_count(); count > 0; --count) {
+          const auto found = fragments.find({command.session_id(), command.sequence() + 1 - count});
+          is_complete &= found != fragments.end();
+          if (is_complete) bytes += found->second;
+        }
+        if (!is_complete || !command.ParseFromString(bytes)) continue;
+      }
       const SchemaChange& change = command.schema_change();
       // A change of an earlier version fails.
       if (!change.has_catalog() || change.expected_catalog_version() < roles.catalog_version()) {

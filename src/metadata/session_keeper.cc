@@ -56,19 +56,29 @@ void SessionKeeper::Submit(Command command, ResultHandler on_result) {
     return;
   }
   if (pending_commands_.empty()) progress_at_us_ = loop_.GetMonotonicTimeUs();
-  command.set_sequence(++last_sequence_);
-  pending_bytes_ += size_bytes;
-  pending_commands_.push_back({std::move(command), size_bytes, std::move(on_result)});
+  fragment_window_.ResetIfIdle(loop_.GetMonotonicTimeUs());
+  for (Command& part : SplitCommand(std::move(command))) {
+    part.set_sequence(++last_sequence_);
+    const size_t part_bytes = sizeof(PendingCommand) + part.ByteSizeLong();
+    pending_bytes_ += part_bytes;
+    pending_commands_.push_back({std::move(part), part_bytes});
+  }
+  pending_commands_.back().on_result = std::move(on_result);
   SendCommands();
 }
 
 void SessionKeeper::SendCommands() {
-  if (sent_count_ == pending_commands_.size()) return;
   CommandBatch batch;
-  while (sent_count_ < pending_commands_.size()) {
-    *batch.add_commands() = pending_commands_[sent_count_++].command;
+  for (; sent_count_ < pending_commands_.size(); ++sent_count_) {
+    PendingCommand& pending = pending_commands_[sent_count_];
+    if (pending.command.has_fragment()) {
+      if (sent_fragment_count_ >= fragment_window_.size()) break;
+      ++sent_fragment_count_;
+    }
+    pending.sent_at_us = loop_.GetMonotonicTimeUs();
+    *batch.add_commands() = pending.command;
   }
-  forward_(std::move(batch));
+  if (!batch.commands().empty()) forward_(std::move(batch));
 }
 
 void SessionKeeper::SendRenewal() {
@@ -156,7 +166,7 @@ void SessionKeeper::Tick() {
 void SessionKeeper::Resend() {
   if (!pending_commands_.empty()) KINTSUGI_PROBE("metadata.commands_resent");
   progress_at_us_ = loop_.GetMonotonicTimeUs();
-  sent_count_ = 0;
+  sent_count_ = sent_fragment_count_ = 0;
   SendCommands();
   SendRenewal();
 }
@@ -165,8 +175,15 @@ void SessionKeeper::FinishOldestCommand(Result<CommandResult> result) {
   PendingCommand pending = std::move(pending_commands_.front());
   pending_commands_.pop_front();
   pending_bytes_ -= pending.size_bytes;
-  --sent_count_;
   progress_at_us_ = loop_.GetMonotonicTimeUs();
+  // An unsent command ends with the session, or by its copy from before Resend().
+  if (sent_count_ != 0) {
+    --sent_count_;
+    if (pending.command.has_fragment()) {
+      --sent_fragment_count_;
+      fragment_window_.RecordRoundTrip(pending.sent_at_us, progress_at_us_);
+    }
+  }
   if (pending.on_result) pending.on_result(std::move(result));
 }
 
@@ -192,6 +209,7 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
     if (session_id_ == 0) LOG_INFO("session opened", "session_id", session.id);
     session_id_ = session.id;
     skip_through(session.last_sequence);
+    SendCommands();
     if (!is_closed_) {
       lease_expiry_us_ =
           session.renewal_sent_at_us + config_.session_lease_ms * kLeaseUsPerConfiguredMs;

@@ -6,6 +6,7 @@
 #include "common/config.h"
 #include "io/event_loop.h"
 #include "metadata/admin_password.h"
+#include "metadata/command_fragments.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
@@ -48,6 +49,7 @@ class SessionKeeper {
     Command command;
     size_t size_bytes = 0;
     ResultHandler on_result;
+    int64_t sent_at_us = 0;
   };
 
   void SendRenewal();
@@ -73,7 +75,9 @@ class SessionKeeper {
   uint64_t last_sequence_ = 0;
   std::deque<PendingCommand> pending_commands_;  // Consecutive sequences.
   size_t pending_bytes_ = 0;
-  size_t sent_count_ = 0;  // A prefix of pending_commands_.
+  size_t sent_count_ = 0;           // A prefix of pending_commands_.
+  size_t sent_fragment_count_ = 0;  // In that prefix.
+  FragmentWindow fragment_window_;
   int64_t progress_at_us_ = 0;
 };
 

@@ -166,6 +166,8 @@ struct Session {
   uint64_t last_sequence = 0;
   int64_t lease_ms = 0;  // The holder's session_lease_ms, or 0 if version 0.4 opened the session.
   uint32_t fencing_count = 0;  // Of its commands with `raises_fencing_token`.
+  // Of the command whose last CommandFragment is not applied yet.
+  std::vector<std::shared_ptr<const std::string>> fragments;
 };
 
 struct SequenceCounter {

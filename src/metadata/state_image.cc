@@ -153,9 +153,14 @@ void Encode(const Session& session, image::Session& output) {
   output.set_last_sequence(session.last_sequence);
   output.set_lease_ms(session.lease_ms);
   output.set_fencing_count(session.fencing_count);
+  for (const auto& fragment : session.fragments) output.add_fragments(*fragment);
 }
 
 Session Decode(const image::Session& input) {
+  std::vector<std::shared_ptr<const std::string>> fragments;
+  for (const std::string& fragment : input.fragments()) {
+    fragments.push_back(std::make_shared<const std::string>(fragment));
+  }
   return {.id = input.id(),
           .node_id = input.node_id(),
           .nonce = input.nonce(),
@@ -163,7 +168,8 @@ Session Decode(const image::Session& input) {
           .renewal_sent_at_us = input.renewal_sent_at_us(),
           .last_sequence = input.last_sequence(),
           .lease_ms = input.lease_ms(),
-          .fencing_count = input.fencing_count()};
+          .fencing_count = input.fencing_count(),
+          .fragments = std::move(fragments)};
 }
 
 void Encode(const SequenceCounter& counter, image::SequenceCounter& output) {

@@ -2,6 +2,7 @@
 #include "metadata/state_machine.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "metadata/history.h"
 
@@ -20,7 +21,20 @@ catalog::CatalogPtr ReplaceAdminPassword(const catalog::Catalog& catalog,
 
 bool MayChangeContent(const Command& command) {
   return command.has_schema_change() || command.has_sequence_reset() ||
-         command.session_renewal().sets_admin_password();
+         command.session_renewal().sets_admin_password() || command.fragment().total_count() != 0;
+}
+
+// Returns the command that `fragment` completes, if any.
+std::optional<Command> AddFragment(const CommandFragment& fragment, Session& session) {
+  session.fragments.push_back(std::make_shared<const std::string>(fragment.data()));
+  if (fragment.total_count() == 0) return std::nullopt;
+  KINTSUGI_CHECK(fragment.total_count() == session.fragments.size());
+  std::string bytes;
+  bytes.reserve(session.fragments.size() * session.fragments.front()->size());
+  for (const auto& data : std::exchange(session.fragments, {})) bytes += *data;
+  Command command;
+  KINTSUGI_CHECK(command.ParseFromString(bytes));
+  return command;
 }
 
 }  // namespace
@@ -57,6 +71,7 @@ void StateMachine::Apply(LogIndex index, const CommandBatch& batch) {
 void StateMachine::ApplyCommand(const Command& command) {
   if (IsPrimaryCommand(command)) ++changes_.primary_command_count;
   if (state_.IsOutdated()) return;
+  std::optional<Command> assembled_command;
   if (command.session_id() != 0) {
     auto session = std::find_if(state_.sessions.begin(), state_.sessions.end(),
                                 [&](const Session& s) { return s.id == command.session_id(); });
@@ -65,14 +80,16 @@ void StateMachine::ApplyCommand(const Command& command) {
       return;
     }
     ++session->last_sequence;
+    if (command.has_fragment()) assembled_command = AddFragment(command.fragment(), *session);
   }
+  const Command& effective_command = assembled_command ? *assembled_command : command;
   CommandResult result;
   result.set_index(state_.index);
-  if (Status status = Dispatch(command, result); !status.ok()) {
+  if (Status status = Dispatch(effective_command, result); !status.ok()) {
     result.set_sqlstate(status.error().sqlstate);
     result.set_message(status.error().message);
   } else {
-    state_.commit_time_us = std::max(state_.commit_time_us, command.commit_time_us());
+    state_.commit_time_us = std::max(state_.commit_time_us, effective_command.commit_time_us());
   }
   if (command.session_id() != 0) {
     changes_.results.push_back({command.session_id(), command.sequence(), std::move(result)});
@@ -101,6 +118,7 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
         if (session.id == command.session_id()) ++session.fencing_count;
       }
       return {};
+    case Command::kFragment:
     case Command::kBarrier:
       return {};
     case Command::kEviction:

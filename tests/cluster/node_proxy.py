@@ -12,7 +12,8 @@ from pathlib import Path
 class NodeProxy:
     """Restarts the worker so that it advertises the proxy. A connection belongs to the node whose
     name is in its first message. Connections of `blocked_names` stall, as in a partition.
-    `bytes_per_second` limits what each connection of the named nodes sends to the worker.
+    `bytes_per_second` limits what each connection of the named nodes sends to the worker, and
+    `reply_bytes_per_second` what it receives.
     With `is_advertised=False` nothing is restarted, and only nodes that are given `address` use
     the proxy."""
 
@@ -21,6 +22,7 @@ class NodeProxy:
         host, port = config["listen_address"].rsplit(":", 1)
         self.blocked_names = set()
         self.bytes_per_second = {}
+        self.reply_bytes_per_second = {}
         self._generation = 0
         self._clients = []
         self._target = (host, int(port))
@@ -71,5 +73,7 @@ class NodeProxy:
                            and not self._closed.wait(0.02)):
                         pass
                     (server if source is client else client).sendall(data)
-                    if source is client and client_name in self.bytes_per_second:
-                        time.sleep(len(data) / self.bytes_per_second[client_name])
+                    rates = (self.bytes_per_second if source is client
+                             else self.reply_bytes_per_second)
+                    if rate := rates.get(client_name):
+                        time.sleep(len(data) / rate)

@@ -1,15 +1,14 @@
-"""A large metadata entry on slow links between coordinators is not taken for silence, while
-the leases allow that."""
+"""A large change of the metadata on slow links between coordinators ends no term and no lease."""
 
 import contextlib
+import time
 
-import psycopg
 import pytest
 
 from background_session import open_sessions
 from harness import wait_until
 from node_proxy import NodeProxy
-from open_bugs import OpenBugError, mark_open_bug
+from open_bugs import expect_fixed, mark_open_bug
 from slow_calls import get_listen_address
 
 ROW_COUNT = 20
@@ -48,7 +47,7 @@ def write_under_advisory_lock(connection):
 
 @pytest.mark.parametrize("is_forwarded", [False, True])
 def test_slow_reference_write_keeps_the_primary_and_sessions(start_cluster, is_forwarded):
-    cluster = start_cluster(coordinators=3, workers=2, racks=2, session_lease_ms=20_000)
+    cluster = start_cluster(coordinators=3, workers=2, racks=2)
     cluster.query(CREATE_TABLE)
     with limit_coordinator_links(cluster):
         primary = cluster.get_primary_name()
@@ -65,7 +64,6 @@ def test_a_primary_with_a_slow_link_does_not_stop_the_other_coordinators(start_c
     with limit_coordinator_links(cluster) as rates:
         primary = cluster.get_primary_name()
         follower = min(set(rates) - {primary})
-        other_rows = [[(name,)] for name in rates if name != primary]
         rates.clear()
         rates[primary] = BYTES_PER_SECOND  # The transfer would take 75 s.
         with open_sessions(cluster, 1, primary) as [writer], \
@@ -73,20 +71,57 @@ def test_a_primary_with_a_slow_link_does_not_stop_the_other_coordinators(start_c
             writer.start_statement(f"INSERT INTO notes SELECT repeat('x', {ROW_SIZE_BYTES}) || i "
                                    f"FROM generate_series(1, {15 * ROW_COUNT}) i")
             try:
-                wait_until(lambda: other.execute("SELECT node_name FROM kintsugi.nodes WHERE "
-                                                 "is_primary") in other_rows,
-                           description="another primary")
-                assert other.execute("SELECT nextval('note_ids')") == [(1,)]
+                # The holder of an advisory lock is disconnected as soon as its lease ends.
+                other.execute("SELECT pg_advisory_lock(1)")
+                for value in range(1, 13):
+                    time.sleep(0.5)
+                    assert other.execute("SELECT nextval('note_ids')") == [(value,)]
             finally:
                 cluster.kill(primary)
 
 
-@mark_open_bug("large-reference-write-deposes-primary")
-def test_transfer_that_exceeds_the_lease_keeps_the_sessions(start_cluster):
-    cluster = start_cluster(coordinators=3, workers=2, racks=2)
+def test_a_large_reference_write_continues_under_a_new_primary(start_cluster):
+    cluster = start_cluster(coordinators=3, workers=2, racks=2, session_lease_ms=20_000)
     cluster.query(CREATE_TABLE)
-    with limit_coordinator_links(cluster), cluster.connect() as connection:
-        try:
+    with limit_coordinator_links(cluster) as rates:
+        primary = cluster.get_primary_name()
+        with open_sessions(cluster, 1, min(set(rates) - {primary})) as [writer]:
+            write = writer.start_statement(
+                "INSERT INTO notes SELECT repeat(i::text, 50000) FROM generate_series(10, 99) i")
+            time.sleep(1)
+            cluster.terminate(primary)
+            rates.clear()
+            cluster.start_node(primary)
+            assert write.result(60) == "INSERT 0 90"
+        assert cluster.query("SELECT count(DISTINCT body) FROM notes WHERE body = "
+                             "repeat(left(body, 2), 50000)", coordinator=primary) == [(90,)]
+
+
+def count_deactivations(cluster):
+    return cluster.get_metrics("coordinator-1")["kintsugi_placements_deactivated_total"]
+
+
+@mark_open_bug("reference-transfer-deactivates-followers")
+def test_a_slow_reference_transfer_to_a_worker_deactivates_no_follower(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    with contextlib.closing(NodeProxy(cluster, "coordinator-1", is_advertised=False)) as proxy:
+        cluster.terminate("worker-2")
+        cluster.start_node("worker-2", coordinators=f"coordinator-1={proxy.address}")
+        cluster.wait_for_redundancy()
+        cluster.query(CREATE_TABLE)
+        initial_count = count_deactivations(cluster)
+        proxy.reply_bytes_per_second["worker-2"] = BYTES_PER_SECOND
+        with cluster.connect() as connection:
             write_under_advisory_lock(connection)
-        except psycopg.OperationalError as error:
-            raise OpenBugError(f"the lock holder lost its session: {error}") from error
+        cluster.query("CREATE TABLE items (k int); "
+                      "SELECT create_distributed_table('items', 'k', shard_count => 8)")
+        # A busy machine extends the leader's timeout of 1.5 s up to tenfold.
+        proxy.reply_bytes_per_second["worker-2"] //= 4
+        with open_sessions(cluster, 4) as writers:
+            writes = [writer.start_statement(f"INSERT INTO items VALUES ({key})")
+                      for key, writer in enumerate(writers)]
+            wait_until(lambda: writes[0].done() or count_deactivations(cluster) > initial_count)
+            proxy.reply_bytes_per_second.clear()
+            assert {write.result(60) for write in writes} == {"INSERT 0 1"}
+        expect_fixed(count_deactivations(cluster) == initial_count,
+                     "a follower was deactivated before it had received its new shard")

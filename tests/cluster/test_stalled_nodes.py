@@ -103,6 +103,16 @@ def test_leader_that_no_coordinator_reaches_is_replaced(start_cluster):
     run_update(cluster)
 
 
+def test_leader_that_one_coordinator_cannot_reach_becomes_the_follower(start_cluster):
+    cluster = start_cluster(workers=2, racks=2, balance_leaders=False)
+    proxies = {name: NodeProxy(cluster, name) for name in cluster.get_node_names("worker")}
+    cluster.wait_for_redundancy()
+    _, leader, _ = create_shard(cluster, row_count=1)
+    proxies[leader].blocked_names.add("coordinator-2")
+    run_update(cluster, "coordinator-2")
+    cluster.wait_for_redundancy()
+
+
 def test_slow_upload_of_a_large_request_is_not_taken_for_silence(start_cluster):
     cluster = start_cluster(coordinators=1, workers=1, racks=1)
     proxy = NodeProxy(cluster, "worker-1")

@@ -178,6 +178,18 @@ bool Balancer::ReplaceUnreachableFollower(const Shard& shard) {
   return true;
 }
 
+void Balancer::ReplacePartlyUnreachableLeaders() {
+  for (const NodeId node_id : context_.partly_unreachable_ids) {
+    for (const ShardId id : context_.index.GetShardIds(node_id)) {
+      const Shard& shard = *context_.state().FindShard(id);
+      if (shard.leader.node_id == node_id && IsSettled(shard) &&
+          context_.GetPolicy().CanReceive(context_.state(), shard.follower.node_id, 0)) {
+        RequestSwap(shard);
+      }
+    }
+  }
+}
+
 void Balancer::ProposeSwap(const Shard& shard) {
   Command command;
   command.mutable_swap_request()->set_shard_id(shard.id);
@@ -379,7 +391,8 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   const int64_t now_us = context_.GetTimeUs();
   if (are_repairs_pending) repairing_at_us_ = now_us;
   if (context_.config.balance_leaders) ShedLoad();
-  const bool has_work = has_changes_ || has_postponed_swap_;
+  const bool has_work =
+      has_changes_ || has_postponed_swap_ || !context_.partly_unreachable_ids.empty();
   if (now_us - ran_at_us_ < (has_work ? kRoundIntervalUs : kIdleRoundIntervalUs) ||
       !context_.IsApplied(ticket_)) {
     return;
@@ -392,6 +405,7 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   decided_shard_ids_.clear();
   promotion_counts_.clear();
   RecordAbsentWorkers();
+  ReplacePartlyUnreachableLeaders();
   for (bool swaps_leaders : {false, true}) {
     state.nodes.Visit([&](const Node& node) {
       if (node.membership == DRAINING) MoveAway(node.id, kAnyDifference, swaps_leaders);

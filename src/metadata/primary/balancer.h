@@ -60,6 +60,8 @@ class Balancer {
   // For a leader that must leave: replaces a follower that a coordinator has not reached for too
   // long, and which therefore cannot lead. Returns whether it requested that move.
   bool ReplaceUnreachableFollower(const Shard& shard);
+  // Swaps the leaders that some coordinators cannot reach with followers that all can.
+  void ReplacePartlyUnreachableLeaders();
   void ProposeSwap(const Shard& shard);
   std::vector<NodeId> ListUsableWorkers();
 

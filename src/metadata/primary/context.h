@@ -82,6 +82,9 @@ struct PrimaryContext {
   // See rpc::HealthConfig.
   std::set<NodeId> stalled_ids;
   std::set<NodeId> unreachable_ids;
+  // Workers that some coordinators with a session, but not all, have not reached for a stall
+  // timeout.
+  std::set<NodeId> partly_unreachable_ids;
   ReachabilityTracker reachability;
   std::optional<PlacementPolicy> policy;  // Reset when nodes, suspensions or suspicions change.
   std::vector<int64_t> heard_at_us;       // By node id.

@@ -64,9 +64,8 @@ void ProgressTracker::HandleFaults(NodeId worker_id, rpc::WorkerFaults& faults) 
   faults.set_is_unreachable(worker.was_up && context_.unreachable_ids.contains(worker_id));
 }
 
-bool ProgressTracker::IsSilentToAll(NodeId worker_id) const {
-  const auto& sessions = context_.state().sessions;
-  return !sessions.empty() && std::ranges::all_of(sessions, [&](const Session& session) {
+size_t ProgressTracker::CountSilenceReports(NodeId worker_id) const {
+  return std::ranges::count_if(context_.state().sessions, [&](const Session& session) {
     const auto found = coordinators_.find(session.node_id);
     return found != coordinators_.end() &&
            std::ranges::binary_search(found->second.silent_worker_ids, worker_id);
@@ -79,13 +78,21 @@ ProgressTracker::Outcome ProgressTracker::Update() {
   updated_at_us_ += elapsed_us;
   std::set<NodeId> stalled_ids;
   std::set<NodeId> unreachable_ids;
+  context_.partly_unreachable_ids.clear();
+  const int64_t counted_us = std::min(elapsed_us, kMaxCountedIntervalUs);
   context_.state().nodes.Visit([&](const Node& node) {
     if (node.role != NodeRole::kWorker || node.membership == REMOVED) return;
     Worker& worker = workers_[node.id];
     if (std::exchange(worker.was_up, node.is_up) != node.is_up) worker.unreachable_us = 0;
-    const bool is_reachable = node.is_up && !IsSilentToAll(node.id);
-    worker.unreachable_us =
-        is_reachable ? 0 : worker.unreachable_us + std::min(elapsed_us, kMaxCountedIntervalUs);
+    const size_t report_count = CountSilenceReports(node.id);
+    const bool is_reachable =
+        node.is_up && (report_count == 0 || report_count < context_.state().sessions.size());
+    worker.unreachable_us = is_reachable ? 0 : worker.unreachable_us + counted_us;
+    worker.partly_unreachable_us =
+        is_reachable && report_count != 0 ? worker.partly_unreachable_us + counted_us : 0;
+    if (worker.partly_unreachable_us >= health::GetStallTimeoutUs(context_.config)) {
+      context_.partly_unreachable_ids.insert(node.id);
+    }
     worker.is_disk_stalled &= node.is_up;
     if (worker.is_disk_stalled) stalled_ids.insert(node.id);
     if (worker.unreachable_us < health::GetStallTimeoutUs(context_.config)) return;

@@ -9,11 +9,11 @@
 namespace kintsugi::metadata {
 
 // Finds the nodes that send messages and still make no progress, this primary included. It keeps
-// PrimaryContext::stalled_ids and unreachable_ids current.
+// PrimaryContext::stalled_ids, unreachable_ids and partly_unreachable_ids current.
 class ProgressTracker {
  public:
   struct Outcome {
-    bool is_changed = false;            // One of those two sets.
+    bool is_changed = false;            // One of the first two sets.
     std::vector<NodeId> recovered_ids;  // Workers whose disk no longer stalls.
   };
 
@@ -55,13 +55,15 @@ class ProgressTracker {
     bool was_up = false;
     // For how long it has been down, or else silent to every coordinator.
     int64_t unreachable_us = 0;
+    int64_t partly_unreachable_us = 0;
   };
   struct Redirects {
     int64_t first_at_us = 0;
     int64_t last_at_us = 0;
   };
 
-  bool IsSilentToAll(NodeId worker_id) const;
+  // Returns the number of coordinators with a session to which the worker is silent.
+  size_t CountSilenceReports(NodeId worker_id) const;
 
   PrimaryContext& context_;
   std::map<NodeId, Coordinator> coordinators_;
