@@ -19,3 +19,7 @@ raises `min_base_index`, so that `list` shows the gap and a restore into it gets
 0.4.0. Its first versions passed with 0.4.0, because the archive kept up with 80 and 120 MB. It now hides the directory during the load.
 
 The gap: `test_time_before_a_drop_whose_writes_were_not_archived_is_refused` in `tests/cluster/test_backup_coverage.py`.
+
+**Third fix.** An outage of over 5 minutes still erased writes that the returning workers had. An unavailable shard now ends the wait only if it is distrusted, that is, if its disks
+are lost. The cost: until its workers return or an operator accepts its loss, it holds the restore point back, like a shard that was not dropped.
+Test: `BackupTimingTest.TimeBeforeDropIsRestorableAfterLongOutage`.

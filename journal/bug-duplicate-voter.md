@@ -1,4 +1,4 @@
-# D33: two processes of one voter's name gave two primaries
+# D33: two processes of one voter's name gave two primaries (open)
 
 Found by a model that followed the other testers' leads independently.
 
@@ -20,7 +20,16 @@ Storing the incarnations was rejected: a disk may be old, and a hung one would h
 
 **A regression.** The first rule at first had no exception. A replaced voter that returned without a restart had missed the members' later starts, and made them recover again and again: 2 of about 7,000 random runs made no progress. A voter that had recovered from one peer could likewise lose its vote in the next election. `ReplacedVoterMakesNoMemberRecoverAgain` and `CleanlyRestartedVoterElectsLeaderWithThePeerThatMissedItsStart` show both. Afterwards 28,800 random runs, with three to five members, were safe and made progress.
 
-**What remains.** By reading: the exception admits a forgotten process at a member that never answered it. That needs both other voters to restart beside the older process, and then a change of voters, or a newer process that had recovered without that member.
+**A random test.** `StaysSafeWithTwoProcessesOfOneMember` switches between two processes of one member, beside the other faults. It broke safety in 11 of 9,000 runs. The traces showed four causes:
+
+- A vote for one process reached the other. Messages now name the recipient's incarnation.
+- A node forgot the process that it had answered, because the configuration that adds it had not arrived. It now keeps the incarnation of each recovery request.
+- A member that was recovering again, or had read a list, accepted a process that had not asked it. Only a recovery request now replaces the accepted process.
+- A replaced process confirmed a disk with an old [stop notice](bug-second-voter-restart-stops-cluster.md). A disk that is ahead of the notice now voids it.
+
+**What remains.** The last rule needs the disk to show that the voter has run since. If it was rolled back to that stop, or the run wrote nothing, the voter and the replaced process form a majority.
+Both then have exactly the state of a clean restart while the third voter is down, so the only fix is to give up that restart, and H40 would return. `StopNoticeOfEarlierProcessConfirmsNoRolledBackDisk` expects the failure.
+A durable mark before each start's first answer would close the case without a rollback; it was not tried, because a hung disk would then block the peers' recovery.
 
 **Cost.** One more round trip in a voter's recovery, and two if all restart together.
 

@@ -13,9 +13,11 @@ worker is absent keeps its incarnations ([D43](bug-lost-move-empties-shards.md))
 The first idea was to trust a placement that has not heard of its own removal. But a placement is usually removed because it hears nothing.
 The positions of all workers are better evidence.
 
-**What remains.** With proof of a loss, such a shard waits for the worker or for `accept_data_loss`, because it may have failed over to that worker.
-If no surviving worker heard of any lost entry, a lost failover to the dead worker goes unnoticed. No surviving state differs in that case, and the declaration names that loss.
+**That fix lost data, and was replaced.** If only the dead worker had heard of a lost failover to it, its stale peer took over without the later writes.
+No surviving state differs from the case without a loss, so no rule can both serve the one and refuse the other. Such a shard now waits in both.
+The way out is one call for each dead worker, and no longer one for each shard: `remove_worker` accepts a worker that is down if its shards wait and have another placement.
 
-**Cost.** These shards wait 3 s for the absent worker.
+**Cost.** After a declaration, the shards that list a dead worker wait until it is started or removed. A failover from before the declaration is unaffected.
 
-**Tests.** In `test_metadata_loss.py`: `test_shards_fail_over_from_a_worker_that_is_lost_with_a_voter` and `test_a_lost_failover_does_not_promote_the_removed_placement`.
+**Tests.** In `test_metadata_loss.py`: `test_a_failover_that_only_the_absent_worker_has_heard_of_is_not_undone`, `test_a_lost_failover_does_not_promote_the_removed_placement`, and
+`test_shards_continue_without_a_worker_that_is_lost_with_a_voter`. The last is the finder's case with that call added, and the same checks.

@@ -8,10 +8,14 @@ Found by a model that followed the other testers' leads independently. The cause
 
 **Failed attempts.** The first rule held an empty shard only while two workers were absent, and decided as soon as all known workers had reported. In one run of seven that was before the two that had joined in the lost entries connected, and the shard was served as empty. The second rule waited only for a shard's listed workers. After a lost repair and a lost failover, the only current copy was on an absent, unlisted one, and an older copy was served.
 
-**Cost.** After a proven loss, one absent worker holds every shard until it is started, even empty, or removed. A recovery with current disks does not wait.
+**Cost.** After a proven loss, one absent worker holds every shard until it is started, even empty, or removed. 
 
-**What remains.** A shard continues from an older copy if its only newer ones are on absent workers that joined in the lost entries. No surviving disk names such a worker. Workers would have to store the list of nodes, which was not tried. Waiting for unnamed workers would need a second confirmation from the operator after every proven loss.
+**Workers that no surviving metadata names.** A shard still continued from an older copy if its newer ones were on absent workers that had joined in the lost entries. The history position now counts the workers that have ever joined, and a worker stores it before it copies a shard to one. The difference to the kept count is the number of workers to wait for. `remove_worker` of an unknown name resolves one. Storing names would have needed another file on each worker.
+
+**Distrusted shards** (found by a model that tested the runbook independently). If both listed workers had new disks, the shard counted as decided by the operator. It did not adopt its newest copies, and absent holders deleted them when they returned. It now waits like any other. It adopts only a log with an epoch from the lost entries, since an empty disk makes a stale copy look newer too.
+
+**`accept_data_loss` on a deleted copy** (the same model). The report promised all writes but those of stopped workers, and the shard became empty. A waiting shard now records who has its newest log, and the function refuses an active placement while that worker is up. Its other reports no longer make that promise.
 
 **Tests.** In `test_metadata_loss.py`: `test_a_lost_move_leaves_the_remaining_placement_in_charge`, `test_a_shard_whose_moves_are_all_lost_is_not_served_as_empty`, `test_a_shard_waits_for_the_workers_that_it_may_have_moved_to`, `test_a_shard_waits_for_an_unlisted_worker_that_holds_its_only_current_copy` and `test_workers_that_joined_in_the_lost_entries_bring_their_shards_back`. Also `GenerationTest`.
 
-**Expected to fail.** `test_a_shard_waits_for_an_absent_worker_that_joined_in_the_lost_entries`.
+For the last three: `test_a_shard_waits_for_an_absent_worker_that_joined_in_the_lost_entries`, `test_a_shard_whose_listed_workers_have_new_disks_continues_from_its_newest_copy` and `test_a_loss_is_not_accepted_for_an_active_placement_that_has_moved_away`.

@@ -12,3 +12,6 @@ Found by a model that tested the control plane and the runbook independently.
 
 **Review.** The finder's two scripts stop at a diagnostic print, which expects the word `fatal` in the worker's log. A model that did not write the
 change removed only that print from copies of them, and both then passed.
+
+That print showed a regression: the earlier check had changed the logged message of this exit, which an alert may match. A failed start now logs
+`node stopped by a fatal error` again, like every other fatal exit, and the scripts run unchanged.

@@ -1,4 +1,4 @@
-# D23: expiry deleted rows during `pg_restore`
+# D23: expiry deleted rows during `pg_restore` (open)
 
 **Found by:** a model that tested backups independently.
 
@@ -8,7 +8,11 @@ key.
 **Cause.** The rule waited only for the keys that reference its table directly.
 
 **Fix.** A dump also records how many keys a delete can reach through actions, and the rule waits for those. Dumps of 0.4 lack
-that count and behave as before: remove their `expire_after` and `foreign_key_count` fields, and set the rule after the restore.
+that count, so their rules wait until the restoring session has ended.
+
+**What remains.** A restore of such a dump that is interrupted between two keys, and continued in another session. No rule is right for it: the first part is, byte for byte, the
+whole dump of a database without the last key, whose expiry must start. Both cases are `test_expiry_of_a_legacy_dump_waits_for_its_last_key` in
+`tests/cluster/test_open_recovery_issues.py`, and the interrupted one is expected to fail.
 
 **Attempts and wrong guesses.** Changing the meaning of `foreign_key_count` would have started the rules of old dumps even
 earlier.

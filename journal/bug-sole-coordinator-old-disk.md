@@ -1,4 +1,4 @@
-# D52: a sole coordinator with an old disk reused history
+# D52: a sole coordinator with an old disk reused history (open)
 
 Found by reading, by a model that followed the other testers' leads.
 
@@ -8,7 +8,11 @@ Found by reading, by a model that followed the other testers' leads.
 
 An index alone does not work: session renewals carry the old log past it within seconds. Nor does a term, which the old disk uses again. The command compares the position when it is applied, so a deposed primary raises no false alarm. A worker without an `identity` file reports no position, since it may be another cluster's. A learner with a later log no longer aborts on the conflict.
 
-**What remains.** The old metadata is served until the first node with a later position connects, if none does within that second. A worker hears of entries that do not concern it within 400 ms, and stores their position only with its next write.
+**Second fix.** The old metadata was served after that second if the workers were down. A primary that has seen no live session now opens none until a worker of the cluster has shown its position (`test_restarted_coordinators_serve_nothing_before_a_worker_connects`). So restarted coordinators serve nothing while all workers are down.
+
+**What remains.** The workers that connect may have missed the later entries: they were down, or crashed before they stored the position. If all did, no fix exists. Take a history in which the entries were committed and the disk rolled back, and one in which they were never sent. Every disk and every message is then the same, so a rule that serves in the second serves in the first. Only a second durable copy before each acknowledgment tells them apart, and that is what three coordinators are. If a worker that is still down has the evidence, waiting for all workers would find it, but then one dead worker would stop the whole cluster after each restart of a sole coordinator, which the promise to survive a worker's loss excludes.
+
+**Expected to fail.** `test_an_old_disk_is_not_served_beside_a_worker_that_missed_the_later_entries` in `tests/cluster/test_open_recovery_issues.py`.
 
 **Cost.** A worker syncs its log once for each change of its shards, their schemas or a reference table, and once after a burst of writes. While a worker is down, a coordinator that starts within a second of an election waits for the rest of it.
 

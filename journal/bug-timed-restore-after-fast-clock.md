@@ -1,4 +1,4 @@
-# D50: a timed restore silently lacked up to 5 s after a clock ran ahead
+# D50: a timed restore silently lacked up to 5 s after a clock ran ahead (open)
 
 **Found by:** the project's own documents listed it as a limit; a model that checked histories measured up to 5.8 s.
 
@@ -19,7 +19,9 @@ index alone would include the mistake that the operator wants to undo.
 **Second fix.** A lead that real time overtook before the next report went unseen. A worker now samples its commit time every 20 ms, and reports the highest lead three
 times. Backups of 0.4 have no record of leads, so the restore compares each shard's last entry with the time by which it must have been archived.
 
-**What remains.** That comparison is only as exact as the points and rounds, about a second, and nothing finer was recorded. A worker that dies before its next report takes a short lead with it.
+**Third fix.** A worker that died before its next report took a short lead with it. The coordinators have seen that commit time in the write's response, and now report it too (`LeadOfWorkersThatCrashAtOnceIsReported`).
+
+**What remains.** For a backup of 0.4, the comparison is only as exact as the points and rounds, about a second. No fix exists: a write with a lead of 0.2 s and one that came 0.2 s later left the same files. The same holds if the workers and the coordinators all die within a second of the write. `ShortLeadInALegacyBackupIsReported` expects that failure.
 
 **Cost.** None measured.
 

@@ -30,6 +30,11 @@ std::vector<Leaderships> CountLeaderships(const metadata::Snapshot& snapshot) {
 ShardProgress CombineReports(const metadata::Snapshot& snapshot) {
   ShardProgress progress{.closed_index = snapshot.index + 1,
                          .base_index = snapshot.backup_settings.min_base_index()};
+  for (const metadata::Session& session : snapshot.sessions) {
+    if (const rpc::BackupReport* report = snapshot.observations.backups.Find(session.node_id)) {
+      progress.clock_lead_us = std::max(progress.clock_lead_us, report->clock_lead_us());
+    }
+  }
   const std::vector<Leaderships> workers = CountLeaderships(snapshot);
   for (NodeId node_id = 0; node_id < workers.size(); ++node_id) {
     const Leaderships& worker = workers[node_id];

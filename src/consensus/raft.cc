@@ -29,6 +29,8 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
   log_.Reset(image_);
   for (Entry& entry : state.entries) log_.Append(std::move(entry));
   durable_index_ = written_index_ = last_index();
+  loaded_term_ = term_;
+  loaded_index_ = last_index();
   was_log_empty_ = last_index() == 0;
   FinishRecoveryIfComplete();
 }
@@ -66,6 +68,10 @@ void Raft::Receive(const Message& message, Time now) {
   const bool is_from_leader = message.has_append_request() || message.has_snapshot_chunk();
   if (role_ == Role::kRecovering && !is_from_leader) return;
   if (message.has_vote_request()) return HandleVoteRequest(message);
+  if (!is_from_leader && !message.has_campaign_request() && message.recipient_incarnation() != 0 &&
+      message.recipient_incarnation() != incarnation_) {
+    return;
+  }
   if (message.has_vote_response()) return HandleVoteResponse(message);
 
   if (message.term() < term_) {
@@ -166,6 +172,9 @@ Message Raft::MakeMessage(const PeerId& to) const {
   message.set_to(to);
   message.set_term(term_);
   message.set_incarnation(incarnation_);
+  if (const auto known = peer_incarnations_.find(to); known != peer_incarnations_.end()) {
+    message.set_recipient_incarnation(known->second);
+  }
   return message;
 }
 

@@ -245,9 +245,14 @@ class Raft {
   bool may_create_group_ = options_.may_create_group;
   bool was_log_empty_ = false;  // At the start.
   uint64_t recovery_nonce_;
+  // What the disk held at the start.
+  Term loaded_term_ = 0;
+  Index loaded_index_ = 0;
   // A counter in the high half, and random bits in the low half. See Message.incarnation.
   uint64_t incarnation_ = recovery_nonce_ >> 32;
   std::map<PeerId, uint64_t> peer_incarnations_;
+  // Those of the last recovery requests that this process has answered.
+  std::map<PeerId, uint64_t> announced_incarnations_;
   Time next_recovery_request_at_{};
   Time next_recovery_refresh_at_{};
   Time next_incarnation_notice_at_{};

@@ -104,15 +104,21 @@ bool Raft::HasSameIncarnations(const Message& message) const {
   });
 }
 
-// Only members hear of each other's every start, so what others know may be obsolete.
+// Only members hear of each other's every start, so what others know may be obsolete. But a process
+// that has asked this one may count it as a member, by a configuration that has not arrived yet.
 bool Raft::AdmitSender(const Message& message) {
+  const auto found = announced_incarnations_.find(message.from());
+  const uint64_t announced = found != announced_incarnations_.end() ? found->second : 0;
   const Configuration& newest = GetNewestConfiguration();
-  if (FindMember(newest, options_.id) == nullptr) peer_incarnations_.clear();
-  if (FindMember(newest, message.from()) == nullptr) peer_incarnations_.erase(message.from());
+  if (FindMember(newest, options_.id) == nullptr) peer_incarnations_ = announced_incarnations_;
+  if (FindMember(newest, message.from()) == nullptr) {
+    peer_incarnations_[message.from()] = announced;
+  }
   const uint64_t known = peer_incarnations_[message.from()];
   // A process that has recovered without this one may not have been accepted by the others.
-  const bool is_unannounced = known != 0 && message.incarnation() > known &&
-                              role_ != Role::kRecovering && !message.has_recovery_request();
+  const uint64_t accepted = announced != 0 ? announced : known;
+  const bool is_unannounced = accepted != 0 && message.incarnation() > accepted &&
+                              message.incarnation() >= known && !message.has_recovery_request();
   if (message.incarnation() < known || is_unannounced) {
     outbox_.emplace_back(MakeMessage(message.from()))
         .set_superseding_incarnation(is_unannounced ? message.incarnation() + 1 : known);
@@ -164,6 +170,8 @@ void Raft::Stop() {
 }
 
 bool Raft::HasStateOf(const StopNotice& notice) const {
+  // Another process has run since, and may have accepted a replacement of the notice's holder.
+  if (loaded_term_ > notice.term() || loaded_index_ > notice.last_index()) return false;
   return term_ >= notice.term() && notice.last_index() <= last_index() &&
          (notice.last_index() < log_.base().index ||
           log_.GetTerm(notice.last_index()) == notice.last_term());
@@ -218,6 +226,7 @@ void Raft::RepeatRecovery() {
 }
 
 void Raft::HandleRecoveryRequest(const Message& message) {
+  announced_incarnations_[message.from()] = message.incarnation();
   // The answer includes entries that are not durable here, because the requester may have
   // acknowledged them.
   RecoveryResponse& response =

@@ -7,6 +7,8 @@
 #include <limits>
 
 #include "common/probe.h"
+#include "consensus/generation.h"
+#include "metadata/generation.h"
 #include "metadata/placement.h"
 #include "metadata/replica.h"
 #include "metadata/service.h"
@@ -21,6 +23,7 @@ constexpr int64_t kFirstDrainTimeoutUs = 30 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxDrainTimeoutUs = 1600 * kMicrosecondsPerMillisecond;
 constexpr int kShortAttemptCount = 8;
 constexpr int64_t kNoDeadline = std::numeric_limits<int64_t>::max();
+constexpr int64_t kWorkerRetryIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxWaitUs = 60 * kMicrosecondsPerSecond;
 
 Status MakeLockLostError() {
@@ -336,9 +339,14 @@ Task<Result<SequenceBlock>> Client::ReserveSequenceValues(catalog::ObjectId sequ
   const int64_t deadline_us = loop_.GetMonotonicTimeUs() +
                               service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
   catalog::CatalogPtr catalog = snapshot_->catalog;
+  const bool awaits_workers = snapshot_->AwaitsWorkerPositions();
   Result<CommandResult> result = co_await Propose(command);
   while (result.status().HasCode(sqlstate::kObjectInUse) &&
          loop_.GetMonotonicTimeUs() < deadline_us) {
+    if (awaits_workers || snapshot_->AwaitsWorkerPositions()) {
+      co_await Sleep(loop_, kWorkerRetryIntervalUs);
+      catalog = nullptr;
+    }
     // The end of the pending commit replaces the catalog.
     if (std::exchange(catalog, snapshot_->catalog) == snapshot_->catalog) {
       co_await WaitForChange(deadline_us - loop_.GetMonotonicTimeUs());
@@ -352,8 +360,56 @@ Task<Result<SequenceBlock>> Client::ReserveSequenceValues(catalog::ObjectId sequ
     co_return MakeError(sqlstate::kSerializationFailure, "{}", result.status().error().message);
   }
   CO_RETURN_IF_ERROR(result.status());
-  co_return SequenceBlock{result->value(), result->increment(), result->value_count(),
-                          result->reset_count()};
+  const SequenceBlock block{result->value(), result->increment(), result->value_count(),
+                            result->reset_count()};
+  if (NeedsHistorySync(sequence_id, block)) {
+    CO_RETURN_IF_ERROR(co_await SyncHistory(result->index(), deadline_us));
+    synced_blocks_[sequence_id] = block;
+  }
+  co_return block;
+}
+
+bool Client::NeedsHistorySync(catalog::ObjectId sequence_id, const SequenceBlock& block) const {
+  const catalog::Sequence* sequence = snapshot_->catalog->FindSequence(sequence_id);
+  if (sequence == nullptr || sequence->is_cyclic()) return false;
+  const auto get_last_value = [](const SequenceBlock& values) {
+    return values.first_value + __int128_t{values.increment} * (values.value_count - 1);
+  };
+  const auto synced = synced_blocks_.find(sequence_id);
+  __int128_t safe_value = block.increment > 0 ? std::min<int64_t>(sequence->minimum(), 0)
+                                              : std::max<int64_t>(sequence->maximum(), 0);
+  if (synced != synced_blocks_.end() && synced->second.reset_count == block.reset_count) {
+    safe_value = get_last_value(synced->second);
+  }
+  const __int128_t distance = get_last_value(block) - safe_value;
+  return std::max(distance, -distance) >= kSkippedSequenceValueCount;
+}
+
+// A change of the primary loses the worker's answer, so the request is repeated.
+Task<Status> Client::SyncHistory(LogIndex index, int64_t deadline_us) {
+  LogIndex sync_index = std::numeric_limits<LogIndex>::max();
+  for (int64_t retry_time_us = 0; snapshot_->stored_history_index < sync_index;) {
+    const int64_t now_us = loop_.GetMonotonicTimeUs();
+    if (now_us >= deadline_us) {
+      co_return MakeError(sqlstate::kSerializationFailure,
+                          "no worker has confirmed the reservation of sequence values in time");
+    }
+    if (now_us < retry_time_us) {
+      co_await WaitForChange(retry_time_us - now_us);
+      continue;
+    }
+    retry_time_us = now_us + kWorkerRetryIntervalUs;
+    Command command;
+    command.set_history_sync_id(loop_.GetRandom());
+    const Result<CommandResult> result = co_await Propose(std::move(command));
+    CO_RETURN_IF_ERROR(result.status());
+    sync_index = std::min(sync_index, result->index());
+  }
+  if (consensus::GetGeneration(snapshot_->index) == consensus::GetGeneration(index)) {
+    co_return Status();
+  }
+  co_return MakeError(sqlstate::kSerializationFailure,
+                      "the reservation of sequence values may have been lost with metadata");
 }
 
 Task<Status> Client::SetSequenceValue(catalog::ObjectId sequence_id, int64_t value,
@@ -370,6 +426,10 @@ Task<Status> Client::SetSequenceValue(catalog::ObjectId sequence_id, int64_t val
 void Client::ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint64_t position) {
   SharedState::LoopState& state = shared_state_.loops[loop_index_];
   std::lock_guard lock(state.mutex);
+  if (commit_time_source_ && !snapshot_->backup_settings.directory().empty()) {
+    state.commit_time_offset_us =
+        std::max(state.commit_time_offset_us, commit_time_source_() - loop_.GetMonotonicTimeUs());
+  }
   if (node_id >= state.positions.size()) state.positions.resize(node_id + 1);
   SharedState::SeenPosition& seen = state.positions[node_id];
   if (std::pair(incarnation, position) > std::pair(seen.incarnation, seen.position)) {

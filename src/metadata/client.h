@@ -155,6 +155,11 @@ class Client {
   Task<Result<CommandResult>> Submit(Command command, int64_t deadline_us);
   void ReportApplied();
   void PostReport();
+  // Whether `block` ends beyond what a generation would skip. See kSkippedSequenceValueCount.
+  bool NeedsHistorySync(catalog::ObjectId sequence_id, const SequenceBlock& block) const;
+  // Waits until a worker has stored the position of a new Command.history_sync_id, which
+  // follows the entry at `index`.
+  Task<Status> SyncHistory(LogIndex index, int64_t deadline_us);
   Task<Result<LockHandle>> RequestLocks(LockMode mode, std::vector<TableId> table_ids,
                                         int64_t deadline_us, int32_t process_id);
   Task<Result<LockHandle>> RequestLock(LockRequest request, int64_t deadline_us,
@@ -179,6 +184,7 @@ class Client {
   std::vector<LockId> undrained_lock_ids_;  // On any coordinator, as of the index above.
   std::vector<LockId> acknowledged_lock_ids_;
   std::vector<NodeId> probed_worker_ids_;
+  std::map<catalog::ObjectId, SequenceBlock> synced_blocks_;
 
   Function<int64_t()> commit_time_source_;
   std::vector<Callback> listeners_;

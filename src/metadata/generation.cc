@@ -14,8 +14,6 @@ constexpr uint32_t kSkippedIdCount = 1 << 16;
 constexpr uint32_t kSkippedSessionIdCount = 1 << 14;
 constexpr uint32_t kSkippedSchemaVersionCount = 256;
 constexpr uint32_t kSkippedColumnIdCount = 32;
-// A sequence skips the larger of these, for a loss that no node has seen.
-constexpr int64_t kSkippedSequenceValueCount = 1 << 22;
 constexpr int64_t kSkippedCacheBlockCount = 1 << 10;
 
 void AdvanceCatalog(State& state) {
@@ -59,11 +57,17 @@ int64_t GetLimit(const catalog::Sequence& sequence) {
 }
 
 // A backup, a dump and ALTER SEQUENCE copy only the value, so that moves to the sequence's limit.
-void RequireReset(const catalog::Sequence* sequence, SequenceCounter& counter) {
+void RequireReset(const catalog::Sequence& sequence, SequenceCounter& counter) {
   counter.needs_reset = true;
-  if (sequence == nullptr || sequence->is_cyclic()) return;
-  counter.last_value = GetLimit(*sequence);
+  counter.last_value = GetLimit(sequence);
   counter.is_called = true;
+}
+
+// Whether the generation has skipped values of `counter`, and no statement has set it since.
+bool DependsOnSkip(const State& state, const catalog::Sequence& sequence,
+                   const SequenceCounter& counter) {
+  return !sequence.is_cyclic() && counter.reset_count == consensus::GetGenerationStart(
+                                                             consensus::GetGeneration(state.index));
 }
 
 // Sets `counter.needs_reset` instead if skipping would take over half of the remaining values.
@@ -73,12 +77,13 @@ void SkipSequenceValues(const catalog::Sequence& sequence, SequenceCounter& coun
       kSkippedSequenceValueCount, __int128_t{sequence.cache_size()} * kSkippedCacheBlockCount);
   const __int128_t limit = GetLimit(sequence);
   if (2 * skipped_count > (limit - counter.last_value) / sequence.increment()) {
-    return RequireReset(&sequence, counter);
+    return RequireReset(sequence, counter);
   }
   counter.last_value += static_cast<int64_t>(skipped_count * sequence.increment());
 }
 
 void AdvanceEpoch(Shard& shard, LogIndex index) {
+  if (!shard.is_unconfirmed) shard.last_kept_epoch = shard.epoch;
   shard.epoch = shard.leader_epoch = index;
   shard.repair_id = 0;
   shard.evicted_node_id = 0;
@@ -107,12 +112,32 @@ void MarkConstraintsNotValid(State& state) {
 void MarkEntriesLost(State& state) {
   MarkConstraintsNotValid(state);
   state.loss_recovery.set_has_lost_entries(true);
-  const IdTable<SequenceCounter> counters = state.sequences;
-  counters.Visit([&](const SequenceCounter& counter) {
-    SequenceCounter& edited = state.sequences.Edit(counter.id);
-    RequireReset(state.catalog->FindSequence(counter.id), edited);
-    ++edited.reset_count;
-  });
+}
+
+void MarkSyncLost(State& state) {
+  state.loss_recovery.set_has_lost_sync(true);
+  for (const catalog::Sequence& sequence : state.catalog->data().sequences()) {
+    SequenceCounter& counter = state.sequences.Edit(sequence.id());
+    if (DependsOnSkip(state, sequence, counter)) RequireReset(sequence, counter);
+  }
+}
+
+Status CheckSequenceAfterLoss(const State& state, const catalog::Sequence& sequence,
+                              const SequenceCounter& counter) {
+  const auto make_error = [&](std::string_view code, std::string_view alternative) {
+    return MakeError(code,
+                     "sequence \"{}\" may have returned values in metadata that was lost; "
+                     "{}call setval with the highest value in use",
+                     sequence.name(), alternative);
+  };
+  if (counter.needs_reset) return make_error(sqlstate::kObjectNotInPrerequisiteState, "");
+  if (!state.AwaitsWorkerPositions() || !DependsOnSkip(state, sequence, counter)) return {};
+  for (const NodeId id : state.loss_recovery.unchecked_worker_ids()) {
+    if (state.FindNode(id)->is_up) continue;
+    return make_error(sqlstate::kObjectNotInPrerequisiteState,
+                      fmt::format("start or remove {}, or ", state.GetNodeName(id)));
+  }
+  return make_error(sqlstate::kObjectInUse, "start or remove the workers that joined in it, or ");
 }
 
 State MakeNextGeneration(const State& previous, LogIndex index) {
@@ -142,10 +167,19 @@ State MakeNextGeneration(const State& previous, LogIndex index) {
     }
   });
   LossRecovery& recovery = state.loss_recovery;
-  if (!recovery.is_confirming_shards()) recovery.Clear();
+  if (!recovery.is_confirming_shards() && !previous.AwaitsWorkerPositions()) {
+    recovery.Clear();
+    *recovery.mutable_last_kept_position() = previous.history_position;
+  }
+  recovery.clear_has_lost_sync();
+  recovery.clear_unchecked_worker_ids();
+  state.nodes.Visit([&](const Node& node) {
+    if (node.role != NodeRole::kWorker || node.IsForgotten()) return;
+    recovery.add_unchecked_worker_ids(node.id);
+  });
   recovery.clear_later_node_name();
   recovery.set_is_confirming_shards(true);
-  if (previous.IsOutdated()) MarkEntriesLost(state);
+  if (previous.IsOutdated() || recovery.has_lost_entries()) MarkEntriesLost(state);
   if (!state.backup_settings.directory().empty()) {
     state.backup_settings.set_backup_id(index);
     state.backup_settings.set_started_at_us(state.wall_time_us);

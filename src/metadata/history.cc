@@ -19,8 +19,16 @@ void ExtendHistory(uint64_t segment_id, State& state) {
     segments->push_back(position);
     state.ended_segments = std::move(segments);
   }
+  // An image of version 0.4 lacks the count.
+  if (position.index() == 0) position.set_join_count(CountJoinedWorkers(state));
   position.set_segment_id(segment_id);
   position.set_index(state.index);
+}
+
+uint64_t CountJoinedWorkers(const State& state) {
+  uint64_t count = 0;
+  state.nodes.Visit([&](const Node& node) { count += node.role == NodeRole::kWorker; });
+  return count;
 }
 
 bool IsPositionLost(const State& state, const rpc::HistoryPosition& position) {
@@ -43,10 +51,11 @@ bool IsReportNew(const State& state, const LostPositionReport& report) {
       consensus::GetGeneration(state.index)) {
     return true;
   }
-  if (!recovery.is_confirming_shards()) return false;
+  if (!recovery.is_confirming_shards() && !state.AwaitsWorkerPositions()) return false;
+  const rpc::HistoryPosition& kept = recovery.last_kept_position();
   return !recovery.has_lost_entries() ||
-         (report.is_worker() && state.FindNode(report.node_name()) == nullptr &&
-          std::ranges::count(recovery.unknown_worker_names(), report.node_name()) == 0);
+         (!recovery.has_lost_sync() && report.position().sync_id() != kept.sync_id()) ||
+         report.position().join_count() > kept.join_count() + recovery.lost_join_count();
 }
 
 }  // namespace kintsugi::metadata

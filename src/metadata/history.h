@@ -9,6 +9,9 @@ namespace kintsugi::metadata {
 // Records that the entry at state.index, which belongs to `segment_id`, has been applied.
 void ExtendHistory(uint64_t segment_id, State& state);
 
+// Includes the removed ones. See rpc::HistoryPosition::join_count.
+uint64_t CountJoinedWorkers(const State& state);
+
 // Conclusive only if `state` has every entry that was committed before `position` was reported.
 bool IsPositionLost(const State& state, const rpc::HistoryPosition& position);
 

@@ -98,7 +98,8 @@ void RaftMember::Tick() {
   running_time_us_ += std::min(now_us - std::exchange(ticked_at_us_, now_us), 2 * kTickIntervalUs);
   ConnectToPeers();
   network_.Tick();
-  log_->SetMayCreateGroup(network_.cluster().id() == 0 && running_time_us_ >= kBootstrapDelayUs);
+  log_->SetMayCreateGroup(has_heard_worker_ && network_.cluster().id() == 0 &&
+                          running_time_us_ >= kBootstrapDelayUs);
   log_->Tick();
   const bool is_heartbeat_due = now_us >= next_heartbeat_at_us_;
   if (is_heartbeat_due) {
@@ -148,6 +149,7 @@ void RaftMember::SendHeartbeat() {
   Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_needs_log(config_.role == NodeRole::kCoordinator ||
                           FindMember(log_->raft().configuration(), config_.name) != nullptr);
+  heartbeat.set_has_heard_worker(has_heard_worker_ && network_.cluster().id() == 0);
   *heartbeat.mutable_history_position() = log_->state().history_position;
   for (const std::string& name : waived_names_) {
     if (name == config_.name) continue;
@@ -233,6 +235,7 @@ void RaftMember::HandleMessage(const std::string& from, CoordinatorMessage& mess
   if (message.has_raft()) {
     if (message.raft().from() == from) log_->Receive(message.raft());
   } else if (message.has_heartbeat()) {
+    has_heard_worker_ |= message.heartbeat().has_heard_worker();
     heartbeats_[from] = {message.heartbeat(), loop_.GetMonotonicTimeUs()};
     if (!log_->raft().IsReadyLeader()) return;
     LostPositionReport report;

@@ -36,6 +36,9 @@ class RaftMember {
   void Stop(Callback done);
   // Recovery, here and on the peers, does not wait for that node until it sends a message.
   void WaiveMember(const std::string& name) { waived_names_.insert(name); }
+  // A cluster is created only after this call. A worker of an existing one brings that cluster's
+  // id.
+  void NoteWorkerConnection() { has_heard_worker_ = true; }
   // Undoes one call of WaiveMember.
   void WithdrawWaiver(const std::string& name);
 
@@ -73,6 +76,7 @@ class RaftMember {
   Heartbeat sent_heartbeat_;
   std::map<std::string, PeerHeartbeat> heartbeats_;
 
+  bool has_heard_worker_ = false;
   bool is_outdated_state_logged_ = false;
   int64_t ticked_at_us_ = 0;
   int64_t running_time_us_ = 0;  // Since Start(), without stalls, in which no peer can be heard.

@@ -12,6 +12,8 @@ namespace kintsugi::metadata {
 namespace {
 
 constexpr size_t kMaxWaitingWorkerCount = 4096;
+// A lead must be reported until the archivers have written a point.
+constexpr int64_t kClockLeadRetentionUs = 1500 * kMicrosecondsPerMillisecond;
 constexpr int64_t kShutdownTimeoutUs = 1500 * kMicrosecondsPerMillisecond;
 
 bool AreEqual(const AppliedReport& left, const AppliedReport& right) {
@@ -71,6 +73,7 @@ Status Replica::Start(const rpc::Credentials& credentials) {
 
 void Replica::Tick(bool is_heartbeat_due) {
   session_->Tick();
+  has_seen_live_session_ |= session_->session_id() != 0;
   health_->Tick(is_heartbeat_due);
   for (Command& renewal : std::exchange(batched_renewals_, {})) log_->Append(std::move(renewal));
   if (primary_ != nullptr) primary_->Tick();
@@ -125,6 +128,10 @@ NodeId Replica::FindCoordinatorId(const std::string& name) const {
   return found != coordinator_ids_.end() ? found->second : NodeId();
 }
 
+bool Replica::MayHaveOldDisks() const {
+  return !has_seen_live_session_ && primary_ != nullptr && primary_->AwaitsFirstWorker();
+}
+
 void Replica::AppendForwardedCommands(const std::string& from, CommandBatch& batch) {
   const bool is_from_voter = IsVoter(log_->raft().configuration(), from);
   const bool accepts_renewals =
@@ -133,8 +140,9 @@ void Replica::AppendForwardedCommands(const std::string& from, CommandBatch& bat
     if (IsPrimaryCommand(command) || log_->IsBacklogged()) continue;
     const bool opens_session =
         command.has_session_renewal() && command.session_renewal().session_id() == 0;
-    if (opens_session &&
-        (primary_ == nullptr || !primary_->MayOpenSessions() || log_->state().IsOutdated())) {
+    has_seen_live_session_ |= command.session_renewal().session_id() != 0;
+    if (opens_session && (primary_ == nullptr || !primary_->MayOpenSessions() ||
+                          MayHaveOldDisks() || log_->state().IsOutdated())) {
       continue;
     }
     if (command.has_session_renewal() && !accepts_renewals) continue;
@@ -192,6 +200,7 @@ bool Replica::IsBecomingPrimary() const {
 
 void Replica::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
   channel->ResumeReading();
+  member_->NoteWorkerConnection();
   if (primary_ != nullptr) return primary_->AcceptWorker(std::move(channel));
   channel->Start({[](std::string_view, std::string_view) {}, [](const Status&) {}});
   if (IsBecomingPrimary()) {
@@ -245,8 +254,15 @@ void Replica::ReportApplied(bool is_forced) {
   std::vector<NodeId> reachable_ids = shared_state_.publication.probed_worker_ids;
   std::set<NodeId> silent_ids;
   std::set<NodeId> answering_ids;
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  if (now_us >= commit_time_offset_expiry_us_) commit_time_offset_us_ = 0;
   for (SharedState::LoopState& loop : shared_state_.loops) {
     std::lock_guard lock(loop.mutex);
+    if (const int64_t offset_us = std::exchange(loop.commit_time_offset_us, 0);
+        offset_us > commit_time_offset_us_) {
+      commit_time_offset_us_ = offset_us;
+      commit_time_offset_expiry_us_ = now_us + kClockLeadRetentionUs;
+    }
     silent_ids.insert(loop.silent_worker_ids.begin(), loop.silent_worker_ids.end());
     answering_ids.insert(loop.reachable_worker_ids.begin(), loop.reachable_worker_ids.end());
     report.set_applied_index(std::min(report.applied_index(), loop.applied_index));
@@ -262,6 +278,7 @@ void Replica::ReportApplied(bool is_forced) {
   if (!is_forced && AreEqual(report, sent_report_)) return;
   sent_report_ = report;
   report.set_control_applied_index(snapshot_->index);
+  report.set_commit_time_us(commit_time_offset_us_ + now_us);
   CoordinatorMessage message;
   *message.mutable_applied_report() = std::move(report);
   SendTo(log_->raft().leader_id(), std::move(message));
@@ -336,6 +353,10 @@ std::string Replica::DescribeUnavailability() const {
         "lost_coordinator = \"{}\"",
         snapshot_->loss_recovery.later_node_name(), config_.name);
   }
+  if (MayHaveOldDisks()) {
+    return "all coordinators have restarted, and no worker has confirmed that their metadata is "
+           "current; start a worker, with an empty data_directory if all disks are gone";
+  }
   const consensus::Raft& raft = log_->raft();
   const uint64_t cluster_id = member_->network().cluster().id();
   if (raft.IsAwaitingLog() && cluster_id != 0) {
@@ -343,6 +364,9 @@ std::string Replica::DescribeUnavailability() const {
         "its data_directory is empty, and it waits for a node that has the metadata of cluster "
         "{:016x}; to create a new cluster instead, stop all nodes and empty their data_directory",
         cluster_id);
+  }
+  if (raft.IsAwaitingLog() && raft.ListAwaitedPeers().empty()) {
+    return "its data_directory is empty, and it creates a cluster once an empty worker connects";
   }
   const Node* node = snapshot_->FindNode(session_->node_id());
   if (node != nullptr && node->is_up && session_->session_id() == 0 && !raft.leader_id().empty()) {

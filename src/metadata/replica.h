@@ -43,6 +43,8 @@ class Replica {
   void IndexCoordinators();
   void AcceptWorker(std::unique_ptr<rpc::Channel> channel);
   bool IsBecomingPrimary() const;
+  // Whether this is the primary, and no node has shown that the voters' disks are current.
+  bool MayHaveOldDisks() const;
   // Also delivers to this coordinator.
   void SendTo(const std::string& to, CoordinatorMessage message);
   void AnswerPositionQuery(const std::string& from, PositionQuery query);
@@ -75,6 +77,9 @@ class Replica {
 
   std::pair<consensus::Term, std::string> known_leader_;
   SnapshotPtr snapshot_;
+  int64_t commit_time_offset_us_ = 0;  // The highest recent one of any SQL loop.
+  int64_t commit_time_offset_expiry_us_ = 0;
+  bool has_seen_live_session_ = false;
   bool are_observations_changed_ = false;
   AppliedReport sent_report_;
   AppliedReport cluster_report_;

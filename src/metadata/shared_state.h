@@ -39,6 +39,9 @@ struct SharedState {
     std::vector<NodeId> reachable_worker_ids;
     std::vector<NodeId> silent_worker_ids;
     std::vector<SeenPosition> positions;  // By node id.
+    // The highest difference of a received commit time and the monotonic time, since the last
+    // report.
+    int64_t commit_time_offset_us = 0;
     std::atomic<bool> is_refresh_posted = false;
   };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -89,6 +90,10 @@ struct Shard {
       false;  // It is distrusted until its leader has carried out the restore order.
   // From the start of a generation until the workers have reported who holds the newest log.
   bool is_unconfirmed = false;
+  // Meanwhile: the worker with the newest log if that is not an active one's, and the last epoch
+  // before the generation.
+  NodeId newest_copy_node_id = 0;
+  Epoch last_kept_epoch = 0;
 };
 
 // A co-location group. Its shards have consecutive ids and split the hash space evenly.
@@ -236,6 +241,15 @@ struct Snapshot {
 
   // See LossRecovery.later_node_name.
   bool IsOutdated() const { return !loss_recovery.later_node_name().empty(); }
+  // The workers that joined in lost entries, and are neither back nor removed.
+  uint64_t CountUnknownWorkers() const {
+    const uint64_t count = loss_recovery.lost_join_count();
+    return count - std::min(count, loss_recovery.resolved_join_count());
+  }
+  // Whether a worker may yet show what this generation has lost.
+  bool AwaitsWorkerPositions() const {
+    return !loss_recovery.unchecked_worker_ids().empty() || CountUnknownWorkers() != 0;
+  }
 
   // Whether a granted lock of `mode` includes the table.
   bool IsTableLocked(TableId table_id, LockMode mode) const;
@@ -295,6 +309,8 @@ struct Snapshot {
 
   rpc::HistoryPosition history_position;  // Of the last entry that has a segment id.
   LossRecovery loss_recovery;
+  // A worker's disk has a position at or after this index. An image does not keep it.
+  LogIndex stored_history_index = 0;
 
   Observations observations;
   // From Raft's configuration. During a change, both the old and the new voters.

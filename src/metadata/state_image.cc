@@ -57,6 +57,8 @@ void Encode(const Shard& shard, image::Shard& output) {
   output.set_is_distrusted(shard.is_distrusted);
   output.set_is_restoring(shard.is_restoring);
   output.set_is_unconfirmed(shard.is_unconfirmed);
+  output.set_newest_copy_node_id(shard.newest_copy_node_id);
+  output.set_last_kept_epoch(shard.last_kept_epoch);
   for (NodeId id : shard.former_node_ids) {
     if (id != 0) output.add_former_node_ids(id);
   }
@@ -76,7 +78,9 @@ Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) 
               .is_swap_requested = input.is_swap_requested(),
               .is_distrusted = input.is_distrusted(),
               .is_restoring = input.is_restoring(),
-              .is_unconfirmed = input.is_unconfirmed()};
+              .is_unconfirmed = input.is_unconfirmed(),
+              .newest_copy_node_id = input.newest_copy_node_id(),
+              .last_kept_epoch = input.last_kept_epoch()};
   std::copy_n(input.former_node_ids().begin(),
               std::min<size_t>(input.former_node_ids_size(), shard.former_node_ids.size()),
               shard.former_node_ids.begin());

@@ -171,6 +171,16 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
                            Stage::kCutoverGranted);
     case Command::kSwapRequest:
       return RequestSwap(command.swap_request());
+    case Command::kHistorySyncId:
+      state_.history_position.set_sync_id(command.history_sync_id());
+      return {};
+    case Command::kStoredHistoryIndex:
+      state_.stored_history_index =
+          std::max(state_.stored_history_index, command.stored_history_index());
+      return {};
+    case Command::kRemovesUnknownWorker:
+      ResolveLostJoin();
+      return {};
     case Command::kLostPosition:
       return ApplyLostPosition(command.lost_position());
     case Command::kShardConfirmations:

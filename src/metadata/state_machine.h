@@ -131,6 +131,8 @@ class StateMachine {
 
   // state_recovery.cc
   Status ApplyLostPosition(const LostPositionReport& report);
+  void MarkWorkerChecked(NodeId id);
+  void ResolveLostJoin();
   Status ConfirmShards(const ShardConfirmations& confirmations);
   void ConfirmShard(const ShardConfirmation& confirmation);
 

@@ -1,4 +1,6 @@
 // Evidence of lost entries, and the confirmation of shards at the start of a generation.
+#include <algorithm>
+
 #include "consensus/generation.h"
 #include "metadata/generation.h"
 #include "metadata/history.h"
@@ -12,8 +14,12 @@ Status StateMachine::ApplyLostPosition(const LostPositionReport& report) {
   if (consensus::GetGeneration(report.position().index()) <
       consensus::GetGeneration(state_.index)) {
     if (!recovery.has_lost_entries()) MarkEntriesLost(state_);
-    if (report.is_worker() && state_.FindNode(report.node_name()) == nullptr) {
-      recovery.add_unknown_worker_names(report.node_name());
+    const rpc::HistoryPosition& kept = recovery.last_kept_position();
+    if (!recovery.has_lost_sync() && report.position().sync_id() != kept.sync_id()) {
+      MarkSyncLost(state_);
+    }
+    if (report.position().join_count() > kept.join_count() + recovery.lost_join_count()) {
+      recovery.set_lost_join_count(report.position().join_count() - kept.join_count());
     }
     return {};
   }
@@ -24,6 +30,16 @@ Status StateMachine::ApplyLostPosition(const LostPositionReport& report) {
     RETURN_IF_ERROR(ExpireSession(expiry));
   }
   return {};
+}
+
+void StateMachine::MarkWorkerChecked(NodeId id) {
+  auto& ids = *state_.loss_recovery.mutable_unchecked_worker_ids();
+  ids.erase(std::remove(ids.begin(), ids.end(), id), ids.end());
+}
+
+void StateMachine::ResolveLostJoin() {
+  if (state_.CountUnknownWorkers() == 0) return;
+  state_.loss_recovery.set_resolved_join_count(state_.loss_recovery.resolved_join_count() + 1);
 }
 
 Status StateMachine::ConfirmShards(const ShardConfirmations& confirmations) {
@@ -49,7 +65,10 @@ void StateMachine::ConfirmShard(const ShardConfirmation& confirmation) {
   } else if (confirmation.outcome() == ShardConfirmation::ADOPT) {
     leader = {confirmation.holder_node_ids(0), confirmation.holder_incarnation()};
     follower = {};
+    EditShard(id).is_distrusted = false;
   }
+  const bool has_newer_copy = confirmation.outcome() == ShardConfirmation::WAIT;
+  EditShard(id).newest_copy_node_id = has_newer_copy ? confirmation.holder_node_ids(0) : 0;
   if (confirmation.outcome() != ShardConfirmation::WAIT) {
     // The epoch of a restore identifies its order.
     if (!state_.FindShard(id)->is_distrusted) {

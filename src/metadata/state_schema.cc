@@ -4,6 +4,7 @@
 #include "catalog/sequence_values.h"
 #include "consensus/generation.h"
 #include "metadata/client.h"
+#include "metadata/generation.h"
 #include "metadata/legacy_schema.h"
 #include "metadata/row_checks.h"
 #include "metadata/schema_history.h"
@@ -234,12 +235,7 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
                      sequence->name());
   }
   SequenceCounter& counter = state_.sequences.Edit(sequence->id());
-  if (counter.needs_reset) {
-    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                     "sequence \"{}\" may have returned values in metadata that was lost; "
-                     "call setval with the highest value in use",
-                     sequence->name());
-  }
+  RETURN_IF_ERROR(CheckSequenceAfterLoss(state_, *sequence, counter));
   const __int128_t increment = sequence->increment();
   if (reservation.skips_values_before_range()) {
     const int64_t start = increment > 0 ? sequence->minimum() : sequence->maximum();

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "metadata/history.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
@@ -136,7 +137,11 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
   node.disk_id = registration.disk_id();
   node.process_id = registration.process_id();
   node.durable_position = registration.durable_position();
-  if (is_new) return {};
+  if (is_new) {
+    state_.history_position.set_join_count(CountJoinedWorkers(state_));
+    if (IsPositionLost(state_, registration.history_position())) ResolveLostJoin();
+    return {};
+  }
 
   AbandonRepairsOfNode(node.id, node.name + " restarted");
   if (is_disk_replaced && KINTSUGI_SAFETY_RULE("distrust_replaced_disk")) {
@@ -151,12 +156,12 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
 }
 
 void StateMachine::DistrustPlacements(NodeId node_id, const std::string& reason) {
-  KINTSUGI_PROBE("metadata.distrusted_worker");
   std::vector<Shard> shards;
   state_.shards.Visit([&](const Shard& shard) {
     if (shard.IsActiveOn(node_id)) shards.push_back(shard);
   });
   for (const Shard& shard : shards) {
+    KINTSUGI_PROBE("metadata.distrusted_worker");
     Placement peer = shard.leader.node_id == node_id ? shard.follower : shard.leader;
     // It was about to compare logs. For a sole placement, 0 would mean an accepted loss of data.
     if (peer.incarnation == 0) peer.incarnation = UINT64_MAX;
@@ -201,6 +206,7 @@ Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {
       state_.nodes.Edit(event.node_id()).durable_position = event.durable_position();
     }
     if (event.has_is_up()) EditNode(event.node_id()).is_up = event.is_up();
+    if (event.is_up()) MarkWorkerChecked(event.node_id());
     if (event.has_is_stopping()) EditNode(event.node_id()).is_stopping = event.is_stopping();
   } else if (KINTSUGI_SAFETY_RULE("void_proposals_by_incarnation")) {
     return {};
@@ -287,13 +293,19 @@ Status StateMachine::ChangeMembership(const MembershipChange& change) {
   const std::string name = node->name;
   if (node->role == NodeRole::kWorker && change.membership() == REMOVED) {
     size_t active_count = 0;
-    state_.shards.Visit([&](const Shard& shard) { active_count += shard.IsActiveOn(node->id); });
+    state_.shards.Visit([&](const Shard& shard) {
+      // An unconfirmed shard waits for the worker instead of failing over.
+      const bool is_waiting = shard.is_unconfirmed && shard.GetActiveCount() == 2 && !node->is_up;
+      active_count += shard.IsActiveOn(node->id) && !is_waiting;
+    });
     if (active_count > 0) {
       return MakeError(sqlstate::kObjectInUse, "{} still has {} active placements", name,
                        active_count);
     }
+    DistrustPlacements(change.node_id(), name + " was removed");
     AbandonRepairsOfNode(change.node_id(), name + " was removed");
     ForgetFormerPlacements(change.node_id());
+    MarkWorkerChecked(change.node_id());
     EditNode(change.node_id()).is_up = false;
   }
   if (change.membership() == MEMBER)

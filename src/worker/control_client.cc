@@ -62,6 +62,9 @@ void ControlClient::Connect() {
       range && history_position_.index() == 0 && has_identity_) {
     history_position_.set_segment_id(range->last_epoch);
     history_position_.set_index(range->last_lsn);
+    const auto events = host_.log().GetRange(kHistoryEventsShardId).value_or(storage::LogRange());
+    history_position_.set_join_count(events.last_lsn);
+    history_position_.set_sync_id(events.last_epoch);
   }
   *registration.mutable_history_position() = history_position_;
   message.set_durable_position(registration.durable_position());
@@ -168,11 +171,27 @@ void ControlClient::RecordHistoryPosition(const rpc::PrimaryMessage& update) {
   storage::StatementLog& log = host_.log();
   const bool has_changes = !update.shards().empty() || !update.removed_shard_ids().empty() ||
                            !update.schema_changes().empty() || !update.reference_changes().empty();
-  if ((has_changes || log.GetLastSequence() != history_sequence_) &&
+  const storage::LogRange events =
+      log.GetRange(kHistoryEventsShardId).value_or(storage::LogRange());
+  const bool has_new_sync = events.last_epoch != history_position_.sync_id();
+  const bool has_new_events = has_new_sync || events.last_lsn != history_position_.join_count();
+  if ((has_changes || has_new_events || log.GetLastSequence() != history_sequence_) &&
       log.GetRange(kHistoryShardId).value_or(storage::LogRange()).last_lsn !=
           history_position_.index()) {
     history_sequence_ =
         log.Reset(kHistoryShardId, history_position_.index(), history_position_.segment_id());
+  }
+  if (!has_new_events) return;
+  history_sequence_ =
+      log.Reset(kHistoryEventsShardId, history_position_.join_count(), history_position_.sync_id());
+  if (has_new_sync)
+    pending_history_syncs_.emplace_back(history_sequence_, history_position_.index());
+}
+
+void ControlClient::HandleSync(storage::SyncSequence sequence) {
+  for (auto& syncs = pending_history_syncs_; !syncs.empty() && syncs.front().first <= sequence;
+       syncs.pop_front()) {
+    GetMessage().set_stored_history_index(syncs.front().second);
   }
 }
 

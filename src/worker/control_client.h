@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -11,8 +12,10 @@
 
 namespace kintsugi::worker {
 
-// No shard has this id. The end of its empty log holds the worker's rpc::HistoryPosition.
+// No shard has these ids. The ends of their empty logs hold the worker's rpc::HistoryPosition: its
+// index and segment_id, and its join_count and sync_id.
 inline constexpr ShardId kHistoryShardId = 0;
+inline constexpr ShardId kHistoryEventsShardId = UINT32_MAX;
 
 // A worker's connection to the primary. It finds the primary, registers, passes on updates, and
 // repeats the worker's proposals until they are obsolete.
@@ -45,6 +48,8 @@ class ControlClient {
   // Tells the primary in every message that the worker is shutting down.
   void StartStopping() { is_stopping_ = true; }
   void Flush();
+  // Call it when the log is durable up to `sequence`.
+  void HandleSync(storage::SyncSequence sequence);
 
  private:
   void HandleMessage(std::string_view message, std::string_view payload);
@@ -82,6 +87,8 @@ class ControlClient {
   uint64_t metadata_index_ = 0;
   rpc::HistoryPosition history_position_;
   storage::SyncSequence history_sequence_ = 0;  // Of the log's last record of that position.
+  // The record and the index of each position with a new sync_id, until it is reported as durable.
+  std::deque<std::pair<storage::SyncSequence, uint64_t>> pending_history_syncs_;
   uint64_t term_ = 0;  // The highest that a primary or a candidate has announced.
   uint64_t requested_position_ = 0;
   int64_t connect_time_us_ = 0;

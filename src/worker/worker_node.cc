@@ -123,6 +123,7 @@ Status WorkerNode::OpenLog() {
   options.segment_bytes =
       std::clamp<uint64_t>(options.retention_bytes / 4, 16 << 10, options.segment_bytes);
   options.on_durable = [this](storage::SyncSequence sequence) {
+    control_.HandleSync(sequence);
     const int64_t wait_us = placements_.HandleSync(sequence);
     if (wait_us != 0) resources_.RecordForegroundIo(kLogSyncCost, wait_us);
   };

@@ -11,7 +11,6 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from open_bugs import expect_fixed, mark_open_bug
 from process_status import has_exited
 
 
@@ -282,9 +281,6 @@ def test_a_sequence_repeats_no_value_after_a_declared_loss(start_cluster):
     insert = "INSERT INTO events SELECT FROM generate_series(1, 100)"
     # The workers hear of a reference write at once, and of other entries within 400 ms.
     lose_metadata(cluster, insert, "INSERT INTO kinds VALUES (1)", "SELECT * FROM kinds, events")
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="call setval"):
-        cluster.query(insert)
-    cluster.query("SELECT setval('events_id_seq', (SELECT max(id) FROM events))")
     cluster.query(insert)
     assert cluster.query("SELECT count(*), count(DISTINCT id) FROM events") == [(201, 201)]
 
@@ -417,6 +413,11 @@ def test_a_restored_sequence_still_requires_setval(start_cluster, tmp_path):
 def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluster, tmp_path):
     cluster = start_cluster(coordinators=1, workers=1)
     cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    # This worker hears of no later entry, and so lets the coordinator open a session.
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    idle_name = cluster.add_worker("rack-x")
+    wait_until(lambda: cluster.get_metrics(idle_name)["kintsugi_ready"])
+    cluster.kill(idle_name)
     cluster.query("SELECT kintsugi.start_backup(%s)", [str(tmp_path)])
     path = get_log_path(cluster, "coordinator-1")
     old_log = path.read_bytes()
@@ -425,11 +426,12 @@ def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluste
     cluster.kill("coordinator-1", "worker-1")
 
     def read_backup():
-        return {file: file.read_bytes() for file in tmp_path.glob("[0-9]*/**/*") if file.is_file()}
+        return {file: file.read_bytes() for file in tmp_path.glob("[0-9]*/metadata/*/*")}
 
     files = read_backup()
     path.write_bytes(old_log)
     cluster.start_node("coordinator-1", request_timeout_ms=1000)
+    cluster.start_node(idle_name)
 
     def is_refused():
         try:
@@ -528,27 +530,54 @@ def test_a_coordinator_that_does_not_vote_reveals_old_disks_of_all_voters(start_
     wait_for_refusal(cluster)
 
 
-@mark_open_bug("second-cluster")
 def test_an_empty_coordinator_that_starts_first_creates_no_second_cluster(start_cluster):
     cluster = start_cluster(coordinators=1, workers=1)
     cluster.stop()
     shutil.rmtree(cluster.get_node("coordinator-1")["data_directory"])
-    cluster.start_node("coordinator-1")
-    expect_fixed(try_query(cluster, "SELECT 1") is None, "a new cluster serves")
+    cluster.start_node("coordinator-1", request_timeout_ms=3000)
+    assert try_query(cluster, "SELECT 1") is None
+    cluster.start_node("worker-1")
+    log = Path(cluster.get_node("coordinator-1")["log_file"])
+    wait_until(lambda: "waiting for the metadata of an existing cluster" in log.read_text())
 
 
-def test_shards_fail_over_from_a_worker_that_is_lost_with_a_voter(start_cluster):
+def test_shards_continue_without_a_worker_that_is_lost_with_a_voter(start_cluster):
     cluster = start_cluster(workers=3, default_shard_count=6)
-    create_table(cluster, "items")
+    create_table(cluster, "items", ", number serial")
     cluster.query("INSERT INTO items SELECT generate_series(1, 100)")
     cluster.wait_for_redundancy()
     cluster.kill("coordinator-1", "coordinator-2", "coordinator-3", "worker-3")
     cluster.start_node("coordinator-1", "coordinator-2", lost_coordinator="coordinator-3")
     wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="remove worker-3"):
+        cluster.query("SELECT nextval('items_number_seq')")
+    cluster.query("SELECT kintsugi.remove_worker('worker-3')")
     assert cluster.query_value("SELECT count(*) FROM items") == 100
     cluster.query("INSERT INTO items SELECT generate_series(101, 200)")
     cluster.wait_for_redundancy("worker-3")
     cluster.assert_placements_match()
+
+
+def test_a_failover_that_only_the_absent_worker_has_heard_of_is_not_undone(start_cluster):
+    cluster, _ = start_plain_shard(start_cluster, workers=2)
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    # worker-1 neither restarts nor has a connection that could buffer the later entries.
+    cluster.pause("worker-1")
+    names = cluster.get_node_names("coordinator")
+    cluster.kill(*names)
+    old_logs = [get_log_path(cluster, name).read_bytes() for name in names[:2]]
+    cluster.start_node(*names)
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
+    cluster.query("INSERT INTO items VALUES (2)")
+    cluster.kill(*names, "worker-2")
+    for name, old_log in zip(names, old_logs):
+        get_log_path(cluster, name).write_bytes(old_log)
+    cluster.resume("worker-1")
+    cluster.start_node(*names[:2], lost_coordinator=names[2])
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
+    assert_unavailable(cluster, timeout_ms=6000)
+    cluster.start_node("worker-2")
+    assert cluster.query("SELECT id FROM items ORDER BY id") == [(1,), (2,)]
 
 
 def test_a_worker_with_the_log_of_another_cluster_does_not_stop_this_one(start_cluster):
@@ -587,15 +616,22 @@ def test_a_revoked_superuser_declares_no_voter_lost(start_cluster):
     cluster.query(declaration)
 
 
+def wait_for_workers(cluster):
+    wait_until(lambda: cluster.query_value(
+        "SELECT bool_and(is_up) FROM kintsugi.nodes WHERE role = 'worker'"))
+
+
 def test_a_sequence_repeats_no_value_of_a_loss_that_no_worker_has_seen(start_cluster):
     cluster = start_cluster(workers=2)
     cluster.query("CREATE SEQUENCE numbers; CREATE SEQUENCE descending AS int INCREMENT -3;"
-                  "CREATE SEQUENCE cached CACHE 10000000; CREATE SEQUENCE short AS smallint;"
+                  "CREATE SEQUENCE cached CACHE 1000000; CREATE SEQUENCE short AS smallint;"
                   "CREATE SEQUENCE cyclic MAXVALUE 5 CYCLE")
     draw = "SELECT nextval('numbers'), -nextval('descending'), nextval('cached')"
     rows = []
     lose_metadata(cluster, lambda: cluster.kill("worker-1", "worker-2"), "SELECT nextval('short')",
                   lambda: rows.extend(cluster.query(draw, coordinator=n)[0] for n in range(3)))
+    cluster.start_node("worker-1", "worker-2")
+    wait_for_workers(cluster)
     for value, lost_values in zip(cluster.query(draw)[0], zip(*rows)):
         assert value > max(lost_values)
     assert cluster.query_value("SELECT nextval('cyclic')") == 1
@@ -605,14 +641,26 @@ def test_a_sequence_repeats_no_value_of_a_loss_that_no_worker_has_seen(start_clu
     assert cluster.query_value("SELECT nextval('short')") == 2
 
 
-@mark_open_bug("metadata-loss-forgets-inserts", is_strict=True)
-def test_a_sequence_repeats_no_value_beyond_those_that_it_skips(start_cluster):
+@pytest.mark.parametrize("change", [f"SELECT setval('numbers', {2**22})",
+                                    "ALTER SEQUENCE numbers CACHE 10000000"])
+def test_a_sequence_repeats_no_value_beyond_those_that_it_skips(start_cluster, change):
     cluster = start_cluster(workers=2)
     cluster.query("CREATE SEQUENCE numbers")
     draw = "SELECT nextval('numbers')"
-    lose_metadata(cluster, lambda: cluster.kill("worker-1", "worker-2"),
-                  f"SELECT setval('numbers', {2**22})", draw)
-    expect_fixed(try_query(cluster, draw) != [(2**22 + 1,)], "the value is repeated")
+
+    def draw_without_workers():
+        with cluster.connect(options="-c statement_timeout=500") as connection:
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute(draw)
+
+    lose_metadata(cluster, lambda: cluster.kill("worker-1"), lambda: cluster.pause("worker-2"),
+                  change, draw_without_workers, lambda: cluster.resume("worker-2"), draw,
+                  stopped_names=["worker-2"])
+    for name, message in (("worker-1", "remove worker-"), ("worker-2", "lost; call setval")):
+        cluster.start_node(name)
+        wait_until(lambda: cluster.get_metrics(name)["kintsugi_ready"])
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=message):
+            cluster.query(draw)
 
 
 def lose_repair(cluster, target_name, *earlier_steps):
@@ -625,25 +673,64 @@ def lose_repair(cluster, target_name, *earlier_steps):
     cluster.start_node(first, second)
 
 
+def assert_shard_waits_for(cluster, name, is_removed):
+    assert_unavailable(cluster, timeout_ms=6000)
+    if is_removed:
+        cluster.query("SELECT kintsugi.remove_worker(%s)", [name])
+    else:
+        cluster.start_node(name)
+    assert cluster.query_value("SELECT count(*) FROM items") == (1 if is_removed else 2)
+
+
 @pytest.mark.parametrize("is_removed", [False, True])
 def test_a_shard_waits_for_an_unlisted_worker_that_holds_its_only_current_copy(
         start_cluster, is_removed):
     cluster, _ = start_plain_shard(start_cluster, workers=3)
     [third] = set(cluster.get_node_names("worker")) - set(list_active_names(cluster))
     lose_repair(cluster, third)
-    assert_unavailable(cluster, timeout_ms=6000)
-    if is_removed:
-        cluster.query("SELECT kintsugi.remove_worker(%s)", [third])
-    else:
-        cluster.start_node(third)
-    assert cluster.query_value("SELECT count(*) FROM items") == (1 if is_removed else 2)
+    assert_shard_waits_for(cluster, third, is_removed)
 
 
-@mark_open_bug("lost-move-empties-shards")
-def test_a_shard_waits_for_an_absent_worker_that_joined_in_the_lost_entries(start_cluster):
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_shard_waits_for_an_absent_worker_that_joined_in_the_lost_entries(
+        start_cluster, is_removed):
     cluster, _ = start_plain_shard(start_cluster, workers=2)
     lose_repair(cluster, "worker-3", lambda: cluster.add_worker("rack-x"))
-    with cluster.connect(options="-c statement_timeout=6000") as connection:
-        with contextlib.suppress(psycopg.OperationalError):
-            rows = connection.execute("SELECT id FROM items").fetchall()
-            expect_fixed(len(rows) == 2, "an older copy is served")
+    assert_shard_waits_for(cluster, "worker-3", is_removed)
+
+
+def test_a_shard_whose_listed_workers_have_new_disks_continues_from_its_newest_copy(start_cluster):
+    cluster, moves = start_plain_shard(start_cluster, workers=4)
+    workers = cluster.get_node_names("worker")
+    old_names = list_active_names(cluster)
+    lose_metadata(cluster, *moves, "INSERT INTO items VALUES (2)", stopped_names=workers)
+    for name in old_names:
+        shutil.rmtree(cluster.get_node(name)["data_directory"])
+    cluster.start_node(*old_names)
+    assert_unavailable(cluster)
+    cluster.start_node(*set(workers) - set(old_names))
+    assert wait_until(lambda: try_query(cluster, "SELECT count(*) FROM items")) == [(2,)]
+
+
+def test_a_loss_is_not_accepted_for_an_active_placement_that_has_moved_away(start_cluster):
+    cluster, moves = start_plain_shard(start_cluster, workers=4)
+    first, second = list_active_names(cluster)
+    lose_metadata(cluster, *moves, "INSERT INTO items VALUES (2)", stopped_names=[second])
+    holders = wait_until(lambda: cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE state = 'inactive'"))
+    accept = "SELECT kintsugi.accept_data_loss(1, %s, confirm => true)"
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has a newer copy"):
+        cluster.query(accept, [first])
+    cluster.query(accept, holders[0])
+    assert cluster.query_value("SELECT count(*) FROM items") == 2
+
+
+def test_restarted_coordinators_serve_nothing_before_a_worker_connects(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.kill(*cluster.get_node_names())
+    cluster.start_node("coordinator-1", request_timeout_ms=5000)
+    with pytest.raises(psycopg.OperationalError, match="no worker has confirmed"):
+        cluster.query("TABLE kinds")
+    cluster.start_node("worker-1")
+    assert wait_until(lambda: try_query(cluster, "SELECT count(*) FROM kinds")) == [(0,)]

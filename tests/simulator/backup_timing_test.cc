@@ -1,5 +1,6 @@
 // Backups in cases that need minutes, or a clock's exact timing.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "backup/metadata_history.h"
@@ -63,6 +64,18 @@ class BackupTimingTest : public testing::Test {
     return GetTimeUs();
   }
 
+  // Crashes all workers, runs `sql`, and starts them after `duration_us`.
+  void StopWorkersFor(int64_t duration_us, const std::string& sql = "SELECT 1") {
+    for (Machine* worker : cluster_.workers()) {
+      worker->HoldDown();
+      worker->Crash(/*is_power_loss=*/false);
+    }
+    Execute(sql);
+    scheduler_.RunFor(duration_us);
+    for (Machine* worker : cluster_.workers()) worker->ReleaseHold();
+    scheduler_.RunFor(20 * kSecondUs);
+  }
+
   // Returns the time up to which a restore to `time_us` has all writes.
   Result<int64_t> FindRestoredTimeUs(int64_t time_us) {
     ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(file_system_, directory_));
@@ -116,6 +129,36 @@ TEST_F(BackupTimingTest, LeadThatEndsBetweenTwoReportsIsReported) {
     EXPECT_LT(*FindRestoredTimeUs(time_us), time_us) << round;
     EXPECT_EQ(*FindRestoredTimeUs(time_us + 12 * kSecondUs), time_us + 12 * kSecondUs) << round;
   }
+}
+
+TEST_F(BackupTimingTest, LeadOfWorkersThatCrashAtOnceIsReported) {
+  const int64_t time_us = WriteWithClockLead(300 * kMillisecondUs);
+  StopWorkersFor(kSecondUs);
+  EXPECT_LT(*FindRestoredTimeUs(time_us), time_us);
+}
+
+TEST_F(BackupTimingTest, TimeBeforeDropIsRestorableAfterLongOutage) {
+  Execute("INSERT INTO notes VALUES (1)");
+  const int64_t time_us = GetTimeUs();
+  StopWorkersFor(330 * kSecondUs, "DROP TABLE notes");
+  const Result<int64_t> restored_time_us = FindRestoredTimeUs(time_us);
+  ASSERT_TRUE(restored_time_us.ok()) << restored_time_us.status().ToString();
+  EXPECT_EQ(*restored_time_us, time_us);
+  EXPECT_TRUE(Execute("SELECT 1 FROM kintsugi.shards WHERE shard_id > 1").rows.empty());
+}
+
+// Expected to fail: journal/bug-timed-restore-after-fast-clock.md.
+TEST_F(BackupTimingTest, ShortLeadInALegacyBackupIsReported) {
+  std::vector<int64_t> times_us;
+  for (int round = 0; round < 5; ++round) {
+    times_us.push_back(WriteWithClockLead(200 * kMillisecondUs));
+    scheduler_.RunFor(10'100 * kMillisecondUs);
+  }
+  ASSERT_TRUE(ConvertToLegacyPoints().ok());
+  const auto is_reported = [this](int64_t time_us) {
+    return *FindRestoredTimeUs(time_us) < time_us;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(times_us, is_reported)), "is_reported");
 }
 
 TEST_F(BackupTimingTest, LeadInALegacyBackupIsFoundInTheLog) {

@@ -171,10 +171,7 @@ void StartProbeThread(SystemEventLoop& loop) {
 template <typename Node>
 [[noreturn]] void StartAndServe(const NodeConfig& config, EventLoops& loops,
                                 SystemEventLoop& probe_loop, Node& node) {
-  if (Status status = node.Start(); !status.ok()) {
-    LOG_ERROR("node failed to start", "error", status.error().message);
-    ExitProcess(EXIT_FAILURE);
-  }
+  if (Status status = node.Start(); !status.ok()) ExitOnFatalError(std::move(status));
   StartProbeThread(probe_loop);
   ServeUntilSignal(config, loops, [&](Callback done) { node.Shutdown(std::move(done)); });
 }

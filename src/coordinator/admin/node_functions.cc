@@ -73,6 +73,13 @@ Task<Result<RowBatch>> DrainWorker(AdminCall call) {
 
 template <metadata::Membership NewMembership>
 Task<Result<RowBatch>> SetWorkerMembership(AdminCall call) {
+  if (NewMembership == metadata::REMOVED && call.context.snapshot()->CountUnknownWorkers() != 0 &&
+      call.context.snapshot()->FindNode(call.arguments[0].bytes()) == nullptr) {
+    metadata::Command command;
+    command.set_removes_unknown_worker(true);
+    CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+    co_return MakeVoidResult();
+  }
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kWorker));
   if (NewMembership == metadata::REMOVED &&
       CountActivePlacements(*call.context.snapshot(), node.id) == 0) {

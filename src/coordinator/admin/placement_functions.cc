@@ -192,6 +192,13 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
     }
   }
   const std::vector<NodeId> inactive_ids = snapshot.ListInactiveNodeIds(shard);
+  const Node* newest =
+      shard.is_unconfirmed ? snapshot.FindNode(shard.newest_copy_node_id) : nullptr;
+  if (newest != nullptr && newest->is_up && std::ranges::count(inactive_ids, node.id) == 0) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "{} is up and has a newer copy of shard {} than {}; name that worker instead",
+                     newest->name, shard.id, node.name);
+  }
   const rpc::InactivePlacement* inactive = snapshot.FindInactivePlacement(shard.id, node.id);
   std::string_view loss =
       "that worker has no copy of it, so the shard becomes empty and all its rows are lost";
@@ -199,8 +206,12 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
     loss = "its disk is old or empty, so every acknowledged write that the disk lacks is lost";
   } else if (shard.IsActiveOn(node.id) && !snapshot.GetPlacementFault(shard.id, node.id).empty()) {
     loss = "each log entry that cannot be applied is skipped, and an unreadable one ends the log";
-  } else if (shard.is_unconfirmed && (shard.IsActiveOn(node.id) || inactive != nullptr)) {
+  } else if (newest != nullptr && newest->id == node.id) {
     loss = "if a worker that is down holds a newer copy, the writes that only that has are lost";
+  } else if (shard.is_unconfirmed && (shard.IsActiveOn(node.id) || inactive != nullptr)) {
+    loss =
+        "lost metadata may have given another worker a newer copy and deleted this one, so "
+        "every write that this worker lacks is lost, perhaps all rows";
   } else if (shard.IsActiveOn(node.id)) {
     loss = "it has restarted, so if its disk is old, every write that the disk lacks is lost";
   } else if (std::count(inactive_ids.begin(), inactive_ids.end(), node.id) > 0 &&

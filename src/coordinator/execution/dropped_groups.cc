@@ -18,7 +18,7 @@ namespace {
 constexpr int64_t kMinRetryDelayUs = 50 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxRetryDelayUs = 5 * kMicrosecondsPerSecond;
 // After this, a backup that cannot be written no longer keeps disk space that a worker needs, and
-// an unavailable shard no longer holds the restore point back.
+// a shard whose disks are lost no longer holds the restore point back.
 constexpr int64_t kArchiveTimeoutUs = 300 * kMicrosecondsPerSecond;
 constexpr int64_t kArchivePollIntervalUs = 250 * kMicrosecondsPerMillisecond;
 
@@ -102,7 +102,8 @@ Task<bool> DroppedGroupCollector::WaitUntilArchived(ColocationId group_id,
       continue;
     }
     const std::vector<ShardId> shard_ids = snapshot->FindGroup(group_id)->ListShardIds();
-    if (AreShardsAvailable(*snapshot, shard_ids) &&
+    const auto is_lost = [&](ShardId id) { return snapshot->FindShard(id)->is_distrusted; };
+    if (std::ranges::none_of(shard_ids, is_lost) &&
         !IsDiskSpaceNeeded(*snapshot, shard_ids, context_.config())) {
       continue;
     }

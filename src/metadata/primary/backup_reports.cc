@@ -8,7 +8,22 @@ constexpr int64_t kRestoreRedirectionDelayUs = 10 * kMicrosecondsPerSecond;
 // A smaller lead is within the delay of a report. Rounding to it also keeps reports from changing.
 constexpr int64_t kClockLeadStepUs = 100 * kMicrosecondsPerMillisecond;
 
+int64_t MeasureClockLeadUs(const PrimaryContext& context, int64_t commit_time_us) {
+  const int64_t step_count = (commit_time_us - context.loop.GetWallTimeUs()) / kClockLeadStepUs;
+  return step_count > 0 ? (step_count + 1) * kClockLeadStepUs : 0;
+}
+
 }  // namespace
+
+void HandleCoordinatorCommitTime(const PrimaryContext& context, NodeId node_id,
+                                 int64_t commit_time_us, ObservationUpdate& observations) {
+  const rpc::BackupReport* known = context.state().observations.backups.Find(node_id);
+  const int64_t lead_us = MeasureClockLeadUs(context, commit_time_us);
+  if (node_id == 0 || lead_us == (known != nullptr ? known->clock_lead_us() : 0)) return;
+  rpc::BackupReport& report = *observations.add_backups();
+  report.set_node_id(node_id);
+  report.set_clock_lead_us(lead_us);
+}
 
 void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::WorkerMessage& message,
                          ObservationUpdate& observations) {
@@ -27,10 +42,8 @@ void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::Wor
   rpc::BackupReport report = message.backup_report();
   if (!message.has_backup_report() || (known == nullptr && report.ByteSizeLong() == 0)) return;
   report.set_node_id(node_id);
-  const int64_t lead_steps =
-      (report.commit_time_us() - context.loop.GetWallTimeUs()) / kClockLeadStepUs;
+  report.set_clock_lead_us(MeasureClockLeadUs(context, report.commit_time_us()));
   report.clear_commit_time_us();
-  report.set_clock_lead_us(lead_steps > 0 ? (lead_steps + 1) * kClockLeadStepUs : 0);
   if (known == nullptr || known->SerializeAsString() != report.SerializeAsString()) {
     *observations.add_backups() = std::move(report);
   }

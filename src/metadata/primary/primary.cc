@@ -265,6 +265,7 @@ void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& mess
 
 void Primary::HandleAppliedReport(NodeId from, const AppliedReport& report) {
   progress_.HandleAppliedReport(from, report);
+  HandleCoordinatorCommitTime(context_, from, report.commit_time_us(), new_observations_);
   AppliedReport& known = applied_reports_[from];
   if (known.session_id() == report.session_id() && known.applied_index() > report.applied_index()) {
     return;

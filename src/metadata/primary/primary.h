@@ -57,6 +57,7 @@ class Primary {
 
   // A coordinator must not serve before the workers could show that the state is outdated.
   bool MayOpenSessions() { return workers_.registrar().HasCheckedHistory(); }
+  bool AwaitsFirstWorker() { return workers_.registrar().AwaitsFirstWorker(); }
   consensus::Term term() const { return term_; }
 
  private:

@@ -24,7 +24,6 @@ struct ActiveReports {
   std::optional<LogEnd> newest_end;
   bool is_any_absent = false;
   bool is_any_deleted = false;
-  bool is_any_unrestarted = false;
 };
 
 ActiveReports SummarizeActiveReports(const Shard& shard, const Inventories& inventories) {
@@ -39,7 +38,6 @@ ActiveReports SummarizeActiveReports(const Shard& shard, const Inventories& inve
     const std::optional<LogEnd> end = FindLogEnd(found->second, shard.id);
     reports.newest_end = std::max(reports.newest_end, end);
     reports.is_any_deleted |= !end;
-    reports.is_any_unrestarted |= found->second.incarnation == placement.incarnation;
   }
   return reports;
 }
@@ -83,26 +81,33 @@ std::optional<ShardConfirmation> DecideConfirmation(const Snapshot& state, const
   // Any absent worker may hold the newest copy. So may one that joined in the lost entries.
   const bool may_have_moved = inventories.absent_worker_count > 0 ||
                               (active.is_any_deleted && !HasUnlistedCopy(shard, inventories));
-  // A placement that has restarted waits for its peer anyway, whose position may prove a loss.
-  const bool must_wait = has_lost_entries ? active.is_any_absent || may_have_moved
-                                          : active.is_any_absent && !active.is_any_unrestarted;
+  // An absent placement may be the only node that has heard of a lost failover to it.
+  const bool must_wait = active.is_any_absent || (has_lost_entries && may_have_moved);
   const bool is_chosen_by_operator =
-      shard.is_distrusted || (shard.GetActiveCount() == 1 && shard.leader.incarnation == 0);
+      shard.is_restoring ||
+      (!shard.is_distrusted && shard.GetActiveCount() == 1 && shard.leader.incarnation == 0);
+  // Any log is newer than an empty disk, even one that was stale before the loss.
+  const bool may_adopt = !holder_ids.empty() &&
+                         (!shard.is_distrusted ||
+                          FindLogEnd(inventories.by_node_id.at(holder_ids[0]), shard.id)->first >
+                              shard.last_kept_epoch);
   if (is_chosen_by_operator) {
     confirmation.set_outcome(ShardConfirmation::KEEP);
   } else if (must_wait) {
     const auto is_listed = [&](NodeId id) {
       return std::ranges::count(shard.former_node_ids, id) != 0;
     };
-    if (std::ranges::all_of(holder_ids, is_listed)) return std::nullopt;
+    if (holder_ids.empty() || (holder_ids[0] == shard.newest_copy_node_id &&
+                               std::ranges::all_of(holder_ids, is_listed))) {
+      return std::nullopt;
+    }
     confirmation.set_outcome(ShardConfirmation::WAIT);
-  } else if (!holder_ids.empty()) {
+  } else if (may_adopt) {
     confirmation.set_outcome(ShardConfirmation::ADOPT);
     confirmation.set_holder_incarnation(inventories.by_node_id.at(holder_ids[0]).incarnation);
   } else {
-    const bool has_two_reports = shard.GetActiveCount() == 2 && !active.is_any_absent;
-    confirmation.set_outcome(has_two_reports ? ShardConfirmation::COMPARE
-                                             : ShardConfirmation::KEEP);
+    confirmation.set_outcome(shard.GetActiveCount() == 2 ? ShardConfirmation::COMPARE
+                                                         : ShardConfirmation::KEEP);
   }
   return confirmation;
 }
@@ -127,9 +132,7 @@ void ShardConfirmer::CountAbsentWorkers() {
     count += node.role == NodeRole::kWorker && !node.IsForgotten() &&
              !inventories_.by_node_id.contains(node.id);
   });
-  for (const std::string& name : state.loss_recovery.unknown_worker_names()) {
-    count += state.FindNode(name) == nullptr;
-  }
+  count += static_cast<int>(state.CountUnknownWorkers());
 }
 
 void ShardConfirmer::Tick() {

@@ -81,6 +81,8 @@ void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> l
   };
   worker.was_connected = true;
   context_.heard_at_us[id] = context_.GetTimeUs();
+  // The event also records that the registrar has compared the worker's position.
+  if (absl::c_linear_search(state.loss_recovery.unchecked_worker_ids(), id)) worker.is_up = false;
   ProposeStatus(id, true, worker.is_stopping, "it connected");
   // A process that has just started may advertise an address at which nobody reaches it.
   if (registration.incarnation() == 0)
@@ -179,6 +181,11 @@ void WorkerDirectory::HandleMessage(NodeId id, rpc::WorkerMessage& message) {
     next_round_node_ids_.insert(id);
     StartPositionRound();
   }
+  if (message.stored_history_index() > proposed_history_index_) {
+    Command command;
+    command.set_stored_history_index(proposed_history_index_ = message.stored_history_index());
+    context_.Propose(std::move(command));
+  }
   for (ShardId shard_id : message.route_shard_ids()) {
     // A deposed primary must not say that a shard that it has not seen no longer exists.
     if (shard_id <= state.last_shard_id) worker.feed.AddRoute(state, shard_id);
@@ -248,8 +255,10 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
     serialized_references = std::make_shared<const std::string>(message.SerializeAsString());
   }
   const bool concerns_all =
-      serialized_references != nullptr || previous.GetRepairBytesPerSecond(context_.config) !=
-                                              state.GetRepairBytesPerSecond(context_.config);
+      previous.history_position.sync_id() != state.history_position.sync_id() ||
+      serialized_references != nullptr ||
+      previous.GetRepairBytesPerSecond(context_.config) !=
+          state.GetRepairBytesPerSecond(context_.config);
   std::set<NodeId> affected_ids;
   if (concerns_all || !changes.node_ids.empty() || !changes.group_ids.empty()) {
     for (auto& [id, worker] : workers_) {

@@ -72,6 +72,7 @@ class WorkerDirectory {
   int64_t ticked_at_us_;
   int64_t resumed_at_us_;  // When the term began, or this loop's last stall ended.
   int64_t positions_stored_at_us_;
+  LogIndex proposed_history_index_ = 0;
 
   // The workers whose responses wait for the next round of positions, and for the current one.
   std::set<NodeId> next_round_node_ids_;

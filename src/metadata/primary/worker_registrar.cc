@@ -162,13 +162,22 @@ bool WorkerRegistrar::CheckHistory(Candidate& candidate) {
   LostPositionReport report;
   *report.mutable_position() = candidate.registration->history_position();
   report.set_node_name(candidate.registration->node_name());
-  report.set_is_worker(true);
   if (!std::exchange(candidate.has_reported_position, true)) context_.log.ReportPosition(report);
   if (context_.state().IsOutdated() || IsReportNew(context_.state(), report)) return false;
+  has_checked_member_ |= context_.state().FindNode(report.node_name()) != nullptr;
   if (context_.GetTimeUs() - context_.started_at_us < kHistoryCheckTimeoutUs) {
     checked_names_.insert(report.node_name());
   }
   return true;
+}
+
+bool WorkerRegistrar::AwaitsFirstWorker() const {
+  if (has_checked_member_ || context_.state().loss_recovery.is_confirming_shards()) return false;
+  bool has_worker = false;
+  context_.state().nodes.Visit([&](const Node& node) {
+    has_worker |= node.role == NodeRole::kWorker && !node.IsForgotten();
+  });
+  return has_worker;
 }
 
 bool WorkerRegistrar::HasCheckedHistory() const {

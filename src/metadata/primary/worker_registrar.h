@@ -35,6 +35,8 @@ class WorkerRegistrar {
   void RedirectCandidates();
   // Whether every worker has had the time to show that the state lacks committed entries.
   bool HasCheckedHistory() const;
+  // Whether the state has workers, none has shown its position, and no loss has just been declared.
+  bool AwaitsFirstWorker() const;
   // Repeats unanswered queries, and closes connections that take too long.
   void Tick();
 
@@ -66,6 +68,7 @@ class WorkerRegistrar {
   RegisteredHandler on_registered_;
   std::map<uint64_t, Candidate> candidates_;
   std::set<std::string> checked_names_;  // Of the workers that have passed CheckHistory().
+  bool has_checked_member_ = false;
   uint64_t last_id_;
   Lifetime lifetime_;
 };

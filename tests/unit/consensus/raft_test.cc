@@ -1,4 +1,5 @@
 #include <absl/cleanup/cleanup.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
@@ -348,6 +349,43 @@ TEST(RaftTest, StopNoticeServesOneProcess) {
   EXPECT_EQ(group.GetMember("2").raft->role(), Raft::Role::kRecovering);
 }
 
+// "2" leaves a stop notice with a process of "3", runs again while another replaces that, and then
+// restarts beside the first. Returns whether those two elect a leader.
+bool ElectsWithReplacedNoticeHolder(bool has_old_disk) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(500ms);
+  group.Isolate({"1"});
+  group.RunFor(3s);
+  StopMember(group, "2");
+  const PersistentState stopped_disk = group.GetMember("2").disk;
+  SimulatedGroup::Member old_process = std::move(group.GetMember("3"));
+  group.GetMember("3") = {.initial_voter_ids = old_process.initial_voter_ids};
+  group.cut_links.clear();
+  group.Start("2");
+  group.Start("3");
+  group.RunFor(3s);
+  EXPECT_TRUE(group.Propose("committed"));
+  group.RunFor(100ms);
+
+  group.Crash("2");
+  if (has_old_disk) group.GetMember("2").disk = stopped_disk;
+  group.GetMember("3") = std::move(old_process);
+  group.Isolate({"1"});
+  group.Start("2");
+  group.RunFor(5s);
+  return !group.FindLeader().empty();
+}
+
+TEST(RaftTest, StopNoticeOfEarlierProcessConfirmsNothing) {
+  EXPECT_FALSE(ElectsWithReplacedNoticeHolder(/*has_old_disk=*/false));
+}
+
+// Expected to fail: journal/bug-duplicate-voter.md.
+TEST(RaftTest, StopNoticeOfEarlierProcessConfirmsNoRolledBackDisk) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ElectsWithReplacedNoticeHolder(/*has_old_disk=*/true)),
+                          "ElectsWith");
+}
+
 struct RandomRun {
   std::string violation;
   int restored_image_count = 0;
@@ -364,7 +402,8 @@ bool ChangeToRandomVoters(SimulatedGroup& group) {
 }
 
 void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>& backups,
-                       PeerId& forgetful_id, Index& forgotten_index, bool stops_members) {
+                       PeerId& forgetful_id, Index& forgotten_index, bool stops_members,
+                       bool has_duplicate) {
   PeerId id = DrawMember(group);
   if (group.Draw(2) == 0 && !group.FindLeader().empty()) id = group.FindLeader();
   SimulatedGroup::Member& member = group.GetMember(id);
@@ -381,7 +420,7 @@ void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>&
       const Raft* raft = group.GetMember(forgetful_id).raft.get();
       bool has_caught_up = raft != nullptr && raft->commit_index() > forgotten_index &&
                            disk.image.position.index + disk.entries.size() >= raft->commit_index();
-      if (id != forgetful_id && !has_caught_up) return;
+      if (id != forgetful_id && (has_duplicate || !has_caught_up)) return;
       for (const PeerId& other : group.ids()) {
         const SimulatedGroup::Member& peer = group.GetMember(other);
         forgotten_index = std::max({forgotten_index, peer.raft ? peer.raft->last_index() : 0,
@@ -418,7 +457,16 @@ void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>&
   }
 }
 
-RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool stops_members = false) {
+// Member "1" has two processes, of which the other members reach one at a time.
+void SwapProcesses(SimulatedGroup& group, SimulatedGroup::Member& other_process) {
+  SimulatedGroup::Member& member = group.GetMember("1");
+  other_process.initial_voter_ids = member.initial_voter_ids;
+  std::swap(member, other_process);
+  if (member.raft == nullptr) group.Start("1");
+}
+
+RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool stops_members = false,
+                          bool has_duplicate = false) {
   SimulatedGroup group(member_count, seed,
                        {.heartbeat_interval = 5ms,
                         .election_timeout = 30ms,
@@ -430,12 +478,15 @@ RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool stops_members
                   static_cast<int>(1 + group.Draw(10)), static_cast<int>(1 + group.Draw(10))};
   std::map<PeerId, PersistentState> backups;
   PeerId forgetful_id = "1";
+  SimulatedGroup::Member other_process;
   Index forgotten_index = 0;
   int voter_change_count = 0;
   if (seed % 3 == 0) group.standby_ids = {"4", "5"};
   for (int step = 0; step < 300 && group.violation().empty(); ++step) {
     if (group.Draw(3) == 0)
-      InjectRandomFault(group, backups, forgetful_id, forgotten_index, stops_members);
+      InjectRandomFault(group, backups, forgetful_id, forgotten_index, stops_members,
+                        has_duplicate);
+    if (has_duplicate && group.Draw(8) == 0) SwapProcesses(group, other_process);
     if (member_count > 3 && group.Draw(4) == 0) voter_change_count += ChangeToRandomVoters(group);
     group.Propose(std::to_string(step));
     group.RunFor(std::chrono::milliseconds(group.Draw(25)));
@@ -460,9 +511,13 @@ RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool stops_members
 class RandomRaftTest : public testing::TestWithParam<size_t> {};
 
 // KINTSUGI_RAFT_SEED_COUNT lengthens the run.
-TEST_P(RandomRaftTest, StaysSafeAndRecoversUnderRandomFaults) {
+uint64_t GetSeedCount() {
   const char* setting = std::getenv("KINTSUGI_RAFT_SEED_COUNT");
-  const uint64_t seed_count = setting != nullptr ? std::stoull(setting) : 300;
+  return setting != nullptr ? std::stoull(setting) : 300;
+}
+
+TEST_P(RandomRaftTest, StaysSafeAndRecoversUnderRandomFaults) {
+  const uint64_t seed_count = GetSeedCount();
   int restored_image_count = 0;
   int voter_change_count = 0;
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
@@ -475,6 +530,16 @@ TEST_P(RandomRaftTest, StaysSafeAndRecoversUnderRandomFaults) {
   }
   EXPECT_GT(restored_image_count, 0);
   EXPECT_EQ(voter_change_count > 0, GetParam() > 3);
+}
+
+TEST_P(RandomRaftTest, StaysSafeWithTwoProcessesOfOneMember) {
+  for (uint64_t seed = 1; seed <= GetSeedCount(); ++seed) {
+    EXPECT_EQ(
+        RunRandomFaults(seed, GetParam(), /*stops_members=*/seed % 4 < 2, /*has_duplicate=*/true)
+            .violation,
+        "")
+        << "seed " << seed;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, RandomRaftTest, testing::Values(3, 4, 5));

@@ -32,6 +32,15 @@ class GenerationTest : public StateFixture {
     ASSERT_TRUE(machine_.Restore(StateMachine::Serialize(MakeNextGeneration(state(), index))).ok());
   }
 
+  // The fixture's sequence is too short to skip values.
+  void WidenSequence() {
+    State widened = state();
+    catalog::CatalogData data = widened.catalog->data();
+    data.mutable_sequences(0)->set_maximum(INT64_MAX);
+    widened.catalog = std::make_shared<const catalog::Catalog>(data);
+    ASSERT_TRUE(machine_.Restore(StateMachine::Serialize(widened)).ok());
+  }
+
   void ReportPosition(const rpc::HistoryPosition& position) {
     Command command;
     *command.mutable_lost_position()->mutable_position() = position;
@@ -79,7 +88,32 @@ TEST_F(GenerationTest, PositionStaysLostAfterTheLogHasPassedItsIndex) {
   StartGeneration();
   EXPECT_FALSE(state().IsOutdated());
   EXPECT_TRUE(state().loss_recovery.has_lost_entries());
+}
+
+TEST_F(GenerationTest, SequenceNeedsResetOnlyAfterLostSync) {
+  WidenSequence();
+  rpc::HistoryPosition lost_position = MakeLostPosition();
+  StartGeneration();
+  ReportPosition(lost_position);
+  EXPECT_FALSE(state().sequences.Find(kSequenceId)->needs_reset);
+  EXPECT_GE(state().sequences.Find(kSequenceId)->last_value, kSkippedSequenceValueCount);
+  lost_position.set_sync_id(7);
+  ReportPosition(lost_position);
   EXPECT_TRUE(state().sequences.Find(kSequenceId)->needs_reset);
+}
+
+TEST_F(GenerationTest, DistrustedShardAdoptsNoCopyFromBeforeTheLoss) {
+  const rpc::HistoryPosition lost_position = MakeLostPosition();
+  StartGeneration();
+  ReportPosition(lost_position);
+  Shard shard = GetShard(kShardId);
+  shard.follower = {};
+  shard.is_distrusted = true;
+  inventories_.by_node_id[shard.leader.node_id] = {};
+  AddInventory(spare_id_, 6);
+  EXPECT_EQ(DecideConfirmation(state(), shard, inventories_)->outcome(), ShardConfirmation::KEEP);
+  inventories_.by_node_id[spare_id_].log_ends[kShardId].first = 2;
+  EXPECT_EQ(DecideConfirmation(state(), shard, inventories_)->outcome(), ShardConfirmation::ADOPT);
 }
 
 TEST_F(GenerationTest, CatalogVersionRisesAboveThatOfRestoredBackup) {
@@ -98,6 +132,7 @@ TEST_F(GenerationTest, PositionOfForgottenSegmentIsNotLost) {
 }
 
 TEST_F(GenerationTest, NewerInactiveCopyIsAdoptedOnlyAfterProvenLoss) {
+  WidenSequence();
   const rpc::HistoryPosition lost_position = MakeLostPosition();
   AddInventory(GetShard(kShardId).leader.node_id, 5);
   AddInventory(GetShard(kShardId).follower.node_id, 5);
@@ -106,6 +141,7 @@ TEST_F(GenerationTest, NewerInactiveCopyIsAdoptedOnlyAfterProvenLoss) {
   ConfirmShard();
   EXPECT_FALSE(GetShard(kShardId).IsActiveOn(spare_id_));
   EXPECT_FALSE(state().loss_recovery.has_lost_entries());
+  EXPECT_FALSE(state().sequences.Find(kSequenceId)->needs_reset);
   StartGeneration();
   ReportPosition(lost_position);
   ConfirmShard();

@@ -1,0 +1,90 @@
+"""Open bugs in which no reachable node or file has the evidence that a safe decision needs."""
+
+import concurrent.futures
+import contextlib
+import re
+import shutil
+
+import pytest
+
+from harness import POSTGRES_BINARIES, run_command, wait_until
+from open_bugs import expect_fixed, mark_open_bug
+from test_backup import create_notes, get_status, start_backup
+from test_metadata_loss import get_log_path, try_query
+
+
+@mark_open_bug("second-cluster", is_strict=True)
+def test_an_empty_coordinator_and_an_empty_worker_create_no_second_cluster(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.stop()
+    for name in ("coordinator-1", "worker-1"):
+        shutil.rmtree(cluster.get_node(name)["data_directory"])
+        cluster.start_node(name)
+    expect_fixed(try_query(cluster, "SELECT 1") is None, "a new cluster serves")
+
+
+@mark_open_bug("sole-coordinator-old-disk", is_strict=True)
+def test_an_old_disk_is_not_served_beside_a_worker_that_missed_the_later_entries(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.kill("worker-1")
+    path = get_log_path(cluster, "coordinator-1")
+    old_log = path.read_bytes()
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.kill("coordinator-1")
+    path.write_bytes(old_log)
+    cluster.start_node("coordinator-1", "worker-1")
+    expect_fixed(try_query(cluster, "TABLE kinds") != [], "the row is lost")
+
+
+@mark_open_bug("retention-under-running-restore", is_strict=True)
+def test_a_restore_that_can_neither_pin_nor_lock_keeps_its_backup(start_cluster, tmp_path):
+    source, directory = start_cluster(coordinators=1, workers=1), tmp_path / "backups"
+    create_notes(source)
+    start_backup(source, directory, ", retained_count => 1")
+    [first_backup] = directory.glob("[0-9]*")
+    # Like a read-only mount with local locks.
+    mount = tmp_path / "mount"
+    mount.mkdir()
+    shutil.copy(directory / "identity", mount)
+    (mount / first_backup.name).symlink_to(first_backup)
+    (mount / "restores").symlink_to(tmp_path / "absent" / "restores")
+    target = start_cluster(coordinators=1, workers=1)
+    target.pause("worker-1")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        restore = executor.submit(target.query, "SELECT kintsugi.restore_cluster(%s)", [str(mount)])
+        try:
+            wait_until(lambda: get_status(target)["restoring_shard_count"] > 0)
+            start_backup(source, directory, ", retained_count => 1")
+            wait_until(lambda: not first_backup.exists())
+        finally:
+            target.resume("worker-1")
+        expect_fixed(restore.exception() is None, "the restore fails")
+
+
+@pytest.mark.parametrize("is_interrupted", [
+    False, pytest.param(True, marks=mark_open_bug("restored-expiry-starts-early"))])
+def test_expiry_of_a_legacy_dump_waits_for_its_last_key(start_cluster, is_interrupted):
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.query("""
+        CREATE TABLE accounts (id int PRIMARY KEY, at timestamptz)
+            WITH (expire_column = at, expire_after = '1 minute');
+        CREATE TABLE invoices (id int PRIMARY KEY REFERENCES accounts ON DELETE CASCADE);
+        CREATE TABLE payments (id int PRIMARY KEY REFERENCES invoices)""")
+    cluster.query("INSERT INTO accounts VALUES (1, '2000-01-01');"
+                  "INSERT INTO invoices VALUES (1); INSERT INTO payments VALUES (1)")
+    dump = run_command(POSTGRES_BINARIES / "pg_dump", "--inserts", cluster.url).stdout
+    dump = re.sub(r"(?m) reachable_key_count=\d+ expiry_state=active|^\\.*", "", dump)
+    cluster.query("DROP TABLE payments, invoices, accounts")
+    statements = dump.split(";\n")
+    last_key = statements.pop(-2)
+    assert "REFERENCES public.invoices" in last_key and "reachable_key_count" not in dump
+    with cluster.connect() as connection:
+        for statement in statements:
+            connection.execute(statement)
+        if is_interrupted:
+            connection.close()
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: cluster.query("TABLE invoices") == [], 4)
+        expect_fixed(cluster.query("TABLE invoices") == [(1,)], "a protected row has expired")
+        cluster.query(last_key)
