@@ -8,6 +8,8 @@ A generation appends 256 empty schema changes to each group, and skips OIDs and 
 
 Rows that contradict the restored catalog are [a later fix](bug-lost-widening-serves-invalid-values.md).
 
-**What remains.** With 256 or more lost changes of one group, the skipped versions do not suffice.
+**After the fix.** A model that tried to break it lost a migration that had copied a table to a new OID. The reversal dropped that unknown table, and with it the only copy of the older rows. Unknown tables are now renamed, at the cost of their space (`SchemaReversalTest.UnknownTableIsKept`). So is a table whose rows violate the restored primary key, which had stopped its whole shard (`test_a_restored_primary_key_that_rows_violate_does_not_stop_the_shard`).
+
+**What remains.** A restored index that fails on the rows stops the shard until `DROP INDEX`. With 256 or more lost changes of one group, the skipped versions do not suffice.
 
 **Tests.** In `test_metadata_loss.py`: `test_a_shard_undoes_lost_schema_changes` and `test_lost_schema_changes_and_reference_writes_have_no_later_effect`.

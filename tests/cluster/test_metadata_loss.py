@@ -361,6 +361,15 @@ def test_a_lost_type_change_shows_without_another_storage_class(start_cluster, l
     assert_not_served(cluster, "items")
 
 
+def test_a_restored_primary_key_that_rows_violate_does_not_stop_the_shard(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, a int); CREATE TABLE other (id int)")
+    lose_metadata(cluster, "ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id, a)",
+                  "INSERT INTO items VALUES (1, 1), (1, 2)")
+    assert cluster.query("INSERT INTO other VALUES (1) RETURNING id") == [(1,)]
+    assert_not_served(cluster, "items")
+
+
 def test_a_table_that_a_lost_truncate_has_emptied_in_part_is_not_served(start_cluster):
     cluster = start_cluster(workers=2, default_shard_count=4)
     for name in ("items", "orders"):

@@ -131,21 +131,35 @@ bool IsRecreationUnknown(const TableDefinition& actual, const TableDefinition& e
   return expected.sql.find(comment) == std::string::npos;
 }
 
-// Returns false if the table cannot be reverted.
-bool AddTableReversal(const std::string& name, const TableDefinition& actual,
-                      const TableDefinition& expected, rpc::SchemaSteps& steps) {
+Result<bool> ViolatesKey(Database& database, const std::string& name,
+                         const std::vector<std::string>& key_names) {
+  if (key_names.empty()) return false;
+  Rows rows;
+  const std::string sql = fmt::format(
+      "SELECT 1 FROM {} NOT INDEXED GROUP BY {} HAVING count(*) > 1 OR {} IS NULL LIMIT 1", name,
+      fmt::join(key_names, ", "), fmt::join(key_names, " IS NULL OR "));
+  const SqliteConnection::Use use(database.connection());
+  RETURN_IF_ERROR(database.connection().RunInternally(
+      [&](sqlite3* handle) { return AppendRows(handle, sql, rows); }));
+  return !rows.empty();
+}
+
+// Returns false, and adds no step, if the table cannot be reverted.
+Result<bool> AddTableReversal(Database& database, const std::string& name,
+                              const TableDefinition& actual, const TableDefinition& expected,
+                              rpc::SchemaSteps& steps) {
   std::vector<std::string> column_names;
   for (const auto& [column_name, type] : expected.column_types) {
     const auto found = actual.column_types.find(column_name);
     if (found == actual.column_types.end() || found->second != type) {
-      AddSchemaStep(steps, SchemaStep::RENAME_TABLE, name,
-                    fmt::format("ALTER TABLE {} RENAME TO {}", name, GetLostTableName(name)));
       return false;
     }
     column_names.push_back(column_name);
   }
-  if (actual.key_names != expected.key_names) AddRebuild(name, expected, column_names, steps);
-  return true;
+  if (actual.key_names == expected.key_names) return true;
+  ASSIGN_OR_RETURN(const bool violates_key, ViolatesKey(database, name, expected.key_names));
+  if (!violates_key) AddRebuild(name, expected, column_names, steps);
+  return !violates_key;
 }
 
 }  // namespace
@@ -193,9 +207,16 @@ Result<SchemaReversal> PlanSchemaReversal(Database& database, const rpc::SchemaS
   for (const auto& [name, table] : actual.tables) {
     const int step_count = table_steps.size();
     const auto found = expected.tables.find(name);
-    if (found == expected.tables.end()) {
-      AddSchemaStep(table_steps, SchemaStep::DROP_TABLE, name, "DROP TABLE " + name);
-    } else if (AddTableReversal(name, table, found->second, table_steps)) {
+    Result<bool> is_usable = false;
+    if (found != expected.tables.end()) {
+      is_usable = AddTableReversal(database, name, table, found->second, table_steps);
+    }
+    RETURN_IF_ERROR(is_usable.status());
+    if (!*is_usable) {
+      // An unknown table may have the only copy of older rows, which a migration has moved.
+      AddSchemaStep(table_steps, SchemaStep::RENAME_TABLE, name,
+                    fmt::format("ALTER TABLE {} RENAME TO {}", name, GetLostTableName(name)));
+    } else {
       usable_names.insert(name);
       if (IsRecreationUnknown(table, found->second)) reversal.recreated_table_names.insert(name);
     }

@@ -17,7 +17,8 @@ struct SchemaReversal {
 
 // Returns the steps that undo unknown schema changes of `database`, so that it has the schema that
 // `history` gives an empty one. They cannot bring rows back: a dropped table stays absent, and one
-// with a removed or converted column is renamed to GetLostTableName(). Both then fail statements.
+// with a removed or converted column, or with rows that violate its former primary key, is renamed
+// to GetLostTableName(). Both then fail statements. An unknown table is renamed too.
 Result<SchemaReversal> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history);
 
 Result<bool> HasTable(Database& database, const std::string& name);

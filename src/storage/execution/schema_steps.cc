@@ -47,7 +47,11 @@ Status DropTrigger(Database& database, const SchemaStep& step) {
   RETURN_IF_ERROR(ChangeFile(database, [&](sqlite3* handle) {
     return RemovePendingTrigger(handle, step.name(), &was_pending);
   }));
-  return was_pending ? Status() : RunSql(database, step);
+  if (was_pending) return {};
+  // A step of version 0.3 lacks IF EXISTS, and compaction may have removed the trigger's creation.
+  rpc::SchemaSteps drop;
+  rpc::AddTriggerDrop(drop, step.name());
+  return RunSql(database, drop[0]);
 }
 
 // Returns false, and changes nothing, if the table or index `name` is small or absent.
