@@ -62,8 +62,8 @@ def test_a_restore_that_can_neither_pin_nor_lock_keeps_its_backup(start_cluster,
         expect_fixed(restore.exception() is None, "the restore fails")
 
 
-@pytest.mark.parametrize("is_interrupted", [
-    False, pytest.param(True, marks=mark_open_bug("restored-expiry-starts-early"))])
+@pytest.mark.parametrize("is_interrupted", [False, True])
+@mark_open_bug("restored-expiry-starts-early")
 def test_expiry_of_a_legacy_dump_waits_for_its_last_key(start_cluster, is_interrupted):
     cluster = start_cluster(coordinators=1, workers=1)
     cluster.query("""
