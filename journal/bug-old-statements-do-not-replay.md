@@ -17,7 +17,8 @@ both, and the old spellings have their old results.
 **JSON paths.** At first, an index or a logged conversion of 0.3 or 0.4 whose path has an element like `+-1` evaluated it as no array index, where it had been -1, so its entries no longer
 matched its rows. The path functions now have new ids, and the old ids their old results. A new id alone would end the use of every existing index on a path until it is rebuilt. So an
 index, and a condition that may match one, keep the old id if the path is a constant without `+-`. The primary rebuilds the others. With the 0.4.0 binary, it rebuilt indexes on
-`'{+-1}'` and on a path column, and queries still used three indexes on ordinary paths.
+`'{+-1}'` and on a path column, and queries still used three indexes on ordinary paths. A tester, also a model, then showed that a check on an ordinary path was validated again,
+which fails if it depends on the time. Checks now keep the old id too.
 
 **Cost.** None.
 

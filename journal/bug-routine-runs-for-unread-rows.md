@@ -43,3 +43,6 @@ a partial fetch through it was not refused, for routines either.
 The steps were then in the right order, but a statement with a read takes its row locks before its snapshot. A test showed it holding them while it waited, which can deadlock where PostgreSQL does not.
 
 The scripts "nextval draws values only for the rows that are read" and "a statement that changes or locks no row awaits no advisory lock" test these.
+
+A tester, also a model, then found that an outer condition passed the `LIMIT` or window of the call's own query, which PostgreSQL does not allow. For `nextval` that was a regression. The binder now marks
+which columns a condition may read to move below a call.

@@ -54,6 +54,25 @@ bool ReadsSystemState(const Expression& value) {
   });
 }
 
+// PostgreSQL moves no outer condition into a query with LIMIT or OFFSET, and into one with windows
+// only those on the columns that partition them all. `calls` are the calls above `input`.
+void RestrictFiltering(Relation* calls, const Relation& input, const Scope& scope,
+                       bool is_limited) {
+  if (!is_limited && scope.windows.empty()) return;
+  VariableSet variables = is_limited ? VariableSet() : GetOutputVariables(input);
+  for (const Definition& window : scope.windows) {
+    const Expression& call = *window.expression;
+    std::erase_if(variables, [&](VariableId id) {
+      return std::none_of(call.arguments.begin() + call.clauses.GetPartitionIndex(),
+                          call.arguments.begin() + call.clauses.GetSortIndex(),
+                          [id](const ExpressionPtr& key) {
+                            return key->kind == Expression::Kind::kVariable && key->id == id;
+                          });
+    });
+  }
+  for (; calls != &input; calls = calls->children[0].get()) calls->filterable_variables = variables;
+}
+
 }  // namespace
 
 Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
@@ -183,7 +202,12 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
       setting_order_.RecordEvaluation(*argument, scope.step_calls, i);
     }
   }
-  if (!defers_steps) relation = ApplyStepCalls(relation, scope.step_calls);
+  const auto apply_calls = [&, is_limited = clauses->limit || clauses->offset] {
+    if (scope.step_calls.empty()) return;
+    const RelationPtr input = std::exchange(relation, ApplyStepCalls(relation, scope.step_calls));
+    RestrictFiltering(relation.get(), *input, scope, is_limited);
+  };
+  if (!defers_steps) apply_calls();
 
   std::vector<ExpressionPtr*> values;
   std::vector<ExpressionPtr*> deferred_values;
@@ -236,7 +260,7 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
                              .keeps_offset_rows = defers_offset});
   }
   if (has_deferred_steps) {
-    relation = ApplyStepCalls(relation, scope.step_calls);
+    apply_calls();
     MaterializeValues(deferred_values, &relation);
   }
   if (defers_offset) {

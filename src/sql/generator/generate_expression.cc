@@ -198,9 +198,9 @@ std::string SqlGenerator::RenderCast(const Expression& cast) {
   return changes_only_collation ? fmt::format("(+{})", sql) : sql;
 }
 
-// An index on an ordinary JSON path keeps its text, so that an upgrade need not rebuild it.
+// An index or check on an ordinary JSON path keeps its text, so that an upgrade leaves it alone.
 types::ResolvedCall SqlGenerator::SelectRevision(const Expression& call) {
-  if (!(is_index_definition_ || inlines_literals_) || !types::TakesJsonPath(*call.call.function)) {
+  if (!(root_ == nullptr || inlines_literals_) || !types::TakesJsonPath(*call.call.function)) {
     return call.call;
   }
   std::vector<types::ValueView> path;

@@ -289,9 +289,12 @@ class CallRestrictor {
         relation->kind == Kind::kFilter && (child.is_select_item || child.kind == Kind::kSequence);
     if (filters_calls && !child.is_in_common_table) {
       const VariableSet inputs = GetOutputVariables(*child.children[0]);
+      const VariableSet filterable = child.filterable_variables.value_or(inputs);
       ExpressionList moved;
       std::erase_if(relation->conditions, [&](const ExpressionPtr& condition) {
-        const bool moves = IsMovable(*condition) && Includes(inputs, GetFreeVariables(*condition));
+        const VariableSet variables = GetFreeVariables(*condition);
+        const bool moves =
+            IsMovable(*condition) && Includes(inputs, variables) && Includes(filterable, variables);
         if (moves) moved.push_back(condition);
         return moves;
       });

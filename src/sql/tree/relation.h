@@ -171,6 +171,8 @@ struct Relation {
   bool is_select_item = false;      // A routine that a select list calls, and not FROM.
   bool is_in_common_table = false;  // A routine into whose WITH query no condition may move.
   bool awaits_transaction_lock = false;  // See SystemFunction.
+  // For a call of a select list. If set, a condition moves below it only if it reads just these.
+  std::optional<VariableSet> filterable_variables;
   RowSource source;
   std::vector<ExpressionList> rows;
   ExpressionPtr function;

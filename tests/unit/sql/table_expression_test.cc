@@ -35,6 +35,17 @@ TEST(TableExpressionTest, TextCompilesToTheSameSql) {
   }
 }
 
+TEST(TableExpressionTest, OrdinaryJsonPathKeepsTheFunctionIdOfEarlierVersions) {
+  for (const auto kind : {TableExpressionKind::kCheck, TableExpressionKind::kIndexPredicate}) {
+    const auto has_first_id = [kind](const std::string& step) {
+      const std::string text = R"(jsonb_extract_path_text("Status"::jsonb, ')" + step + "') > ''";
+      return CompileAs(kind, text)->sql.find("970236018") != std::string::npos;
+    };
+    EXPECT_TRUE(has_first_id("-1"));
+    EXPECT_FALSE(has_first_id("+-1"));
+  }
+}
+
 TEST(TableExpressionTest, ReportsTextAndColumns) {
   const Result<TableExpression> check =
       CompileAs(TableExpressionKind::kCheck, "tags IS NULL OR weight > 0");
