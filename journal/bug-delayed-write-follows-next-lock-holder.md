@@ -18,6 +18,8 @@ Expiry now holds a shared table lock for each request.
 
 A delayed write can still be applied if its worker has heard from no informed sender. Nothing has then read or written that shard, so the write is ordered before the change.
 
+The first fix fenced only commits. A delayed read by the old name then still saw a `DELETE` that followed the rename, so every request of a statement now has a token, unless it reads a snapshot.
+
 **Rejected designs.**
 - Raising the schema version for every change does not reach a deciding shard in another group, and does nothing for advisory locks.
 - Making a read abort the prepared transaction leaves a decision between the snapshot's opening and its read, which the snapshot excludes.

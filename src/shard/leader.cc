@@ -460,7 +460,7 @@ void Leader::StartBatch() {
 void Leader::FinishBatch() {
   const std::shared_ptr<StatementBatch> batch = std::exchange(queues_.batch(), nullptr);
   const bool is_reverted = std::ranges::any_of(batch->items(), [this](const auto& item) {
-    return item.request->HasStaleFencingToken(host_);
+    return !item.options.is_read_only && item.request->HasStaleFencingToken(host_);
   });
   if (is_reverted) scheduler_.Revert();
   for (auto& [request, options, result] : batch->items()) {

@@ -138,6 +138,16 @@ def test_no_delayed_decision_of_another_group_follows_a_migration(proxied, fault
         check_migration(proxied, commit, "rotation")
 
 
+def test_no_delayed_read_sees_later_changes_of_a_renamed_table(proxied):
+    proxied.create_event_tables()
+    with proxied.open_writer() as (reader,):
+        reader.execute("INSERT INTO events VALUES (1); INSERT INTO new_events VALUES (1)")
+        with proxied.delay_statement(reader, "SELECT k FROM events WHERE k = 1", "pause") as read:
+            proxied.query(SWAP)
+            proxied.query("DELETE FROM old_events")
+    assert read.result() == [(1,)]
+
+
 def test_no_running_write_follows_a_migration(proxied):
     proxied.create_event_tables()
     slow_insert = ("INSERT INTO events SELECT k, (SELECT count(*) FROM generate_series(k, {}) i "

@@ -256,11 +256,12 @@ Status PlanRun::CheckSchema() {
   const metadata::Client& metadata = session_.context.metadata();
   const catalog::CatalogPtr& catalog = metadata.snapshot()->catalog;
   // Without the table locks, a change that leaves the definitions alone may be a TRUNCATE. And a
-  // write may follow a change that has its exclusive lock, and is not published yet.
+  // request may follow a change that has its exclusive lock, and is not published yet.
   bool is_valid = metadata.session_id() == session_.lock_session_id;
-  if (catalog == session_.statement.published_catalog() &&
-      (is_valid || std::ranges::none_of(plan_.steps, &sql::Step::TakesLocks))) {
-    return {};
+  if (catalog == session_.statement.published_catalog()) {
+    if (is_valid) return {};
+    if (snapshot_ != nullptr && std::ranges::none_of(plan_.steps, &sql::Step::TakesLocks))
+      return {};
   }
   for (const sql::TableAccess& access : plan_.tables) {
     is_valid = is_valid && HaveSameDefinition(

@@ -236,8 +236,11 @@ Status ShardClient::StampVersions(ShardCall& call, const ShardLocation& location
     RETURN_IF_ERROR(call.options_.schema_guard->CheckSchema());
   }
   request.set_schema_version(location.schema_version);
-  const bool commits_or_prepares = call.IsExactlyOnce() || request.deciding_shard_id() != 0;
-  request.set_fencing_token(commits_or_prepares ? fencing_tokens_.GetToken(origin_) : 0);
+  // The rows of a snapshot do not depend on when they are read.
+  const bool relies_on_locks =
+      call.IsExactlyOnce() || request.deciding_shard_id() != 0 ||
+      (call.options_.schema_guard != nullptr && !(call.IsReadOnly() && request.has_snapshot()));
+  request.set_fencing_token(relies_on_locks ? fencing_tokens_.GetToken(origin_) : 0);
   return {};
 }
 
