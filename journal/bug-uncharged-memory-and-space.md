@@ -17,7 +17,7 @@
 **Cause.** By stack traces and reading: each open shard's schema, the requests of `VisitShards`, receive buffers, a session's
 current catalog and reference pages are uncharged. `CheckWorkers` ignores committed migrations and the schema's own pages.
 
-**Status.** Only the last has a fix, which is not merged.
+**Status.** The [first five](bug-multiplied-memory.md) and the [last](bug-transaction-entry-fills-disk.md) are fixed and tested.
 
 **Test.** `test_a_change_that_does_not_fit_is_refused[staged_indexes]` is expected to fail: in one run under load, a placement
-became faulty and the disk stayed full. That cause is not established. The rows of the table have no test yet.
+became faulty and the disk stayed full. That cause is not established.

@@ -9,7 +9,8 @@ Found by a model that tested storage independently, and in the project's own lis
 
 `COPY` into a self-referencing table and a large upsert must reach a shard in one piece, which no limit counted. The coordinator now charges twice that piece
 before it reads it from its spool, and so does the leader before it starts the write. Past a limit the statement gets `53200`. Splitting was rejected: a later row
-may satisfy a foreign key, and `DO UPDATE` must see repeated keys. A follower's replay has no limit, and needs what its leader did.
+may satisfy a foreign key, and `DO UPDATE` must see repeated keys. A follower's replay has no limit, and needs what its leader did. `COPY` was
+[split later](bug-large-upsert-must-fit-in-memory.md).
 
 Tests: `test_worker_resources.py`, and `test_a_write_that_cannot_be_split_is_charged` in `test_charged_memory.py`.
 

@@ -1,5 +1,6 @@
 #include "replication/snapshot_registry.h"
 
+#include "common/memory_account.h"
 #include "common/probe.h"
 
 namespace kintsugi::replication {
@@ -106,6 +107,13 @@ SnapshotRegistry::References SnapshotRegistry::FindReferences(uint64_t version) 
   return found == reference_versions_.end() ? nullptr : found->second;
 }
 
+bool SnapshotRegistry::IsOverLimit(const Snapshot& snapshot) const {
+  // Unlike old pages, old reference rows cannot spill.
+  return GetRetainedBytes(snapshot) > GetLimitBytes() ||
+         std::cmp_greater(replaced_reference_bytes_ - snapshot.replaced_reference_bytes,
+                          GetNodeMemoryLimitBytes());
+}
+
 void SnapshotRegistry::Poll(int64_t now_us, uint64_t log_size_bytes, uint64_t disk_limit_bytes) {
   now_us_ = now_us;
   disk_limit_bytes_ = disk_limit_bytes;
@@ -118,7 +126,7 @@ void SnapshotRegistry::Poll(int64_t now_us, uint64_t log_size_bytes, uint64_t di
     if (now_us - snapshot.renewal_time_us > kLeaseUs) {
       KINTSUGI_PROBE("snapshot.lease_expired");
       Release(key);
-    } else if (!snapshot.is_too_old && GetRetainedBytes(snapshot) > GetLimitBytes()) {
+    } else if (!snapshot.is_too_old && IsOverLimit(snapshot)) {
       snapshot.is_too_old = true;
       snapshot.commits.clear();
       open_snapshots_.erase(snapshot.number);

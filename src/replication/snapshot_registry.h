@@ -98,6 +98,7 @@ class SnapshotRegistry {
 
   void DropEndedPreparedWrites();
   uint64_t GetRetainedBytes(const Snapshot& snapshot) const;
+  bool IsOverLimit(const Snapshot& snapshot) const;
 
   const uint64_t retention_bytes_;
   LogicalTime clock_;

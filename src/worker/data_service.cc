@@ -32,7 +32,7 @@ void DataService::Accept(std::unique_ptr<rpc::Channel> channel) {
   client.channel->Start(
       {.on_message = [this, id](auto message, auto /*payload*/) { HandleBatch(id, message); },
        .on_close = [this, id](const Status& /*reason*/) { Close(id); },
-       .on_drained = [&client] { client.channel->ResumeReading(); },
+       .on_drained = [&client] { SendDelayedBatches(client); },
        // The client's ping is behind its large request, so the worker answers unasked.
        .on_slow_frame = [this, id] { FindClientForOutput(id); }});
 }
@@ -211,7 +211,7 @@ void DataService::CheckClients() {
   std::vector<replication::ConnectionId> silent_ids;
   for (auto& [id, client] : clients_) {
     const int64_t receive_time_us = client.channel->last_receive_time_us();
-    const size_t output_bytes = client.channel->GetPendingOutputSize();
+    const size_t output_bytes = client.channel->GetPendingOutputSize() + client.delayed_bytes;
     // Reading may be paused while a client takes a large result.
     const bool has_read = output_bytes < std::exchange(client.pending_output_bytes, output_bytes);
     if (std::exchange(client.last_receive_time_us, receive_time_us) != receive_time_us ||
@@ -232,6 +232,15 @@ void DataService::CheckClients() {
   }
 }
 
+void DataService::SendDelayedBatches(Client& client) {
+  for (; !client.delayed_batches.empty(); client.delayed_batches.pop_front()) {
+    if (client.channel->GetPendingOutputSize() > kMaxPendingOutputBytes) return;
+    client.channel->SendSerialized(client.delayed_batches.front(), {});
+    client.delayed_bytes -= client.delayed_batches.front().size();
+  }
+  client.channel->ResumeReading();
+}
+
 void DataService::SendBatch(Client& client) {
   client.batch.set_durable_position(host_.log().GetDurablePosition());
   client.peer_position_version =
@@ -239,7 +248,15 @@ void DataService::SendBatch(Client& client) {
   host_.snapshots().clock().CopyTo(client.batch.mutable_clock());
   client.batch.mutable_clock()->set_commit_time_us(host_.snapshots().commit_time_us());
   client.batch.set_reference_version(host_.cluster().reference_version);
-  client.channel->Send(client.batch);
+  if (client.delayed_batches.empty() &&
+      client.channel->GetPendingOutputSize() <= kMaxPendingOutputBytes) {
+    client.channel->Send(client.batch);
+  } else {
+    client.delayed_bytes +=
+        client.delayed_batches.emplace_back(client.batch.SerializeAsString()).size();
+  }
+  // Clear() would keep the capacity of each response's rows.
+  if (client.batch_row_bytes >= kMaxBatchRowBytes) rpc::ResponseBatch().Swap(&client.batch);
   client.batch.Clear();
   client.batch_row_bytes = 0;
   if (client.channel->GetPendingOutputSize() > kMaxPendingOutputBytes) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -33,6 +34,10 @@ class DataService : public replication::ClientTransport {
   struct Client {
     std::unique_ptr<rpc::Channel> channel;
     rpc::ResponseBatch batch;
+    // Serialized batches that wait for the channel to drain. Its buffer would grow by doubling,
+    // which no check of the memory could foresee.
+    std::deque<std::string> delayed_batches;
+    size_t delayed_bytes = 0;
     size_t batch_row_bytes = 0;
     bool has_output = false;
     uint64_t peer_position_version = 0;  // See PeerNetwork::AddPeerPositions.
@@ -57,6 +62,7 @@ class DataService : public replication::ClientTransport {
   void Close(replication::ConnectionId connection_id);
   Client* FindClientForOutput(replication::ConnectionId connection_id);
   void SendBatch(Client& client);
+  static void SendDelayedBatches(Client& client);
   void ScheduleClientCheck();
   void CheckClients();
 

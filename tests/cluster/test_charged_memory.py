@@ -9,6 +9,7 @@ from psycopg import errors
 
 from harness import manage_clusters
 from limit_checks import MIB, start_pair
+from open_bugs import expect_fixed, mark_open_bug
 from process_status import read_peak_memory_bytes
 
 # Without its limit, each statement takes at least twice this much.
@@ -103,17 +104,36 @@ def test_the_converted_values_of_a_copy_row_are_charged_together(connection):
         copy_text(connection, "wide_labels", "\t".join(["a"] * 70) + "\n")
 
 
-def test_a_write_that_cannot_be_split_is_charged(connection):
+def test_an_insert_into_a_self_referencing_table_is_charged(connection):
     connection.execute("CREATE TABLE comments "
-                       "(id int PRIMARY KEY, content text, parent_id int REFERENCES comments)")
+                       "(id int PRIMARY KEY REFERENCES comments, content text)")
+    connection.execute("SELECT create_distributed_table('comments', 'id', shard_count => 1)")
     with assert_out_of_memory():
-        copy_text(connection, "comments",
-                  "".join(f"{row_id}\t{'x' * 1000}\t0\n" for row_id in range(40_000)))
-    upsert = ("INSERT INTO comments SELECT DISTINCT n, repeat('x', 1000) || n "
+        connection.execute("INSERT INTO comments SELECT DISTINCT n, repeat('x', 1000) || n "
+                           "FROM generate_series(1, 40000) n")
+
+
+@mark_open_bug("large-upsert-must-fit-in-memory")
+def test_an_unsplit_insert_with_nextval_stays_near_its_limit(start_cluster):
+    cluster = start_pair(start_cluster, cache_size_bytes=8 * MIB,
+                         max_statement_memory_bytes=32 * MIB)
+    cluster.query("CREATE SEQUENCE ids; CREATE TABLE comments "
+                  "(id int PRIMARY KEY, content text, parent_id int REFERENCES comments)")
+    initial_bytes = {node["pid"]: read_peak_memory_bytes(node["pid"]) for node in cluster.nodes}
+    with assert_out_of_memory():
+        cluster.query("INSERT INTO comments SELECT n, repeat('x', 1000) || n, nextval('ids') "
+                      "FROM generate_series(1, 40000) n")
+    growth_bytes = max(read_peak_memory_bytes(pid) - size_bytes
+                       for pid, size_bytes in initial_bytes.items())
+    expect_fixed(growth_bytes < MAX_GROWTH_BYTES, growth_bytes)
+
+
+def test_a_write_that_cannot_be_split_is_charged(connection):
+    connection.execute("CREATE TABLE posts (id int PRIMARY KEY, content text)")
+    upsert = ("INSERT INTO posts SELECT DISTINCT n, repeat('x', 1000) || n "
               "FROM generate_series(1, {}) n "
               "ON CONFLICT (id) DO UPDATE SET content = excluded.content")
-    connection.execute("ALTER TABLE comments DROP parent_id")
-    connection.execute("SELECT create_distributed_table('comments', 'id', shard_count => 1)")
+    connection.execute("SELECT create_distributed_table('posts', 'id', shard_count => 1)")
     with assert_out_of_memory():
         connection.execute(upsert.format(40_000))
     assert connection.execute(upsert.format(5000)).rowcount == 5000
@@ -178,3 +198,24 @@ def test_a_large_index_entry_is_refused_before_the_migration_builds_it(connectio
     with assert_out_of_memory():
         connection.execute("ALTER TABLE documents ALTER body TYPE text USING repeat(body, 8000000)")
     assert connection.execute("TABLE documents").fetchall() == [("a",)]
+
+
+def test_the_keys_of_deferred_checks_are_charged(connection):
+    connection.execute("CREATE TABLE links (url text UNIQUE, "
+                       "target text REFERENCES links (url) INITIALLY DEFERRED)")
+    connection.execute("BEGIN; INSERT INTO links VALUES ('a', 'b')")
+    with assert_out_of_memory():
+        for index in range(60):
+            connection.execute(f"UPDATE links SET target = repeat(url, 900000 + {index})")
+
+
+@mark_open_bug("large-upsert-must-fit-in-memory", is_strict=True)
+def test_a_large_upsert_is_sent_in_batches(connection):
+    connection.execute("CREATE TABLE pages (id int PRIMARY KEY, content text)")
+    connection.execute("SELECT create_distributed_table('pages', 'id', shard_count => 1)")
+    try:
+        connection.execute("INSERT INTO pages SELECT DISTINCT n, repeat('x', 1000) || n "
+                           "FROM generate_series(1, 40000) n "
+                           "ON CONFLICT (id) DO UPDATE SET content = excluded.content")
+    except errors.OutOfMemory as error:
+        expect_fixed(False, error)

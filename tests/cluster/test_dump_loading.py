@@ -3,6 +3,7 @@
 import pytest
 
 from harness import POSTGRES_BINARIES, run_command
+from open_bugs import expect_fixed, mark_open_bug
 
 
 def copy_database(source_url, target):
@@ -58,3 +59,17 @@ def test_dump_of_a_row_that_a_function_built_loads(start_cluster):
                  "FROM generate_series(85000000, 85000000) n")
     copy_database(source.url, target)
     assert target.query("SELECT length(content) FROM photos") == [(85_000_000,)]
+
+
+@mark_open_bug("expiry-off-after-partial-restore", is_strict=True)
+def test_a_referenced_table_that_is_restored_alone_expires(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    cluster.query("CREATE TABLE orders (id int PRIMARY KEY, at timestamptz) "
+                  "WITH (expire_column = at, expire_after = '1 minute')")
+    cluster.query("CREATE TABLE lines (order_id int REFERENCES orders ON DELETE CASCADE)")
+    run_command(POSTGRES_BINARIES / "pg_dump", "-Fc", "--file", tmp_path / "dump", cluster.url)
+    cluster.query("DROP TABLE orders, lines")
+    run_command(POSTGRES_BINARIES / "pg_restore", "--exit-on-error", "--table=orders", "--dbname",
+                cluster.url, tmp_path / "dump")
+    expect_fixed(cluster.query_value("SELECT expire_after IS NOT NULL FROM kintsugi.tables"),
+                 "the rule waits for the foreign key")

@@ -43,6 +43,15 @@ def assert_growth_below(cluster, node_name, max_bytes):
     assert read_peak_memory_bytes(pid) - initial_bytes < max_bytes
 
 
+def limit_growth(cluster, node_name, max_bytes):
+    pid = cluster.get_node(node_name)["pid"]
+    status = Path(f"/proc/{pid}/status").read_text()
+    data_bytes = int(re.search(r"VmData:\s*(\d+)", status)[1]) << 10
+    if data_bytes > 1 << 40:
+        pytest.skip("a sanitizer's shadow memory counts toward RLIMIT_DATA")
+    resource.prlimit(pid, resource.RLIMIT_DATA, (data_bytes + max_bytes,) * 2)
+
+
 def assert_refused(error_type, text="max_node_memory_bytes"):
     return pytest.raises(error_type, match=text)
 
@@ -87,9 +96,9 @@ def test_unread_results_are_charged(cluster, connect):
     create_table(cluster, "items")
     cluster.query("INSERT INTO items VALUES (1, 'x')")
     with assert_growth_below(cluster, "coordinator-1", 200 * MIB):
-        for _ in range(40):
+        for _ in range(60):
             connection = connect()
-            connection.pgconn.send_query(b"SELECT repeat(content, 9999999) FROM items WHERE id = 1")
+            connection.pgconn.send_query(b"SELECT repeat(content, 6000000) FROM items WHERE id = 1")
             with socket.socket(fileno=os.dup(connection.pgconn.socket)) as client:
                 client.settimeout(30)
                 client.recv(1)
@@ -126,6 +135,14 @@ def test_a_definition_counts_once_for_each_shard(cluster, statement):
         cluster.query(statement)
     cluster.query("DROP TABLE items; CREATE TABLE items (id int, content text)")
     cluster.query(statement)
+
+
+def test_ordinary_columns_count_once_for_each_shard(cluster):
+    columns = ", ".join(f"value{index} text NOT NULL" for index in range(200))
+    with assert_refused(errors.ProgramLimitExceeded, "schemas of one worker's shards"):
+        for index in range(10):
+            cluster.query(f"CREATE TABLE wide{index} (id int, {columns}); "
+                          f"SELECT create_distributed_table('wide{index}', 'id')")
 
 
 def test_the_requests_of_a_validation_are_charged(cluster):
@@ -217,14 +234,9 @@ def test_reference_rows_are_limited_by_the_memory_of_the_node(cluster, connect):
 
 
 def test_a_node_near_its_resource_limit_refuses_to_grow(cluster, connect):
-    pid = cluster.get_node("coordinator-1")["pid"]
-    status = Path(f"/proc/{pid}/status").read_text()
-    data_bytes = int(re.search(r"VmData:\s*(\d+)", status)[1]) << 10
-    if data_bytes > 1 << 40:
-        pytest.skip("a sanitizer's shadow memory counts toward RLIMIT_DATA")
     for index in range(20):
         create_large_view(cluster, index)
-    resource.prlimit(pid, resource.RLIMIT_DATA, (data_bytes + 600 * MIB,) * 2)
+    limit_growth(cluster, "coordinator-1", 500 * MIB)
     # Each idle session keeps the catalog of its last statement, for which nothing is charged.
     connections = [connect() for _ in range(250)]
     with assert_refused(errors.OutOfMemory, "RLIMIT_DATA"):
@@ -243,3 +255,26 @@ def test_wide_rows_of_many_shards_arrive_a_few_at_a_time(cluster):
         with cluster.connect() as connection:
             rows = connection.cursor().stream("SELECT repeat(content, 500000) FROM items")
             assert sum(len(content) for content, in rows) == 1000 * 500_000
+
+
+@pytest.mark.parametrize("write, read", [
+    ("CREATE SEQUENCE numbers{}", "SELECT 1"),
+    ("UPDATE depots SET content = lpad('{}', 100000)",
+     "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM depots"),
+])
+def test_old_metadata_does_not_exhaust_another_coordinator(start_cluster, write, read):
+    cluster = start_cluster(coordinators=3, workers=1, racks=1, failure_timeout_ms=10_000,
+                            max_node_memory_bytes=NODE_LIMIT_BYTES)
+    create_reference_table(cluster, "depots")
+    cluster.query("INSERT INTO depots SELECT 'x' FROM generate_series(1, 70)")
+    cluster.query("CREATE ROLE guest LOGIN PASSWORD 'secret'; GRANT SELECT ON depots TO guest")
+    for index in range(7 if write.startswith("CREATE") else 0):
+        cluster.query(f"CREATE TABLE defaults{index} (body text DEFAULT {LARGE_CONSTANT})")
+    with contextlib.ExitStack() as stack, assert_growth_below(cluster, "worker-1", 250 * MIB):
+        readers = [stack.enter_context(contextlib.closing(
+            cluster.connect(1, user="guest", password="secret"))) for _ in range(120)]
+        limit_growth(cluster, "coordinator-2", 500 * MIB)
+        with assert_refused(errors.OutOfMemory, "RLIMIT_DATA"):
+            for index, reader in enumerate(readers):
+                cluster.query(write.format(index))
+                reader.execute(read)

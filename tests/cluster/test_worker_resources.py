@@ -4,9 +4,6 @@ import os
 import resource
 from pathlib import Path
 
-import pytest
-from psycopg import errors
-
 from harness import run_kintsugi, wait_until
 from limit_checks import MIB, create_table
 from process_status import read_peak_memory_bytes
@@ -69,11 +66,12 @@ def test_copy_into_a_self_referencing_table_stays_within_the_memory_limits(start
     cluster.query("CREATE TABLE comments "
                   "(id int PRIMARY KEY, content text, parent_id int REFERENCES comments)")
     measure_growth = reset_peak_memory(cluster)
-    with cluster.connect() as connection, pytest.raises(errors.OutOfMemory, match="memory_bytes"):
+    with cluster.connect() as connection:
         with connection.cursor().copy("COPY comments FROM STDIN") as copy:
             for row_id in range(80_000):
                 copy.write(f"{row_id}\t{'x' * 1000}\t0\n")
     assert measure_growth() < 110 * MIB
+    assert cluster.query_value("SELECT count(*) FROM comments") == 80_000
 
 
 def test_page_misses_take_no_address_space_under_a_limit(start_cluster):

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "common/memory_account.h"
 #include "common/probe.h"
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/shard_client.h"
@@ -16,6 +17,7 @@ constexpr int64_t kRenewalIntervalUs = kMicrosecondsPerSecond;
 // How long after the leaders' answers a snapshot waits for workers that are only followers.
 constexpr int64_t kFollowerTimeoutUs = 20 * kMicrosecondsPerMillisecond;
 constexpr int64_t kLockHolderTimeoutMs = 2000;
+constexpr uint64_t kMinCheckedReferenceBytes = 1 << 20;
 
 struct LeaderTarget {
   ShardId shard_id = 0;  // Any that the worker leads, or zero.
@@ -131,6 +133,11 @@ ClusterSnapshot::ClusterSnapshot(LoopContext& context)
 
 Task<Status> ClusterSnapshot::Open(const OpenOptions& options) {
   KINTSUGI_CHECK(metadata_ == nullptr);
+  // It will retain this version of the metadata, whichever coordinator writes the next one.
+  if (options.tables.empty() ||
+      context_.snapshot()->references->GetSizeBytes() >= kMinCheckedReferenceBytes) {
+    CO_RETURN_IF_ERROR(CheckProcessMemory(0));
+  }
   LogicalTime timestamp;
   // A statement that reads only the coordinator's reference tables needs no timestamp.
   if (!options.shard_ids.empty() || options.holds_shard_locks) {

@@ -100,4 +100,18 @@ Task<Status> CheckDeferredConstraints(SessionState& session,
   co_return status;
 }
 
+Task<Status> CheckStatementBatches(SessionState& session) {
+  if (session.shard_transaction == nullptr) co_return Status();
+  std::map<ShardId, std::vector<rpc::DeferredCheck>> checks;
+  std::vector<ShardId> shard_ids;
+  for (auto& pending : session.shard_transaction->TakeStatementChecks()) {
+    if (!checks.contains(pending.shard_id)) shard_ids.push_back(pending.shard_id);
+    checks[pending.shard_id].push_back(std::move(pending.check));
+  }
+  Task<Status> visit = session.context.schema_service().VisitShards(
+      std::move(shard_ids), [&](ShardId id) { return CheckShard(session, id, checks[id]); },
+      kMaxMergedKeyBytes);
+  co_return co_await visit;
+}
+
 }  // namespace kintsugi::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/execution/session_state.h"
 
-// In both functions, an empty `constraint_ids` means all deferrable constraints.
+// An empty `constraint_ids` means all deferrable constraints.
 namespace kintsugi::coordinator {
 
 // Returns `modes`, which may be null, after SET CONSTRAINTS.
@@ -18,5 +18,8 @@ std::shared_ptr<const rpc::TransactionState> ChangeConstraintModes(
 // result valid until it commits.
 Task<Status> CheckDeferredConstraints(SessionState& session,
                                       std::vector<catalog::ObjectId> constraint_ids);
+
+// Fails with 23503 if a violation remains that a batch of the current statement has reported.
+Task<Status> CheckStatementBatches(SessionState& session);
 
 }  // namespace kintsugi::coordinator

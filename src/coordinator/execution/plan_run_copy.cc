@@ -1,6 +1,8 @@
 #include <string_view>
 #include <utility>
 
+#include "common/shrinkable_limit.h"
+#include "coordinator/execution/deferred_constraints.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/reference/rows.h"
 #include "sql/ddl/triggers.h"
@@ -11,6 +13,8 @@ namespace kintsugi::coordinator {
 namespace {
 
 constexpr uint32_t kSearchLockTimeoutMs = 100;
+
+const ShrinkableLimit<uint64_t> kMaxUnsplitCopyBytes("copy.max_unsplit_bytes", 1 << 20, 256);
 
 // PostgreSQL checks foreign keys after the last row, and names no line for them.
 bool IsRowViolation(const Status& status) {
@@ -67,8 +71,12 @@ Task<Status> PlanRun::WriteCopyRows() {
   if (copy_rows_ == nullptr) co_return Status();
   changed_row_count_ = 0;
   const sql::Step& step = plan_.steps.back();
-  ShardStatement statement{.splits_input = step.is_splittable};
+  ShardStatement statement;
   copy_rows_->FillStatement(statement);
+  // Only a key to its own table makes a COPY unsplittable. A large one checks that afterwards.
+  const bool has_later_checks = !step.is_splittable && !statement.targets.empty() &&
+                                statement.partitioned_input->size_bytes() > kMaxUnsplitCopyBytes;
+  statement.splits_input = step.is_splittable || has_later_checks;
   const catalog::Catalog& catalog = *session_.statement.published_catalog();
   const catalog::Table* table = catalog.FindTable(step.written_table_id);
   if (table != nullptr &&
@@ -77,7 +85,11 @@ Task<Status> PlanRun::WriteCopyRows() {
       *statement.statement.mutable_insert_checks() = *std::move(checks);
     }
   }
-  co_return co_await RunFanOut(step, statement, nullptr);
+  if (!has_later_checks) co_return co_await RunFanOut(step, statement, nullptr);
+  // With a transaction that has begun, no write commits or prepares before those checks.
+  session_.GetShardTransaction();
+  CO_RETURN_IF_ERROR(co_await RunFanOut(step, statement, nullptr));
+  co_return co_await CheckStatementBatches(session_);
 }
 
 Task<std::optional<uint64_t>> PlanRun::FindFailedCopyRow(Status error) {

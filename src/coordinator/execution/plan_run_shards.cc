@@ -65,6 +65,9 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
 
   ShardTransaction* transaction = nullptr;
   if (step.TakesLocks()) {
+    // The rows of a write that has committed cannot be refused.
+    if (step.column_count > 0 && IsStatementMemoryScarce())
+      CO_RETURN_IF_ERROR(CheckProcessMemory(0));
     request.set_operation(rpc::WRITE);
     request.set_lock_timeout_ms(GetLockTimeoutMs(step));
     transaction = ChooseTransaction(step, /*is_single_request=*/true);
@@ -141,6 +144,9 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
     statement.are_targets_locked = scan_locks_.ContainsTargets(statement.targets);
   }
   FillStatement(step, statement.statement);
+  if (statement.splits_input && !step.is_splittable) {
+    statement.statement.mutable_transaction_state()->set_is_statement_batch(true);
+  }
   const size_t first_shared_input = statement.partitioned_input == nullptr ? 0 : 1;
   CO_RETURN_IF_ERROR(co_await AddInputs(step, first_shared_input, statement.statement));
   if (step.key_search && statement.key_input_index) {

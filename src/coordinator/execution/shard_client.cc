@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/memory_account.h"
 #include "common/probe.h"
 
 namespace kintsugi::coordinator {
@@ -328,6 +329,10 @@ void ShardClient::ResendCall(ShardCall& call, bool is_delayed) {
 void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
   switch (response.outcome()) {
     case rpc::OK:
+      if (call.IsReadOnly()) {
+        const Status status = CheckRowsInTransit(response.rows().size());
+        if (!status.ok()) return InterruptCall(call, status);
+      }
       return response.needs_confirmation() ? HandleUnprovenRows(call, response)
                                            : HandleRows(call, response);
     case rpc::FAILED: {

@@ -145,6 +145,10 @@ Status ShardTransaction::AttachWrite(rpc::Request& request) {
   if (participants_.empty()) session_id_ = client_.session_id();
   Participant& participant = participants_[request.shard_id()];
   if (participant.has_pending_write) return CheckIntact();
+  // The checks are copied when they run.
+  if (!check_memory_.SetUsage(2 * static_cast<int64_t>(pending_check_bytes_))) {
+    return check_memory_.failure();
+  }
   participant.size_bytes += request.statement().ByteSizeLong();
   participant.has_pending_write = true;
   participant.earlier_write_count = CountWritesBeforeStatement(participant);
@@ -164,6 +168,7 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
     participant.is_prepared = call.response().is_prepared();
     for (rpc::DeferredCheck& check : *call.response().mutable_deferred_checks()) {
       participant.size_bytes += check.ByteSizeLong();
+      pending_check_bytes_ += sizeof(PendingCheck) + check.ByteSizeLong();
       pending_checks_.push_back(
           {call.request().shard_id(), participant.write_count, std::move(check)});
     }
@@ -260,8 +265,26 @@ Task<Status> ShardTransaction::RollBackTo(const Savepoint& savepoint, Cancellati
   co_return Status();
 }
 
+void ShardTransaction::DropChecks(absl::FunctionRef<bool(const PendingCheck&)> is_dropped) {
+  std::erase_if(pending_checks_, [&](const PendingCheck& pending) {
+    if (!is_dropped(pending)) return false;
+    pending_check_bytes_ -= sizeof(PendingCheck) + pending.check.ByteSizeLong();
+    return true;
+  });
+}
+
+std::vector<ShardTransaction::PendingCheck> ShardTransaction::TakeStatementChecks() {
+  const auto is_due = [](const PendingCheck& pending) {
+    return pending.check.constraint_id() == 0;
+  };
+  std::vector<PendingCheck> due_checks;
+  std::ranges::copy_if(pending_checks_, std::back_inserter(due_checks), is_due);
+  DropChecks(is_due);
+  return due_checks;
+}
+
 void ShardTransaction::DropUndoneChecks() {
-  std::erase_if(pending_checks_, [this](const PendingCheck& pending) {
+  DropChecks([this](const PendingCheck& pending) {
     return pending.write_count > GetWriteCount(pending.shard_id);
   });
 }

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <vector>
 
 #include "common/ids.h"
+#include "common/memory_account.h"
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/shard_call.h"
@@ -60,6 +63,8 @@ class ShardTransaction {
     rpc::DeferredCheck check;
   };
   const std::vector<PendingCheck>& pending_checks() const { return pending_checks_; }
+  // Removes those that are due at the end of the statement: see is_statement_batch in data.proto.
+  std::vector<PendingCheck> TakeStatementChecks();
 
   // Aborts the transaction on these shards alone, which releases their locks. Requires that no
   // savepoint includes a write to them.
@@ -100,6 +105,7 @@ class ShardTransaction {
   void AbortInBackground(Savepoint shards);
   void SendKeepAlives();
   void DropUndoneChecks();
+  void DropChecks(absl::FunctionRef<bool(const PendingCheck&)> is_dropped);
 
   ShardClient& client_;
   TaskScope& background_tasks_;
@@ -107,6 +113,8 @@ class ShardTransaction {
   ShardId fixed_deciding_shard_id_ = 0;
   std::map<ShardId, Participant> participants_;
   std::vector<PendingCheck> pending_checks_;
+  size_t pending_check_bytes_ = 0;
+  MemoryAccount check_memory_;  // It lags by the writes in flight, whose answers cannot be refused.
   size_t pending_write_count_ = 0;
   uint64_t statement_number_ = 0;
   rpc::Timestamp commit_timestamp_;  // Set by Decide().

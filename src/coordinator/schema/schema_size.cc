@@ -13,8 +13,9 @@ constexpr int64_t kMetadataDivisor = 8;
 // The Raft image holds the history and the reference rows in one message of at most 2 GiB.
 constexpr int64_t kMaxHistoryBytes = 512 << 20;
 
-// What SQLite keeps for an ordinary definition, on one shard.
-constexpr int64_t kColumnBytes = 64;
+// What an ordinary definition takes on one shard, at the peak of its creation.
+constexpr int64_t kColumnBytes = 1400;
+constexpr int64_t kNotNullBytes = 3000;
 constexpr int64_t kIndexBytes = 256;
 constexpr int64_t kConstraintBytes = 2048;
 // What a definition has beyond this size is taken for expressions. Their text is in two triggers,
@@ -51,6 +52,8 @@ int64_t EstimateWorkerBytes(const catalog::Catalog& catalog,
     ShardSchemaSize size;
     for (const catalog::Table* table : catalog.GetGroupTables(group.id())) {
       size.AddDefinitions(table->columns(), kColumnBytes);
+      size.ordinary_bytes +=
+          kNotNullBytes * std::ranges::count_if(table->columns(), &catalog::Column::is_not_null);
       size.AddDefinitions(table->indexes(), kIndexBytes);
       size.AddDefinitions(table->constraints(), kConstraintBytes);
       if (!conversions.contains(table->id())) continue;
@@ -111,7 +114,8 @@ Status CheckSchemaGrowth(const metadata::Snapshot& snapshot, const catalog::Cata
   const int64_t worker_bytes =
       EstimateWorkerBytes(new_catalog, options.conversions, worker_count, max_open_shard_count);
   if (worker_bytes > EstimateWorkerBytes(old_catalog, {}, worker_count, max_open_shard_count)) {
-    RETURN_IF_ERROR(CheckSize("the schemas of one worker's shards", worker_bytes, node_bytes));
+    RETURN_IF_ERROR(CheckSize("the schemas of one worker's shards", worker_bytes,
+                              2 * std::min(node_bytes, INT64_MAX / 2)));
   }
   const Status status = CheckSize("the history of schema changes", MeasureHistoryBytes(snapshot),
                                   std::min(node_bytes / kMetadataDivisor, kMaxHistoryBytes));

@@ -124,6 +124,7 @@ Task<Status> Session::Run() {
     CO_RETURN_IF_ERROR(state_.ConfirmLogin());
     is_idle_ = false;
     idle_timer_.Cancel();
+    if (status.ok() && frame.type != 'S') status = AdmitNewCatalog();
 
     switch (status.ok() ? frame.type : kOversizedMessageType) {
       case kOversizedMessageType:
@@ -183,6 +184,12 @@ Task<Status> Session::Run() {
       co_return Status();
     }
   }
+}
+
+Status Session::AdmitNewCatalog() const {
+  const bool is_admitted = state_.catalog->version() == state_.executor.GetCatalogVersion() ||
+                           state_.catalog->IsSuperuser(state_.settings.session_role_id());
+  return is_admitted ? Status() : CheckProcessMemory(0);
 }
 
 bool Session::CanMigrate() const {

@@ -79,6 +79,9 @@ class Session {
   bool IsBetweenTransactions() const;
   bool MayStop() const;
   void UpdateWorkingSet();
+  // A session retains the catalog of its last statement, whichever coordinator writes the next one.
+  // Fails with 53200 if it would take another version while the process is nearly out of memory.
+  Status AdmitNewCatalog() const;
   void StartIdleTimer();
   // Returns the fatal error that replaces `status`, or else reports `status`.
   Status HandleError(const Status& status);

@@ -396,12 +396,12 @@ bool StatementRun::DeferViolation(const DeferredStatement& failed) {
   }
   const auto constraint_id =
       rpc::FindDeferredConstraint(statement_.transaction_state(), failed.sql);
-  if (!constraint_id) return false;
+  if (!constraint_id && !statement_.transaction_state().is_statement_batch()) return false;
   std::vector<rpc::DeferredCheck>& checks = result_->deferred_checks;
   auto check = std::ranges::find(checks, failed.sql, &rpc::DeferredCheck::sql);
   if (check == checks.end()) {
     check = checks.emplace(check);
-    check->set_constraint_id(*constraint_id);
+    check->set_constraint_id(constraint_id.value_or(0));
     check->set_sql(failed.sql);
     check->mutable_keys()->set_column_count(sqlite3_bind_parameter_count(prepared_.get()));
   }
