@@ -26,9 +26,10 @@ real-time priority and so still gets a core.
 | A suspected leader that receives nothing removed its healthy follower, and became the shard's only placement. The follower defers its takeover for 3 s while a transaction is open, but the primary held the leader's proposal for only 0.7 s. | The slow-worker scenario, once it slowed leaders again: 2 of 300 seeds. | The primary holds a suspect's proposal until the suspicion can be confirmed, unless the accused worker is down or has restarted. | `SuspectedLeaderTest.LeaderThatReceivesNothingDoesNotRemoveItsFollower` |
 
 **The eased scenario.** `detect_slow_worker` had been changed to slow only the shard's follower, and to write five times. It now slows the leader in
-half of the seeds, and writes once; 500 seeds pass. A slow disk is still imposed only on the follower. A leader's write may wait for a page or a long job before
-it reaches the log, and then nothing shows the disk: 3 of 60 seeds failed like that. On a real disk a read of over 3 s now [counts](bug-hung-disk-blocks-shard.md), but the simulator does not model
-reads in progress. The other changes were read and kept. The wait for a confirmation is the documented rule for open transactions, the longer pauses follow the longer
+half of the seeds, and writes once; 500 seeds pass. With a slow disk on leaders too, 6 of 400 seeds failed: a leader's write waited for a page read or a commit job before
+it reached the log, and nothing else shows the disk for 3 s. A worker now syncs its log if fewer such jobs have finished than had started at its previous heartbeat,
+and 600 seeds pass. That costs two atomic increments per job, and at most two syncs a second.
+The other changes were read and kept. The wait for a confirmation is the documented rule for open transactions, the longer pauses follow the longer
 timeouts, and "read outlives its statement" still requires that every read ends.
 
 **Still open.** Neither original observation was reproduced. The first rule above concerns `STALL`, not the network delay of the five machines, and a

@@ -11,6 +11,7 @@
 #include "common/status.h"
 #include "io/connection.h"
 #include "io/datagram_socket.h"
+#include "io/disk_job_counter.h"
 #include "io/sync_gauge.h"
 
 namespace kintsugi {
@@ -81,6 +82,7 @@ class EventLoop {
     RunInBackground(Lane::kLogSync, std::move(measured_work), std::move(done));
   }
   const SyncGauge& sync_gauge() const { return sync_gauge_; }  // Thread-safe.
+  const DiskJobCounter& disk_jobs() const { return disk_jobs_; }
 
   // The machine's present CPU load, or 0 if it is unknown. It takes a few system calls.
   virtual double GetRunnableThreadsPerCore() { return 0; }
@@ -129,8 +131,17 @@ class EventLoop {
   virtual void CancelTimer(TimerId id) = 0;
   virtual bool IsTimerPending(TimerId id) const = 0;
 
+ protected:
+  // Returns the counter whose `finished_count` the job's end must increment, or null.
+  DiskJobCounter* CountJobStart(Lane lane) {
+    if (lane != Lane::kGeneral && lane != Lane::kPageReads) return nullptr;
+    ++disk_jobs_.started_count;
+    return &disk_jobs_;
+  }
+
  private:
   SyncGauge sync_gauge_;
+  DiskJobCounter disk_jobs_;
 };
 
 // A one-shot timer that is cancelled on destruction. Its callback may restart or destroy it.

@@ -128,7 +128,7 @@ class LinuxEventLoop final : public SystemEventLoop {
   void Defer(Callback callback) override { deferred_.push_back(std::move(callback)); }
 
   void RunInBackground(Lane lane, Callback work, Callback done) override {
-    pool_->Submit(lane, MakeJob(std::move(work), std::move(done)));
+    pool_->Submit(lane, MakeJob(std::move(work), std::move(done), CountJobStart(lane)));
   }
 
   void RunLongJob(uint64_t group_id, Callback work, Callback done) override {
@@ -248,10 +248,11 @@ class LinuxEventLoop final : public SystemEventLoop {
   static constexpr double kMaxUtilizationWithSlack = 0.6;
   static constexpr int64_t kStallThresholdUs = 50 * kMicrosecondsPerMillisecond;
 
-  Callback MakeJob(Callback work, Callback done) {
+  Callback MakeJob(Callback work, Callback done, DiskJobCounter* counter = nullptr) {
     ++running_job_count_;
-    return [this, work = std::move(work), done = std::move(done)]() mutable {
+    return [this, counter, work = std::move(work), done = std::move(done)]() mutable {
       work();
+      if (counter != nullptr) ++counter->finished_count;
       Post([work = std::move(work), done = std::move(done)]() mutable {
         work = nullptr;
         if (done) done();

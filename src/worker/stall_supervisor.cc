@@ -27,6 +27,7 @@ void StallSupervisor::Configure(const rpc::HealthConfig& config) {
 
 void StallSupervisor::Poll(bool has_primary) {
   MeasureDiskStall();
+  TestDiskIfJobIsLate();
   const std::map<NodeId, int64_t> previous = std::exchange(tested_since_us_, {});
   if ((stalled_ids_.empty() && unreachable_ids_.empty()) || !has_primary ||
       IsListed(host_.cluster().own_node_id) || host_.log().GetDurableSequence() < test_sequence_) {
@@ -70,6 +71,12 @@ void StallSupervisor::MeasureDiskStall() {
   LOG_ERROR("the disk has stalled", "sync_ms", sync_stall_us / kMicrosecondsPerMillisecond,
             "read_ms", read_stall_us / kMicrosecondsPerMillisecond, "write_ms",
             write_stall_us / kMicrosecondsPerMillisecond);
+}
+
+void StallSupervisor::TestDiskIfJobIsLate() {
+  const DiskJobCounter& jobs = host_.loop().disk_jobs();
+  if (jobs.finished_count < started_job_count_) host_.log().RequestSync();
+  started_job_count_ = jobs.started_count;
 }
 
 bool StallSupervisor::IsListed(NodeId node_id) const {

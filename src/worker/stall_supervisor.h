@@ -26,6 +26,8 @@ class StallSupervisor {
 
  private:
   void MeasureDiskStall();
+  // Observers see a slow disk only in log syncs, which a write that waits for a job does not reach.
+  void TestDiskIfJobIsLate();
   bool IsListed(NodeId node_id) const;
   bool HasFailedPeer(shard::Placement& placement) const;
 
@@ -35,6 +37,7 @@ class StallSupervisor {
   ReadMonitor write_monitor_{FileCallKind::kWrite};
   int64_t sync_current_at_us_ = 0;  // When no log sync was overdue.
   bool is_disk_stalled_ = false;
+  uint64_t started_job_count_ = 0;  // At the last poll.
 
   std::set<NodeId> stalled_ids_;
   std::set<NodeId> unreachable_ids_;

@@ -42,9 +42,9 @@ bool Simulation::HasActivePlacement(const Machine& worker, const Machine& coordi
   return !result.ok() || !result.rows.empty();
 }
 
-void Simulation::SlowDownMachine(Machine& victim, bool may_slow_disk) {
-  std::vector<std::string_view> conditions = {"delay", "packet_loss", "input_cut"};
-  if (may_slow_disk) conditions.emplace_back("slow_disk");
+void Simulation::SlowDownMachine(Machine& victim) {
+  const std::vector<std::string_view> conditions = {"delay", "packet_loss", "input_cut",
+                                                    "slow_disk"};
   const std::string_view condition = random_.DrawElement(conditions);
   LOG_INFO("machine becomes slow", "victim", victim.name(), "condition", condition);
   if (condition == "delay") {
@@ -85,10 +85,8 @@ void Simulation::DetectSlowWorker(const Cast& cast) {
   }
   RunFor(kSettlingTimeUs);
   const HitCounter deferrals("placement.defers_takeover");
-  // Only a log sync shows a slow disk, and a leader's write may wait for other jobs before that.
-  const bool is_leader = random_.DrawPercent(50);
-  Machine& victim = is_leader ? cast.leader : cast.follower;
-  SlowDownMachine(victim, /*may_slow_disk=*/!is_leader);
+  Machine& victim = random_.DrawPercent(50) ? cast.leader : cast.follower;
+  SlowDownMachine(victim);
   WriteThrough(cast.primary, kSecondUs);
   RunFor(kSecondUs);
   // A leader with an open transaction stays until the suspicion is confirmed, after 3 s.

@@ -151,7 +151,7 @@ class Simulation {
   bool HasActivePlacement(const Machine& worker, const Machine& coordinator,
                           std::string_view condition_sql = "true");
   // Imposes a random kind of slowness until Heal().
-  void SlowDownMachine(Machine& victim, bool may_slow_disk = true);
+  void SlowDownMachine(Machine& victim);
 
   // In voter_scenarios.cc.
   void RestartWhileVoterIsDead(const Cast& cast);

@@ -150,6 +150,12 @@ void SimulatedEventLoop::RunInBackground(Lane lane, Callback work, Callback done
   const int64_t min_delay_us =
       lane == Lane::kLogSync ? duration_us - duration_us / process_->disk_slowdown_ : 0;
   const int64_t start_delay_us = random.DrawBetween(min_delay_us, duration_us);
+  if (DiskJobCounter* counter = CountJobStart(lane)) {
+    done = [counter, done = std::move(done)]() mutable {
+      ++counter->finished_count;
+      if (done) done();
+    };
+  }
   jobs_[++last_id_] = {std::move(work), std::move(done), slowdown > 1, lane == Lane::kLogSync};
   process_->Schedule(start_delay_us, [this, id = last_id_, rest_us = duration_us - start_delay_us] {
     RunBackgroundJob(id, rest_us);
