@@ -19,6 +19,13 @@ succeeded, and two rows had one id.
 A `RESTART` alone is not checked: the result is that of the other session drawing just before it. Nor are the draws after
 `TRUNCATE ... RESTART IDENTITY`, which removes the other session's rows.
 
+A model that tested this fix found two gaps.
+
+| gap | fix |
+|---|---|
+| `OWNED BY` and `RENAME` start no counter, so a `setval` after them was not checked. A private counter would let a rollback undo it, unlike in PostgreSQL. | That `setval` takes effect at once, with the same condition. |
+| A regression: after `ALTER SEQUENCE ... NO CYCLE`, the transaction's own `nextval` moved the published counter, and a later rewind always got `40001`. | Such a draw reserves no block, and advances the copied counter if it continues it without a gap. |
+
 **Cost.** `ALTER SEQUENCE ... RESTART` in a transaction now also waits up to 3 s for transactions that have drawn values.
 
 **Tests.** `test_a_second_setval_does_not_hide_repeated_values` and the tests after it in `tests/cluster/test_sequence_changes.py`.

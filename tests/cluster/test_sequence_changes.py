@@ -1,6 +1,7 @@
 """ALTER SEQUENCE and setval in one transaction, beside sessions that draw values."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 from psycopg import errors
@@ -123,3 +124,28 @@ def test_setval_to_the_last_drawn_value_commits(sessions):
     migration.execute("ALTER SEQUENCE order_ids RESTART 2 CACHE 1")
     migration.execute(f"BEGIN; ALTER SEQUENCE order_ids START 5; {INSERT}; {SET_VALUE}; COMMIT")
     assert application.execute(INSERT).fetchone() == (3,)
+
+
+@pytest.mark.parametrize("ending", ["ALTER SEQUENCE order_ids RESTART 2",
+                                    "SELECT setval('order_ids', 1)"])
+@pytest.mark.parametrize("has_other_draw", [False, True])
+def test_only_draws_of_other_sessions_refuse_a_rewind(sessions, ending, has_other_draw):
+    migration, application = sessions
+    migration.execute(f"BEGIN; ALTER SEQUENCE order_ids NO CYCLE; {INSERT}")
+    if has_other_draw:
+        application.execute(INSERT)
+    with pytest.raises(errors.SerializationFailure) if has_other_draw else nullcontext():
+        migration.execute(f"{INSERT}; {ending}; COMMIT")
+
+
+@pytest.mark.parametrize("change", [
+    "OWNED BY NONE", "OWNED BY orders.id", "RENAME TO ids; ALTER SEQUENCE ids RENAME TO order_ids"])
+def test_setval_after_a_change_without_a_new_counter_is_guarded_and_permanent(sessions, change):
+    migration, application = sessions
+    migration.execute(f"BEGIN; ALTER SEQUENCE order_ids {change}")
+    application.execute(f"BEGIN; {INSERT}")
+    with pytest.raises(errors.SerializationFailure):
+        migration.execute(SET_VALUE)
+    application.execute("ROLLBACK")
+    migration.execute(f"ROLLBACK; BEGIN; ALTER SEQUENCE order_ids {change}; {SET_VALUE}; ROLLBACK")
+    assert application.execute(INSERT).fetchone() == (2,)

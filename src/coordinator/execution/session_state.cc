@@ -46,7 +46,7 @@ Task<Result<std::vector<int64_t>>> SessionState::DrawSequenceValues(catalog::Obj
                                                                     uint64_t value_count) {
   if (value_count == 0) co_return std::vector<int64_t>();
   Task<Result<std::vector<int64_t>>> draw =
-      schema_transaction.IsPrivateSequence(sequence_id)
+      schema_transaction.HasSequenceCounter(sequence_id)
           ? schema_transaction.DrawSequenceValues(sequence_id, value_count)
           : context.sequence_cache().DrawValues(sequence_id, value_count,
                                                 &statement.cancellation());

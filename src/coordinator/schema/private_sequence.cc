@@ -38,8 +38,8 @@ void PrivateSequence::RecordAssignment() {
 metadata::SequenceGuard PrivateSequence::MakeGuard(const catalog::Sequence& sequence) const {
   metadata::SequenceGuard guard;
   guard.set_sequence_id(sequence.id());
-  guard.set_copied_value(copied_value.value());
-  guard.set_copied_is_called(copied_is_called);
+  guard.set_copied_value(known_counter->last_value);
+  guard.set_copied_is_called(known_counter->is_called);
   const auto [lowest, highest] = assigned_bounds.value();
   guard.set_assigned_value(sequence.increment() < 0 ? highest : lowest);
   guard.set_is_descending(sequence.increment() < 0);

@@ -22,7 +22,7 @@ struct PrivateSequence {
   void RecordAssignment();
   // Keeps the commit from rewinding the published counter past values that other sessions have
   // drawn since the ALTER SEQUENCE. PostgreSQL blocks those sessions instead. Requires
-  // `copied_value` and `assigned_bounds`.
+  // `known_counter` and `assigned_bounds`.
   metadata::SequenceGuard MakeGuard(const catalog::Sequence& sequence) const;
 
   int64_t last_value = 0;
@@ -34,9 +34,11 @@ struct PrivateSequence {
   std::optional<std::pair<int64_t, int64_t>> assigned_bounds;
   // The next draw starts at the value of an ALTER's RESTART, and so extends `assigned_bounds`.
   bool has_unused_restart = false;
-  // The published value at the transaction's first change of the sequence. Absent after CREATE.
-  std::optional<int64_t> copied_value;
-  bool copied_is_called = false;  // The first draw changes nothing else.
+  // The published counter at the transaction's first change of the sequence, advanced by its own
+  // later calls. Null after CREATE.
+  std::shared_ptr<metadata::SequenceCounter> known_counter;
+  // No change has started a new counter, so setval takes effect at once, as in PostgreSQL.
+  bool is_published = false;
 };
 
 // A rollback to a savepoint restores the map, but not the counters' values.

@@ -428,7 +428,7 @@ class SchemaCommit {
     metadata::SchemaChange conditions;
     for (const auto& [id, counter] : request_.sequences) {
       const catalog::Sequence* sequence = new_catalog_->FindSequence(id);
-      if (sequence == nullptr || !counter->copied_value || !counter->assigned_bounds) continue;
+      if (sequence == nullptr || !counter->known_counter || !counter->assigned_bounds) continue;
       *conditions.add_sequence_guards() = counter->MakeGuard(*sequence);
     }
     return conditions;

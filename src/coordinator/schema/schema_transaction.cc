@@ -74,7 +74,7 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   State state = GetState();
   EditedCatalog edited = state.edited_catalog != nullptr ? *state.edited_catalog : StartEditing();
   auto earlier_restarts = std::exchange(edited.draft.sequence_restarts, {});
-  edited.draft.configured_sequence_ids.clear();
+  edited.draft.configured_sequences.clear();
   DdlResult result;
   CO_ASSIGN_OR_RETURN(result.notices, edit.ApplyTo(&edited.draft, &edited.allocated_ids));
   if (edit.statement.has_value()) {

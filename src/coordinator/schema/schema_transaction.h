@@ -104,9 +104,10 @@ class SchemaTransaction {
   // Adds those rows, if there are any.
   void AttachReferenceChange(rpc::Statement& statement) const;
 
-  // Whether the transaction has created or altered the sequence, so that setval is private.
+  // Whether the transaction has created or altered the sequence, so that nextval and setval must
+  // use the calls below.
   bool HasSequenceCounter(catalog::ObjectId sequence_id) const;
-  // Whether CREATE, RESTART or setval has assigned that counter, so that nextval is private too.
+  // Whether CREATE, RESTART or setval has assigned that counter, so that nextval is private.
   bool IsPrivateSequence(catalog::ObjectId sequence_id) const;
   Task<Result<std::vector<int64_t>>> DrawSequenceValues(catalog::ObjectId sequence_id,
                                                         uint64_t value_count);

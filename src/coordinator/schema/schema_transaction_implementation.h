@@ -54,6 +54,7 @@ class SchemaTransaction::Implementation {
 
   // schema_transaction_sequences.cc.
   Task<Result<PrivateSequence*>> UseSequence(catalog::ObjectId sequence_id);
+  Task<Status> RunInterruptibly(Task<Status> task);
 
   Interruption interruption;
 

@@ -14,6 +14,42 @@ bool HaveSameOptions(const catalog::Sequence& left, const catalog::Sequence& rig
          left.cache_size() == right.cache_size() && left.type_oid() == right.type_oid();
 }
 
+// Reserves no block, from which other sessions could draw without moving the published counter.
+Task<Status> DrawPublishedValues(metadata::Client* metadata, metadata::SequenceCounter* known,
+                                 uint64_t value_count, std::vector<int64_t>* values) {
+  while (values->size() < value_count) {
+    const Result<metadata::SequenceBlock> block =
+        co_await metadata->ReserveSequenceValues(known->id, value_count - values->size());
+    CO_RETURN_IF_ERROR(ConvertStageError(block.status()));
+    for (uint64_t i = 0; i < block->value_count; ++i) {
+      values->push_back(i == 0 ? block->first_value : values->back() + block->increment);
+    }
+    const catalog::Sequence* sequence = metadata->snapshot()->catalog->FindSequence(known->id);
+    if (sequence == nullptr) continue;
+    const Result<int64_t> next =
+        catalog::GetNextValue(*sequence, known->last_value, known->is_called);
+    if (!next.ok() || *next != block->first_value) continue;
+    known->last_value = values->back();
+    known->is_called = true;
+  }
+  co_return Status();
+}
+
+// Requires counter.SetValue.
+Task<Status> PublishAssignment(metadata::Client* metadata, catalog::Sequence sequence,
+                               PrivateSequence counter) {
+  metadata::SchemaChange change;
+  *change.add_sequence_guards() = counter.MakeGuard(sequence);
+  metadata::SequenceReset& reset = *change.add_sequence_resets();
+  reset.set_sequence_id(sequence.id());
+  reset.set_value(counter.last_value);
+  reset.set_is_called(counter.is_called);
+  CO_RETURN_IF_ERROR(co_await metadata->CommitSchemaChange(std::move(change)));
+  counter.known_counter->last_value = counter.last_value;
+  counter.known_counter->is_called = counter.is_called;
+  co_return Status();
+}
+
 }  // namespace
 
 Result<std::vector<catalog::ObjectId>> SchemaTransaction::Implementation::StartCounters(
@@ -26,29 +62,34 @@ Result<std::vector<catalog::ObjectId>> SchemaTransaction::Implementation::StartC
     const metadata::SequenceCounter* published =
         old_sequence != nullptr ? service_.metadata().snapshot()->sequences.Find(id) : nullptr;
     const bool is_restarted = draft.sequence_restarts.contains(id);
-    const bool sets_options = draft.configured_sequence_ids.contains(id);
-    if (published != nullptr &&
-        (sets_options || old_sequence->SerializeAsString() != sequence.SerializeAsString())) {
-      altered_ids.push_back(id);
-    }
-    if (!is_restarted && !sets_options && HaveSameOptions(*old_sequence, sequence)) continue;
+    const bool is_configured = draft.configured_sequences.contains(id);
+    const bool is_altered =
+        published != nullptr &&
+        (is_configured || old_sequence->SerializeAsString() != sequence.SerializeAsString());
+    if (is_altered) altered_ids.push_back(id);
+    const bool starts_counter = is_restarted ||
+                                (is_configured && draft.configured_sequences.at(id)) ||
+                                !HaveSameOptions(*old_sequence, sequence);
+    if (!starts_counter && (!is_altered || counters->contains(id))) continue;
     PrivateSequence counter;
     if (counters->contains(id)) {
       counter = *counters->at(id);
     } else if (published != nullptr) {
-      counter.copied_value = counter.last_value = published->last_value;
-      counter.copied_is_called = published->is_called;
+      counter.last_value = published->last_value;
+      counter.known_counter = std::make_shared<metadata::SequenceCounter>(*published);
     }
+    counter.is_published = !starts_counter;
     if (is_restarted) {
       counter.last_value = draft.sequence_restarts.at(id);
       counter.is_called = false;
       counter.used_id = 0;
       // TRUNCATE ... RESTART IDENTITY also removes the rows that have the other sessions' values.
-      counter.has_unused_restart = sets_options;
+      counter.has_unused_restart = is_configured;
       // The client may have computed the value from rows that it read after the earlier change.
-      if (sets_options && counters->contains(id)) counter.RecordAssignment();
+      if (is_configured && counters->contains(id)) counter.RecordAssignment();
     }
-    RETURN_IF_ERROR(catalog::CheckWithinBounds(sequence, "RESTART", counter.last_value));
+    if (starts_counter)
+      RETURN_IF_ERROR(catalog::CheckWithinBounds(sequence, "RESTART", counter.last_value));
     (*counters)[id] = std::make_shared<PrivateSequence>(counter);
   }
   return altered_ids;
@@ -70,6 +111,11 @@ Task<Result<PrivateSequence*>> SchemaTransaction::Implementation::UseSequence(
   co_return status;
 }
 
+Task<Status> SchemaTransaction::Implementation::RunInterruptibly(Task<Status> task) {
+  const Call call(*this);
+  co_return co_await interruption.Run(std::move(task));
+}
+
 bool SchemaTransaction::HasSequenceCounter(catalog::ObjectId sequence_id) const {
   return IsPrivateSequence(sequence_id) || (is_active() && state_->sequences.contains(sequence_id));
 }
@@ -85,6 +131,15 @@ bool SchemaTransaction::IsPrivateSequence(catalog::ObjectId sequence_id) const {
 
 Task<Result<std::vector<int64_t>>> SchemaTransaction::DrawSequenceValues(
     catalog::ObjectId sequence_id, uint64_t value_count) {
+  if (!IsPrivateSequence(sequence_id)) {
+    const auto known = state_->sequences.at(sequence_id)->known_counter;
+    if (known == nullptr) co_return MakeConcurrentSchemaChangeError();
+    std::vector<int64_t> values;
+    Task<Status> draw =
+        DrawPublishedValues(&service_.metadata(), known.get(), value_count, &values);
+    CO_RETURN_IF_ERROR(co_await implementation_->RunInterruptibly(std::move(draw)));
+    co_return values;
+  }
   const catalog::CatalogPtr catalog = GetPrivateCatalog();
   CO_ASSIGN_OR_RETURN(PrivateSequence * counter,
                       co_await implementation_->UseSequence(sequence_id));
@@ -94,6 +149,14 @@ Task<Result<std::vector<int64_t>>> SchemaTransaction::DrawSequenceValues(
 Task<Status> SchemaTransaction::SetSequenceValue(catalog::ObjectId sequence_id, int64_t value,
                                                  bool is_called) {
   const catalog::CatalogPtr catalog = GetPrivateCatalog();
+  if (const auto found = state_->sequences.find(sequence_id);
+      found != state_->sequences.end() && found->second->is_published) {
+    const catalog::Sequence& sequence = *catalog->FindSequence(sequence_id);
+    CO_RETURN_IF_ERROR(found->second->SetValue(sequence, value, is_called));
+    Task<Status> publication = PublishAssignment(&service_.metadata(), sequence, *found->second);
+    found->second->assigned_bounds.reset();
+    co_return co_await implementation_->RunInterruptibly(std::move(publication));
+  }
   CO_ASSIGN_OR_RETURN(PrivateSequence * counter,
                       co_await implementation_->UseSequence(sequence_id));
   co_return counter->SetValue(*catalog->FindSequence(sequence_id), value, is_called);

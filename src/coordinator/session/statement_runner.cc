@@ -54,7 +54,8 @@ Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatem
                       co_await session.executor.ExecuteDdl(statement, session.role_id(),
                                                            session.settings.session_role_id()));
   if (session.executor.is_in_transaction() &&
-      (statement.node->has_alter_seq_stmt() || statement.node->has_alter_table_stmt())) {
+      (statement.node->has_alter_seq_stmt() || statement.node->has_alter_table_stmt() ||
+       statement.node->has_rename_stmt())) {
     const Timer timeout = session.StartPreparationTimeout();
     Task<Status> drain = session.sequence_locks.DrainAlteredSequences(
         std::move(result.altered_sequence_ids), session.preparation_cancellation);

@@ -57,8 +57,9 @@ struct Draft {
   std::set<TableId> dependency_table_ids;
   // The next value of each restarted sequence.
   std::map<catalog::ObjectId, int64_t> sequence_restarts;
-  // The sequences for which an ALTER has set an option other than OWNED BY, even to its old value.
-  std::set<catalog::ObjectId> configured_sequence_ids;
+  // The sequences for which an ALTER has set an option, even to its old value, and whether that
+  // starts a new counter, as all but OWNED BY do.
+  std::map<catalog::ObjectId, bool> configured_sequences;
   // Ids that new groups take, in order, before any is drawn from the catalog's counter.
   std::vector<ColocationId> reserved_colocation_ids;
   std::vector<ColocationId> created_colocation_ids;

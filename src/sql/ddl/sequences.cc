@@ -124,8 +124,9 @@ Status ApplyOptions(Editor& editor, const Options& options, bool is_new,
                    GetIntegerOption(options, "increment", is_new ? 1 : sequence->increment()));
   if (increment == 0)
     return MakeError(sqlstate::kInvalidParameterValue, "INCREMENT must not be zero");
-  if (!is_new && options.size() > options.count("owned_by")) {
-    editor.draft().configured_sequence_ids.insert(sequence->id());
+  if (!is_new) {
+    editor.draft().configured_sequences[sequence->id()] |=
+        options.size() > options.count("owned_by");
   }
   sequence->set_increment(increment);
   RETURN_IF_ERROR(ApplyBounds(options, is_new, sequence));
