@@ -84,6 +84,11 @@ Status DescribeWrite(const Relation& write, StepBuilder* builder, Plan* plan) {
   if (is_insert && (!action.conflict || action.conflict->assignments.empty())) return {};
   for (const catalog::Table* table : action.cascade_targets) {
     plan->row_changes.push_back({.table_id = table->id(), .is_counted = action.is_counted});
+    // The cascade needs the table's lock, but no privilege. That of a reference write is separate.
+    if (write.table->kind() != catalog::TABLE_REFERENCE &&
+        std::ranges::count(plan->tables, table->id(), &TableAccess::table_id) == 0) {
+      plan->tables.push_back({.table_id = table->id()});
+    }
   }
   plan->row_changes.push_back({.table_id = write.table->id(), .is_counted = action.is_counted});
   if (is_insert) return {};

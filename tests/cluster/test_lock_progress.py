@@ -326,3 +326,16 @@ def test_locking_a_whole_table_does_not_wait_for_other_keys_of_its_group(cluster
         audit.execute("BEGIN")
         assert audit.execute(f"SELECT 1 FROM accounts {order} FOR UPDATE NOWAIT") == [(1,)] * 4
         assert writer.execute("SELECT FROM accounts WHERE id = 2 FOR UPDATE NOWAIT") == "55P03"
+
+
+@pytest.mark.parametrize("change", ["ALTER TABLE notes ADD body text DEFAULT ''", "TRUNCATE notes"])
+def test_a_schema_change_waits_for_a_transaction_that_has_cascaded_to_its_table(cluster, change):
+    create_accounts(cluster, account_count=4, shard_count=1)
+    cluster.query("CREATE TABLE notes (id bigint); "
+                  "SELECT create_distributed_table('notes', 'id', colocate_with => 'accounts'); "
+                  "ALTER TABLE notes ADD FOREIGN KEY (id) REFERENCES accounts ON DELETE CASCADE")
+    cluster.query("INSERT INTO notes VALUES (1), (2)")
+    with open_sessions(cluster, 2) as (deleter, migration):
+        assert deleter.execute("BEGIN; DELETE FROM accounts WHERE id = 1") == "DELETE 1"
+        assert migration.execute(f"SET lock_timeout = 500; {change}") == "55P03"
+        assert deleter.execute(f"{UPDATE(2)}; COMMIT") == "COMMIT"
