@@ -24,6 +24,13 @@ Status PrivateView::Advance(std::span<const storage::LogRecord> records) {
   return {};
 }
 
+void PrivateView::Reset() {
+  database_ = nullptr;
+  next_lsn_ = definition_.file_lsn + 1;
+  is_complete_ = false;
+  omitted_index_names_.clear();
+}
+
 // A schema change after the snapshot was validated on later rows, so it may fail on these. The read
 // needs no new index, and no rows of a table that it does not name.
 bool PrivateView::IgnoreStepError(const rpc::SchemaStep& step, const Status& status) {

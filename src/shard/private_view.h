@@ -40,9 +40,14 @@ class PrivateView {
   Lsn next_lsn() const { return next_lsn_; }
   // Applies `records`, which start at next_lsn(). Call it until is_complete().
   Status Advance(std::span<const storage::LogRecord> records);
+  // Discards the connection, so that Advance() starts from the image again.
+  void Reset();
   bool is_complete() const { return is_complete_; }
   // Requires is_complete().
-  storage::Database& database() { return *database_; }
+  storage::Database& database() {
+    KINTSUGI_CHECK(!database_->has_lost_transaction());
+    return *database_;
+  }
 
  private:
   Status Open();

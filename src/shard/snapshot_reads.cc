@@ -48,6 +48,8 @@ struct SnapshotReads::Read {
       options.max_result_bytes = kPartSizeBytes;
       part = view->database().Execute(statement, options);
       is_long = NeedsBackground(part);
+      // SQLite rolls the view's writes back if the budget refuses it an allocation.
+      if (is_long && part.is_transaction_rolled_back) view->Reset();
       if (is_long) return;
     }
     has_part = true;

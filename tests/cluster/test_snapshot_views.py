@@ -136,3 +136,19 @@ def test_a_follower_that_takes_over_excludes_the_writes_that_it_inherited(start_
         cluster.assert_placements_match()  # Commits the files.
         cluster.kill("worker-1")
         assert get_total(reader) == TOTAL
+
+
+def test_a_read_of_a_large_value_sees_the_logged_writes_of_its_snapshot(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query("CREATE TABLE documents (id int PRIMARY KEY, version int, content text)")
+    cluster.query("INSERT INTO documents VALUES (1, 0, 'x'), (2, 0, repeat('x', 9000000))")
+    with cluster.connect() as reader, cluster.connect() as writer:
+        for version in range(1, 6):
+            # No file has committed this write yet, and the snapshot must exclude the next one.
+            writer.execute("UPDATE documents SET version = %s WHERE id = 1", [version])
+            reader.execute(BEGIN_REPEATABLE_READ + "; SELECT FROM documents WHERE id = 1")
+            writer.execute("UPDATE documents SET version = -1 WHERE id = 1")
+            # A worker tries only an unknown statement with the memory of a short read.
+            query = f"SELECT sum(version) FROM documents WHERE md5(content) <> '{version}'"
+            assert reader.execute(query + " AND id > 0" * version).fetchone() == (version,)
+            reader.execute("COMMIT")
