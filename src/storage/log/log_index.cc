@@ -109,11 +109,15 @@ LogOffset LogIndex::FindFirstRequiredOffset() const {
 }
 
 std::vector<ShardId> LogIndex::ListShardsRequiredBefore(LogOffset offset) const {
-  std::vector<ShardId> shard_ids;
+  std::vector<std::pair<LogOffset, ShardId>> required_offsets;
   for (const auto& [shard_id, shard] : shards_) {
-    if (GetFirstRequiredOffset(shard) < offset) shard_ids.push_back(shard_id);
+    const LogOffset required_offset = GetFirstRequiredOffset(shard);
+    if (required_offset < offset) required_offsets.emplace_back(required_offset, shard_id);
   }
-  std::sort(shard_ids.begin(), shard_ids.end());
+  std::ranges::sort(required_offsets);
+  std::vector<ShardId> shard_ids;
+  shard_ids.reserve(required_offsets.size());
+  for (const auto& entry : required_offsets) shard_ids.push_back(entry.second);
   return shard_ids;
 }
 

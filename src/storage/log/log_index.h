@@ -38,11 +38,11 @@ class LogIndex {
   void SetTrimLsn(ShardId shard_id, Lsn lsn);
   // The offset of the first record that is above its shard's trim LSN, or UINT64_MAX.
   LogOffset FindFirstRequiredOffset() const;
-  // The shards with such a record below `offset`, in increasing order.
+  // The shards with such a record below `offset`, by that record's offset.
   std::vector<ShardId> ListShardsRequiredBefore(LogOffset offset) const;
   // The shard's last LSN that is not required. Requires that the shard has a range.
   Lsn GetLastUnrequiredLsn(ShardId shard_id) const;
-  // The shards whose last record of any type is below `offset`, in increasing order.
+  // The shards whose last record of any type is below `offset`, by that record's offset.
   std::vector<ShardId> ListShardsUnchangedSince(LogOffset offset) const;
   // The offset of the shard's last record of any type, if it has a range.
   std::optional<LogOffset> FindLastOffset(ShardId shard_id) const;

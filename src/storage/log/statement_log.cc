@@ -161,7 +161,8 @@ class SegmentedLog : public StatementLog {
   void FinishWrite();
   void PrepareSpareSegment();
   const LogSegment& FindSegment(LogOffset offset) const;
-  bool ExceedsRetention() const;
+  // The number of oldest segments that the log must delete to be within its retention.
+  size_t CountExcessSegments() const;
   void DeleteSegments(std::vector<LogSegment> segments);
   void FinishRelocation(const Relocation& relocation);
 
@@ -403,9 +404,14 @@ Result<RecordReads> SegmentedLog::SelectRecords(ShardId shard_id, Lsn from_lsn,
   return reads;
 }
 
-bool SegmentedLog::ExceedsRetention() const {
-  return segments_.size() > kMaxRetainedSegmentCount ||
-         (segments_.size() > 1 && GetSizeBytes() > options_.retention_bytes);
+size_t SegmentedLog::CountExcessSegments() const {
+  size_t count = 0;
+  uint64_t size_bytes = GetSizeBytes();
+  while (segments_.size() - count > kMaxRetainedSegmentCount ||
+         (segments_.size() - count > 1 && size_bytes > options_.retention_bytes)) {
+    size_bytes -= segments_[count++].size_bytes;
+  }
+  return count;
 }
 
 std::vector<ShardId> SegmentedLog::Trim() {
@@ -428,7 +434,7 @@ std::vector<ShardId> SegmentedLog::Trim() {
   const uint64_t first_kept_segment =
       std::min(first_required_segment, durable_batch_.first_required_segment);
   std::vector<LogSegment> obsolete_segments;
-  while (ExceedsRetention() && segments_.front().number < first_kept_segment) {
+  while (CountExcessSegments() != 0 && segments_.front().number < first_kept_segment) {
     obsolete_segments.push_back(std::move(segments_.front()));
     segments_.pop_front();
   }
@@ -436,9 +442,10 @@ std::vector<ShardId> SegmentedLog::Trim() {
     index_.DropRecordsBefore(segments_.front().start_offset);
     DeleteSegments(std::move(obsolete_segments));
   }
-  if (!ExceedsRetention()) return {};
+  const size_t excess_count = CountExcessSegments();
+  if (excess_count == 0) return {};
   if (first_required_segment_ > durable_batch_.first_required_segment) RequestSync();
-  return index_.ListShardsRequiredBefore(segments_[1].start_offset);
+  return index_.ListShardsRequiredBefore(segments_[excess_count].start_offset);
 }
 
 uint64_t SegmentedLog::GetBytesAfter(ShardId shard_id, Lsn lsn) const {

@@ -120,7 +120,8 @@ class StatementLog {
   // Replaces Options::retention_bytes.
   virtual void SetRetentionBytes(uint64_t size_bytes) = 0;
   // Deletes old segments in the background. Call it about once a second. If the log still exceeds
-  // retention_bytes, returns the shards that pin its oldest segment; they need a checkpoint.
+  // retention_bytes, returns the shards that pin the excess segments, oldest first; they need a
+  // checkpoint.
   virtual std::vector<ShardId> Trim() = 0;
   // Writes these shards' records above their trim LSNs again in the background, at the log's end,
   // so that they pin no old segment. It drops their older records. It skips a shard that changes

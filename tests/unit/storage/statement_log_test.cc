@@ -140,6 +140,14 @@ TEST(StatementLogTest, TrimKeepsWhatAShardNeedsAndNamesIt) {
   EXPECT_EQ(ReadAll(*machine.log, 1), kept_records);
 }
 
+TEST(StatementLogTest, TrimNamesTheShardsOfAllExcessSegments) {
+  LogMachine machine;
+  machine.AppendSynced(2, 1, 20);
+  machine.AppendSynced(1, 1, 80);
+  machine.AppendSynced(3, 1, 1);
+  EXPECT_EQ(machine.log->Trim(), (std::vector<ShardId>{2, 1}));
+}
+
 TEST(StatementLogTest, DamagedOrMissingRequiredSegmentIsReported) {
   for (const uint64_t segment_number : {1, 2, 5}) {
     for (const bool is_missing : {false, true}) {
