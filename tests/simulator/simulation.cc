@@ -334,6 +334,13 @@ std::string Simulation::DiagnoseCluster() {
       return fmt::format("{}: {}", sql, result.rows[0][0]);
     }
   }
+  if (!has_lost_data_) return "";
+  // ReplayMonitor cannot tell the shards apart, so this replaces its check after an accepted loss.
+  const QueryResult failed = operator_session_.QueryBlocking(
+      "SELECT shard_id FROM kintsugi.shards WHERE unavailable_reason LIKE '%cannot apply%'");
+  for (const std::vector<std::string>& row : failed.rows) {
+    if (!workload_.HasAcceptedLoss(row[0])) return "a migration fails on shard " + row[0];
+  }
   return "";
 }
 
@@ -392,7 +399,7 @@ void Simulation::AcceptLoss(const std::string& shard_id, const Machine& machine,
   has_lost_data_ = true;
   workload_.Stop();
   RunUntil([this] { return workload_.is_stopped(); }, kRecoveryTimeoutUs);
-  workload_.NoteAcceptedLoss();
+  workload_.NoteAcceptedLoss(shard_id);
   operator_session_.QueryBlocking(
       fmt::format("SELECT kintsugi.accept_data_loss({}, '{}', true)", shard_id, successor.name()));
 }

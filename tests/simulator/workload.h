@@ -52,7 +52,13 @@ class Workload {
     }
     return nullptr;
   }
-  void NoteAcceptedLoss() { replay_monitor_.NoteAcceptedLoss(); }
+  void NoteAcceptedLoss(const std::string& shard_id) {
+    lost_shard_ids_.insert(shard_id);
+    replay_monitor_.NoteAcceptedLoss();
+  }
+  bool HasAcceptedLoss(const std::string& shard_id) const {
+    return lost_shard_ids_.contains(shard_id);
+  }
 
  private:
   // A row whose `items` column is a list of History.
@@ -125,6 +131,7 @@ class Workload {
   const int64_t max_think_time_us_;
   const bool has_long_statements_;
   const bool has_cascade_;
+  std::set<std::string> lost_shard_ids_;
   const bool has_schema_changes_;
   ReplayMonitor replay_monitor_{cluster_, verdict_, has_schema_changes_};
   const std::vector<std::unique_ptr<WorkloadModule>> modules_;
