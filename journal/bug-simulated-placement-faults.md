@@ -15,7 +15,10 @@ every repair was abandoned, statements waited for their timeout, and the shard s
 migration and keeps its role. Statements get `55000`, or `53100` on a full disk, with the step's error. The shard shows as
 unavailable with that reason, and is repaired as usual. A new schema version is tried at once, since it may cancel the step,
 and the same one after a second or four times the attempt's duration. A migration without a request goes to the latest
-version, for the same reason. A leader with a full disk still gives way to a follower that has about twice its free space.
+version, for the same reason.
+
+**Failed attempt.** At first a leader with a full disk gave way to a follower with twice its free space. A follower that has not
+replayed the migrations yet only looks emptier, so equal disks still faulted placements. `deactivate_placement` moves such a shard.
 
 **What remains.** The shard's other tables are unavailable until the step is cancelled. Skipping it would lose rows or leave a wrong index.
 

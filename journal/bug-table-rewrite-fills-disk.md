@@ -17,9 +17,7 @@ scanned, and so made `DROP CONSTRAINT` wait for an unavailable shard, which an e
 An idle shard applied the change only at its next request, possibly long after the check. It now applies a change that copies rows or indexes an existing table at once
 (`test_an_idle_shard_takes_the_space_that_was_checked_at_once`).
 
-**What remains.** The space is checked against the workers' latest reports, and is not reserved. Rows that were loaded
-after the last report, or are written between the check and a shard's migration, have only `min_free_disk_bytes` as
-their margin. A reservation was not written: the estimate would have to travel with the schema change to both workers of each shard.
+At first the space was [not reserved](bug-migrations-share-free-space.md).
 
 **Cost.** One more scan when space is short. The estimate errs on the large side.
 

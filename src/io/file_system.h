@@ -68,6 +68,8 @@ class File {
   virtual Status Truncate(uint64_t size_bytes) = 0;
   // Reserves disk space, and extends the file with zeros to at least `size_bytes`.
   virtual Status Allocate(uint64_t size_bytes) = 0;
+  // Frees the disk space of the range if the file system can, and leaves its content undefined.
+  virtual void PunchHole(uint64_t /*offset*/, uint64_t /*size_bytes*/) {}
   // A `size_bytes` of 0 means up to the end of the file.
   virtual void Advise(uint64_t /*offset*/, uint64_t /*size_bytes*/, CacheAdvice /*advice*/) {}
   // Takes an advisory lock, which lasts until this File is destroyed or the process dies.

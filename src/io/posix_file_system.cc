@@ -233,6 +233,11 @@ class PosixFile final : public File {
     return error == 0 ? Status() : MakeFileError("allocate", path_, error);
   }
 
+  void PunchHole(uint64_t offset, uint64_t size_bytes) override {
+    std::ignore = fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
+                            size_bytes);
+  }
+
   void Advise(uint64_t offset, uint64_t size_bytes, CacheAdvice advice) override {
     if (advice == CacheAdvice::kStartWriteback) {
       // Without a WAIT flag this does not consume a writeback error, so Sync() still reports it.

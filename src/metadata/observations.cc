@@ -15,7 +15,8 @@ void ApplyObservations(const ObservationUpdate& update, const State& state,
                                      {report.phase(), report.bytes_copied(), report.bytes_total()}};
   }
   for (const FreeDisk& disk : update.free_disk()) {
-    observations.free_disk.Edit(disk.node_id()) = {disk.node_id(), disk.free_bytes()};
+    observations.free_disk.Edit(disk.node_id()) = {
+        disk.node_id(), disk.free_bytes(), disk.reserved_bytes(), disk.reserved_catalog_version()};
   }
   for (const rpc::BackupReport& report : update.backups()) {
     observations.backups.Edit(report.node_id()) = report;
@@ -43,6 +44,8 @@ ObservationUpdate ExportObservations(const Observations& observations) {
     FreeDisk& output = *update.add_free_disk();
     output.set_node_id(disk.node_id);
     output.set_free_bytes(disk.free_bytes);
+    output.set_reserved_bytes(disk.reserved_bytes);
+    output.set_reserved_catalog_version(disk.reserved_catalog_version);
   });
   observations.faults.Visit(
       [&](const rpc::WorkerFaults& faults) { *update.add_faults() = faults; });

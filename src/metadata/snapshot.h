@@ -216,6 +216,9 @@ struct Observations {
   struct FreeDisk {
     NodeId node_id = 0;
     uint64_t free_bytes = 0;
+    // See rpc::WorkerMessage.
+    uint64_t reserved_bytes = 0;
+    uint64_t reserved_catalog_version = 0;
   };
 
   IdTable<ShardSize, 512> shard_sizes;

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "storage/pages/page_pool.h"
+
 namespace kintsugi::replication {
 namespace {
 
@@ -41,7 +43,7 @@ rpc::SchemaSteps JoinMigrations(std::vector<const SchemaStep*> steps) {
   }
   rpc::SchemaSteps joined_steps;
   for (const SchemaStep* step : steps) {
-    if (step != nullptr) *joined_steps.Add() = *step;
+    if (step != nullptr) (*joined_steps.Add() = *step).clear_reservation();
   }
   return joined_steps;
 }
@@ -92,12 +94,40 @@ bool MayFreePages(const rpc::SchemaChange& change) {
 bool MayAddPages(const rpc::SchemaChange& change) {
   std::set<std::string_view> new_table_names;
   for (const SchemaStep& step : change.steps()) {
-    if (step.kind() == SchemaStep::COPY_ROWS) return true;
+    // PUBLISH_INDEX builds the index if an accepted loss has left the hidden one incomplete.
+    if (step.kind() == SchemaStep::COPY_ROWS || step.kind() == SchemaStep::PUBLISH_INDEX ||
+        step.has_reservation()) {
+      return true;
+    }
     if (step.kind() == SchemaStep::CREATE_TABLE) new_table_names.insert(step.name());
     if (step.kind() != SchemaStep::CREATE_INDEX) continue;
     if (!new_table_names.contains(rpc::GetOwningTableName(step))) return true;
   }
   return false;
+}
+
+int64_t EstimateSchemaBytes(const rpc::SchemaSteps& steps) {
+  constexpr auto kRootPageBytes = static_cast<int64_t>(storage::kPageSize);
+  int64_t size_bytes = 0;
+  for (const SchemaStep& step : steps) {
+    switch (step.kind()) {
+      case SchemaStep::CREATE_TABLE:
+      case SchemaStep::CREATE_INDEX:
+      case SchemaStep::PUBLISH_INDEX:
+        size_bytes += kRootPageBytes + std::ssize(step.sql());
+        break;
+      case SchemaStep::CREATE_TRIGGER:
+        size_bytes += std::ssize(step.sql());
+        break;
+      case SchemaStep::DROP_TABLE:
+      case SchemaStep::DROP_REBUILT_TABLE:
+        size_bytes -= kRootPageBytes;
+        break;
+      default:
+        break;
+    }
+  }
+  return std::max<int64_t>(size_bytes, 0);
 }
 
 const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId colocation_id,

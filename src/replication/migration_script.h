@@ -40,6 +40,8 @@ bool MayFreePages(const rpc::SchemaChange& change);
 // Whether it copies rows or indexes an existing table. The free space was checked at its commit, so
 // a shard applies it without waiting for a request.
 bool MayAddPages(const rpc::SchemaChange& change);
+// The bytes that the definitions and root pages of `steps` take in an empty shard.
+int64_t EstimateSchemaBytes(const rpc::SchemaSteps& steps);
 
 // Returns the hidden index `name` if it is declared at `version`, which must have arrived.
 const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId colocation_id,

@@ -266,6 +266,7 @@ void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callba
 void ShardStore::AcquireConnection(ConnectionOwner owner) {
   KINTSUGI_CHECK(connection_owner_ == ConnectionOwner::kEventLoop);
   connection_owner_ = owner;
+  schema_version_before_job_ = core_->state.schema_version();
 }
 
 void ShardStore::ReleaseConnection(ConnectionOwner owner) {

@@ -92,6 +92,11 @@ class ShardStore {
 
   Lsn applied_lsn() const { return applied_lsn_; }
   Lsn file_lsn() const { return file_lsn_; }
+  // That of state(), or of the state before the job that owns it.
+  uint64_t applied_schema_version() const {
+    return connection_owner_ == ConnectionOwner::kStoreJob ? schema_version_before_job_
+                                                           : core_->state.schema_version();
+  }
   // Whether state() may be read, and reflects the whole log.
   bool is_state_current() const {
     return is_loaded_ && connection_owner_ != ConnectionOwner::kStoreJob && !needs_revert_ &&
@@ -300,6 +305,7 @@ class ShardStore {
   Epoch last_epoch_ = 0;
   Lsn durable_lsn_ = 0;
   Lsn applied_lsn_ = 0;
+  uint64_t schema_version_before_job_ = 0;
   Lsn changed_rows_lsn_ = 0;
   Lsn file_lsn_ = 0;
   Lsn checkpointed_lsn_ = 0;

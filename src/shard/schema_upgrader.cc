@@ -16,6 +16,10 @@ constexpr uint64_t kJobGroupId = UINT64_MAX - 1;
 // The delay after a failed migration is this multiple of its duration, and at least the minimum.
 constexpr int64_t kRetryDelayFactor = 4;
 constexpr int64_t kMinRetryDelayUs = kMicrosecondsPerSecond;
+// The file and the log of this shard, and of one that the worker follows.
+constexpr int64_t kInitialSchemaCopyCount = 4;
+// On a full disk, a DELETE or a fence must still pass the unwritten shards of a small schema.
+constexpr int64_t kMinCheckedSchemaBytes = 256 << 10;
 
 // Any other failure leaves the placement intact: the rows, or the lack of space, have caused it.
 bool IsStorageFault(const Status& status) {
@@ -73,11 +77,16 @@ bool SchemaUpgrader::ApplyPendingDrops() {
   return true;
 }
 
-bool SchemaUpgrader::HasFollowerMoreSpace() const {
+Status SchemaUpgrader::ReserveInitialSchema(const rpc::SchemaSteps& steps) {
+  const int64_t size_bytes = kInitialSchemaCopyCount * replication::EstimateSchemaBytes(steps);
   const storage::DiskBudget& budget = store_.pool()->disk_budget();
-  return context_.replicator.HasFollower() &&
-         context_.replicator.GetFollowerAvailableDiskBytes() >
-             std::max<int64_t>(budget.GetAvailableBytes(), 0) + budget.GetFreeBytes();
+  const int64_t available_bytes =
+      std::min(budget.GetAvailableBytes(), context_.replicator.GetFollowerAvailableDiskBytes());
+  if (size_bytes >= kMinCheckedSchemaBytes) {
+    RETURN_IF_ERROR(budget.CheckWrite(available_bytes - size_bytes, /*enlarges_shard=*/true));
+  }
+  reservation_.ResizeWithoutRefresh(size_bytes);
+  return {};
 }
 
 void SchemaUpgrader::RevertMigration(const Status& status, uint64_t version,
@@ -156,6 +165,10 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
     }
   }
   if (scheduler_.Acquire(nullptr, /*is_long=*/true) == nullptr) return Step::kStalled;
+  if (store_.state().schema_version() == 0 && request != nullptr) {
+    const Status status = ReserveInitialSchema(script->steps);
+    if (!status.ok()) return responder_.Fail(*request, status);
+  }
   auto entry = std::make_shared<rpc::LogEntry>();
   entry->set_kind(rpc::LogEntry::SCHEMA_CHANGE);
   entry->set_schema_version(script->final_version);
@@ -174,10 +187,9 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
         *status = ApplyMigration(connection, history, row_checks,
                                  *entry->mutable_statements(0)->mutable_schema_steps());
       },
-      lifetime_.Guard([this, entry, status, start_time_us, may_fail_over = HasFollowerMoreSpace()] {
-        if (IsStorageFault(*status) || (may_fail_over && status->HasCode(sqlstate::kDiskFull))) {
-          return store_.ReportFault(*status);
-        }
+      lifetime_.Guard([this, entry, status, start_time_us] {
+        reservation_.ResizeWithoutRefresh(0);
+        if (IsStorageFault(*status)) return store_.ReportFault(*status);
         if (!status->ok()) return RevertMigration(*status, entry->schema_version(), start_time_us);
         failure_ = {};
         context_.history.NoteSchemaChange();

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "rpc/schema_steps.h"
 #include "shard/leader_context.h"
 
 namespace kintsugi::shard {
@@ -30,8 +31,8 @@ class SchemaUpgrader {
   };
 
   void InspectNewVersions();
-  // Whether a migration that lacks disk space here is better left to the follower.
-  bool HasFollowerMoreSpace() const;
+  // Fails with 53100 if the first schema of a shard does not fit. Its reads need no schema.
+  Status ReserveInitialSchema(const rpc::SchemaSteps& steps);
   void RevertMigration(const Status& status, uint64_t version, int64_t start_time_us);
   Step FailRequest(const PendingRequest& request);
   bool CanRunOnOldSchema(const PendingRequest& request) const;
@@ -50,6 +51,7 @@ class SchemaUpgrader {
   uint64_t last_dropping_version_ = 0;
   uint64_t last_growing_version_ = 0;
   Failure failure_;
+  storage::DiskReservation reservation_{store_.pool()->disk_budget()};  // While a job runs.
   Lifetime lifetime_;
 };
 

@@ -181,6 +181,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
     control_.DropObsoleteProposal(shard_id, 0);
     placements_.Remove(shard_id);
   }
+  reservations_.ApplyUpdate(update);
   health_.ApplyUpdate(update);
   if (update.has_health()) stalls_.Configure(update.health());
   for (const rpc::ShardRoute& route : update.routes()) shard_client_.HandleRoute(route);
@@ -232,6 +233,7 @@ void WorkerNode::SendHeartbeat() {
   control_.RepeatProposals();
   rpc::WorkerMessage& message = control_.GetMessage();
   message.set_free_disk_bytes(free_disk_bytes_.value());
+  reservations_.FillMessage(message);
   if (is_confirming_shards_) placements_.FillInventory(*message.mutable_inventory());
   placements_.AddRepairReports(message);
   placements_.AddShardSizes(message);

@@ -15,6 +15,7 @@
 #include "worker/control_client.h"
 #include "worker/data_service.h"
 #include "worker/load_monitor.h"
+#include "worker/migration_reservations.h"
 #include "worker/offload_policy.h"
 #include "worker/peer_network.h"
 #include "worker/placement_table.h"
@@ -107,6 +108,7 @@ class WorkerNode : public replication::Host {
   Scheduler scheduler_;
   repair::CopyService copies_;
   PlacementTable placements_;
+  MigrationReservations reservations_{directory_->pool()->disk_budget(), placements_};
   CheckpointScheduler checkpoints_;
   PeerNetwork peers_;
   DataService clients_;

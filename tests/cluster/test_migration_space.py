@@ -1,11 +1,13 @@
 """A schema change that does not fit on the disk gets 53100, and no shard stops."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB, start_pair
-from open_bugs import expect_fixed, mark_open_bug
+from schema_scripts import get_sqlstate
 from test_disk_limits import WORKERS, restart_on_volume  # noqa: F401
 
 VOLUME_BYTES = 96 * MIB
@@ -27,7 +29,24 @@ CHANGES = {
     "hidden_indexes": ([], [LOAD] + ["CREATE INDEX ON notes (body)"] * 40),
     "staged_indexes": ([LOAD], ["CREATE UNIQUE INDEX ON notes (body)"] * 40
                        + ["INSERT INTO notes VALUES (0, 'new')"]),
+    # One round trip, so that often no heartbeat has reported the size of the load.
+    "unreported_load": ([LOAD], ["CREATE UNIQUE INDEX ON notes (body, id, body);" * 12
+                                 + "INSERT INTO notes VALUES (0, 'new')"]),
 }
+
+
+@pytest.fixture
+def start_on_small_volumes(start_cluster, restart_on_volume):  # noqa: F811
+    def start():
+        cluster = start_pair(start_cluster, min_free_disk_bytes=16 * MIB, cache_size_bytes=8 * MIB,
+                             default_shard_count=2, max_statement_temporary_bytes=1024 * MIB)
+        restart_on_volume(cluster, WORKERS, volume_bytes=VOLUME_BYTES)
+        wait_until(lambda: cluster.query_value(
+            "SELECT count(*) FROM kintsugi.nodes WHERE role = 'worker' AND free_disk_bytes <= %s",
+            [VOLUME_BYTES]) == 2)
+        return cluster
+
+    return start
 
 
 def try_create_index(connection):
@@ -38,17 +57,9 @@ def try_create_index(connection):
         return False
 
 
-@pytest.mark.parametrize("name", [
-    pytest.param(name, marks=mark_open_bug("uncharged-memory-and-space"))
-    if name == "staged_indexes" else name for name in CHANGES])
-def test_a_change_that_does_not_fit_is_refused(start_cluster, restart_on_volume,  # noqa: F811
-                                               name):
-    cluster = start_pair(start_cluster, min_free_disk_bytes=16 * MIB, cache_size_bytes=8 * MIB,
-                         default_shard_count=2, max_statement_temporary_bytes=1024 * MIB)
-    restart_on_volume(cluster, WORKERS, volume_bytes=VOLUME_BYTES)
-    wait_until(lambda: cluster.query_value(
-        "SELECT count(*) FROM kintsugi.nodes WHERE role = 'worker' AND free_disk_bytes <= %s",
-        [VOLUME_BYTES]) == 2)
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_change_that_does_not_fit_is_refused(start_on_small_volumes, name):
+    cluster = start_on_small_volumes()
     committed_statements, statements = CHANGES[name]
     with cluster.connect(options="-c statement_timeout=30s") as connection:
         connection.execute("CREATE TABLE invoices (id int); INSERT INTO invoices VALUES (1)")
@@ -63,9 +74,8 @@ def test_a_change_that_does_not_fit_is_refused(start_cluster, restart_on_volume,
             # The rows that were moved before the failure are dropped in the background.
             wait_until(lambda: try_create_index(connection), description="the return of the space")
         else:
-            expect_fixed(try_create_index(connection), "the disk is still full")
-    faults = cluster.list_placement_faults()
-    expect_fixed(faults == [], faults)
+            assert try_create_index(connection)
+    assert cluster.list_placement_faults() == []
 
 
 @pytest.mark.parametrize("change", [
@@ -78,3 +88,42 @@ def test_an_idle_shard_takes_the_space_that_was_checked_at_once(start_cluster, c
     cluster.query(change)
     wait_until(lambda: cluster.query("SELECT FROM kintsugi.shards WHERE size_bytes > 3000000"),
                description="a migration without a request")
+
+
+@pytest.mark.parametrize("concurrency", [1, 4])
+def test_conversions_do_not_share_the_free_space(start_on_small_volumes, concurrency):
+    cluster = start_on_small_volumes()
+    names = [f"notes_{number}" for number in range(4)]
+    for name in names:
+        cluster.query(f"CREATE TABLE {name} (id int, body text); SELECT create_distributed_table("
+                      f"'{name}', 'id', shard_count => 8, colocate_with => 'none')")
+        cluster.query(f"INSERT INTO {name} SELECT n, 'x' FROM generate_series(1, 400) n")
+
+    def convert_table(name):
+        with cluster.connect() as connection:
+            return get_sqlstate(
+                connection, f"ALTER TABLE {name} ALTER body TYPE text USING repeat(body, 80000)")
+
+    with ThreadPoolExecutor(concurrency) as pool:
+        outcomes = list(pool.map(convert_table, names))
+    assert set(outcomes) == {None, "53100"}
+    for name, outcome in zip(names, outcomes):
+        assert cluster.query_value(f"SELECT sum(length(body)) FROM {name}") == (
+            400 if outcome else 400 * 80000)
+    cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []
+
+
+def test_a_schema_that_does_not_fit_on_unwritten_shards_fails_their_first_write(
+        start_on_small_volumes):
+    cluster = start_on_small_volumes()
+    cluster.query("CREATE TABLE invoices (id int); INSERT INTO invoices VALUES (1)")
+    cluster.query("CREATE TABLE notes (id int, body text); "
+                  "SELECT create_distributed_table('notes', 'id', shard_count => 300)")
+    cluster.query("CREATE INDEX ON notes (body);" * 100)
+    with pytest.raises(errors.DiskFull, match="min_free_disk_bytes"):
+        cluster.query("INSERT INTO notes SELECT n, 'x' FROM generate_series(1, 3000) n")
+    assert cluster.query("TABLE notes") == []
+    assert cluster.query("UPDATE invoices SET id = 2 RETURNING id") == [(2,)]
+    cluster.query("DROP TABLE notes")
+    assert cluster.list_placement_faults() == []

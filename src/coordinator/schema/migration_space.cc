@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <map>
-#include <optional>
 #include <utility>
 
+#include "io/future.h"
 #include "types/row.h"
 
 namespace kintsugi::coordinator {
@@ -14,6 +14,13 @@ namespace {
 constexpr int64_t kTemporaryCopyCount = 2;
 // A worker's reserve absorbs this much, so the schema of small tables can change on a full disk.
 constexpr int64_t kMaxUncheckedBytes = 1 << 20;
+// A bound is far above the real size, so its reservation must leave most of the space to writes.
+constexpr int64_t kBoundMarginFactor = 4;
+constexpr int64_t kFileSizeTimeoutUs = 2 * kMicrosecondsPerSecond;
+constexpr int64_t kSpaceTimeoutUs = 3 * kMicrosecondsPerSecond;
+constexpr int64_t kSpacePollIntervalUs = 100 * kMicrosecondsPerMillisecond;
+
+using ShardSizes = std::map<ShardId, int64_t>;
 
 struct WorkerGrowth {
   int64_t GetPeakBytes() const { return total_bytes + kTemporaryCopyCount * largest_shard_bytes; }
@@ -35,64 +42,163 @@ Task<Status> AddShardSize(ShardRunner* runner, ShardId shard_id, std::string sql
   co_return Status();
 }
 
-Status CheckWorkers(const metadata::Snapshot& snapshot,
-                    const std::map<ShardId, int64_t>& shard_sizes, int64_t reserve_bytes) {
-  std::map<NodeId, WorkerGrowth> workers;
-  for (const auto& [shard_id, size_bytes] : shard_sizes) {
-    const metadata::Shard* shard = snapshot.FindShard(shard_id);
-    if (shard == nullptr) continue;
+// Ignores the shards outside `group_id`, unless that is 0.
+void AddWorkerGrowth(const metadata::Snapshot& snapshot, const rpc::SpaceReservation& reservation,
+                     ColocationId group_id, std::map<NodeId, WorkerGrowth>& workers) {
+  for (const rpc::SpaceReservation::Shard& entry : reservation.shards()) {
+    const metadata::Shard* shard = snapshot.FindShard(entry.shard_id());
+    if (shard == nullptr || (group_id != 0 && shard->colocation_id != group_id)) continue;
     for (const NodeId node_id : {shard->leader.node_id, shard->follower.node_id}) {
       WorkerGrowth& growth = workers[node_id];
-      growth.total_bytes += size_bytes;
-      growth.largest_shard_bytes = std::max(growth.largest_shard_bytes, size_bytes);
+      growth.total_bytes += entry.size_bytes();
+      growth.largest_shard_bytes = std::max(growth.largest_shard_bytes, entry.size_bytes());
     }
   }
+}
+
+// Returns each worker's reported reservations, plus those that have committed since its report.
+std::map<NodeId, int64_t> SumReservedBytes(const metadata::Snapshot& snapshot) {
+  std::map<NodeId, int64_t> reserved_bytes;
+  snapshot.observations.free_disk.Visit([&](const auto& disk) {
+    reserved_bytes[disk.node_id] = static_cast<int64_t>(disk.reserved_bytes);
+  });
+  snapshot.groups.Visit([&](const metadata::Group& group) {
+    for (const auto& change : *group.schema_history) {
+      if (change->steps().empty()) continue;
+      const rpc::SpaceReservation& reservation = change->steps(0).reservation();
+      std::map<NodeId, WorkerGrowth> workers;
+      AddWorkerGrowth(snapshot, reservation, group.id, workers);
+      for (const auto& [node_id, growth] : workers) {
+        const auto* disk = snapshot.observations.free_disk.Find(node_id);
+        if (disk != nullptr && disk->reserved_catalog_version < reservation.catalog_version()) {
+          reserved_bytes[node_id] += growth.total_bytes;
+        }
+      }
+    }
+  });
+  return reserved_bytes;
+}
+
+// Requires room for `margin_factor` times the reservation, beside `reserved_bytes`.
+Status CheckWorkers(SchemaService& service, const rpc::SpaceReservation& reservation,
+                    std::map<NodeId, int64_t> reserved_bytes, int64_t margin_factor = 1) {
+  const metadata::Snapshot& snapshot = *service.metadata().snapshot();
+  const int64_t min_free_bytes = service.config().min_free_disk_bytes;
+  std::map<NodeId, WorkerGrowth> workers;
+  AddWorkerGrowth(snapshot, reservation, /*group_id=*/0, workers);
   for (const auto& [node_id, growth] : workers) {
     const auto* disk = snapshot.observations.free_disk.Find(node_id);
     const metadata::Node* node = snapshot.FindNode(node_id);
+    const int64_t needed_bytes =
+        margin_factor * growth.GetPeakBytes() + min_free_bytes + reserved_bytes[node_id];
     if (disk == nullptr || node == nullptr || growth.GetPeakBytes() <= kMaxUncheckedBytes ||
-        std::cmp_less_equal(growth.GetPeakBytes() + reserve_bytes, disk->free_bytes)) {
+        std::cmp_less_equal(needed_bytes, disk->free_bytes)) {
       continue;
     }
     return Error{
         .sqlstate = std::string(sqlstate::kDiskFull),
         .message = fmt::format("disk is nearly full: the schema change needs about {} bytes and "
-                               "min_free_disk_bytes ({}) on worker {}, which has {} bytes free",
-                               growth.GetPeakBytes(), reserve_bytes, node->name, disk->free_bytes),
+                               "min_free_disk_bytes ({}) on worker {}, which has {} bytes free, "
+                               "and {} of them reserved",
+                               growth.GetPeakBytes(), min_free_bytes, node->name, disk->free_bytes,
+                               reserved_bytes[node_id]),
         .hint = "Delete rows, drop a table, or add disk space."};
   }
   return {};
 }
 
-// Returns nullopt if the sizes of the shards' files do not bound some estimate.
-std::optional<std::map<ShardId, int64_t>> ComputeSizeBounds(
-    SchemaService& service, std::span<const sql::ddl::SizeEstimate> estimates) {
+rpc::SpaceReservation MakeReservation(const ShardSizes& shard_sizes) {
+  rpc::SpaceReservation reservation;
+  int64_t total_bytes = 0;
+  for (const auto& [shard_id, size_bytes] : shard_sizes) {
+    if (size_bytes == 0) continue;
+    rpc::SpaceReservation::Shard& shard = *reservation.add_shards();
+    shard.set_shard_id(shard_id);
+    shard.set_size_bytes(size_bytes);
+    total_bytes += size_bytes;
+  }
+  if (total_bytes * (1 + kTemporaryCopyCount) <= kMaxUncheckedBytes) reservation.Clear();
+  return reservation;
+}
+
+Task<Status> ReadFileSize(ShardRunner* runner, ShardId shard_id, int64_t* size_bytes) {
+  int64_t current_bytes = 0;
+  Task<Status> read = AddShardSize(
+      runner, shard_id, "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size",
+      &current_bytes);
+  const Status status = co_await read;
+  if (status.ok()) *size_bytes = current_bytes;
+  co_return Status();
+}
+
+// The reported size of a shard lacks its latest writes. It is used only if the shard does not
+// answer, so that a change that fits easily needs no shard to be available.
+Task<ShardSizes> ReadFileSizes(SchemaService& service, ColocationId group_id) {
   const metadata::SnapshotPtr snapshot = service.metadata().snapshot();
-  std::map<ShardId, int64_t> bounds;
-  for (const sql::ddl::SizeEstimate& estimate : estimates) {
-    if (estimate.max_growth_factor == 0) return std::nullopt;
-    for (const ShardId id : service.ListShards(estimate.colocation_id)) {
-      const auto* file = snapshot->observations.shard_sizes.Find(id);
-      if (file == nullptr) continue;
-      bounds[id] =
-          std::max(bounds[id], estimate.max_growth_factor * static_cast<int64_t>(file->size_bytes));
+  ShardSizes sizes;
+  std::vector<ShardId> available_ids;
+  for (const ShardId id : service.ListShards(group_id)) {
+    sizes[id] = static_cast<int64_t>(snapshot->GetShardSize(id));
+    if (snapshot->DescribeUnavailability(*snapshot->FindShard(id)).empty()) {
+      available_ids.push_back(id);
     }
   }
-  return bounds;
+  const auto read = [&](ShardId id) {
+    return ReadFileSize(&service.shard_runner(), id, &sizes[id]);
+  };
+  const Promise<Status> result(service.loop());
+  const Future<Status> future = result.GetFuture();
+  {
+    TaskScope scope;
+    scope.Spawn(ForwardResult(service.VisitShards(std::move(available_ids), read), result));
+    co_await future.WaitFor(kFileSizeTimeoutUs);
+  }
+  co_return sizes;
+}
+
+// Requires that each estimate has a max_growth_factor.
+Task<rpc::SpaceReservation> ComputeSizeBounds(SchemaService& service,
+                                              std::span<const sql::ddl::SizeEstimate> estimates) {
+  std::map<ColocationId, int64_t> factors;
+  for (const sql::ddl::SizeEstimate& estimate : estimates) {
+    int64_t& factor = factors[estimate.colocation_id];
+    factor = std::max(factor, estimate.max_growth_factor);
+  }
+  ShardSizes bounds;
+  for (const auto& entry : factors) {
+    const ShardSizes file_sizes = co_await ReadFileSizes(service, entry.first);
+    for (const auto& [id, size_bytes] : file_sizes) bounds[id] = entry.second * size_bytes;
+  }
+  co_return MakeReservation(bounds);
+}
+
+// A running migration counts twice, and frees its table's old pages when it ends.
+Task<Status> WaitForSpace(SchemaService& service, const rpc::SpaceReservation& reservation) {
+  const int64_t deadline_us = service.loop().GetMonotonicTimeUs() + kSpaceTimeoutUs;
+  while (true) {
+    const Status status = CheckSpaceReservation(service, reservation);
+    if (status.ok() || !CheckWorkers(service, reservation, /*reserved_bytes=*/{}).ok() ||
+        service.loop().GetMonotonicTimeUs() >= deadline_us) {
+      co_return status;
+    }
+    co_await Sleep(service.loop(), kSpacePollIntervalUs);
+  }
 }
 
 }  // namespace
 
 Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
                                  std::span<const sql::ddl::SizeEstimate> estimates,
-                                 ShardScope scope) {
-  // If even a bound from the files' sizes fits, no shard is scanned, or needs to be available.
-  const int64_t reserve_bytes = service.config().min_free_disk_bytes;
-  const auto bounds = ComputeSizeBounds(service, estimates);
-  if (bounds && CheckWorkers(*service.metadata().snapshot(), *bounds, reserve_bytes).ok()) {
-    co_return Status();
+                                 rpc::SpaceReservation* reservation, ShardScope scope) {
+  reservation->Clear();
+  if (estimates.empty()) co_return Status();
+  if (std::ranges::all_of(estimates, &sql::ddl::SizeEstimate::max_growth_factor)) {
+    *reservation = co_await ComputeSizeBounds(service, estimates);
+    const auto reserved_bytes = SumReservedBytes(*service.metadata().snapshot());
+    if (CheckWorkers(service, *reservation, reserved_bytes, kBoundMarginFactor).ok())
+      co_return Status();
   }
-  std::map<ShardId, int64_t> shard_sizes;
+  ShardSizes shard_sizes;
   for (const sql::ddl::SizeEstimate& estimate : estimates) {
     std::vector<ShardId> shard_ids = service.ListShards(estimate.colocation_id);
     if (scope == ShardScope::kParticipants)
@@ -103,7 +209,21 @@ Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
         estimate.sql.size());
     CO_RETURN_IF_ERROR(co_await visit);
   }
-  co_return CheckWorkers(*service.metadata().snapshot(), shard_sizes, reserve_bytes);
+  *reservation = MakeReservation(shard_sizes);
+  co_return co_await WaitForSpace(service, *reservation);
+}
+
+Status CheckSpaceReservation(SchemaService& service, const rpc::SpaceReservation& reservation) {
+  if (reservation.shards().empty()) return {};
+  return CheckWorkers(service, reservation, SumReservedBytes(*service.metadata().snapshot()));
+}
+
+void AddSpaceReservation(rpc::SpaceReservation reservation, metadata::SchemaChange* change) {
+  if (reservation.shards().empty()) return;
+  reservation.set_catalog_version(change->expected_catalog_version() + 1);
+  for (metadata::GroupChange& group : *change->mutable_group_changes()) {
+    if (!group.steps().empty()) *group.mutable_steps(0)->mutable_reservation() = reservation;
+  }
 }
 
 }  // namespace kintsugi::coordinator

@@ -12,10 +12,20 @@ namespace kintsugi::coordinator {
 
 enum class ShardScope : uint8_t { kAll, kParticipants };
 
-// Fails with 53100 if the migration would leave a worker with an active placement less than
-// min_free_disk_bytes, by its latest report. Runs the estimates on shards unless their bounds fit.
+// Stores the space that the migration needs in `reservation`, unless it is negligible. Runs the
+// estimates on shards unless their bounds fit easily. Fails like CheckSpaceReservation, after a
+// bounded wait for other reservations to end.
 Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
                                  std::span<const sql::ddl::SizeEstimate> estimates,
+                                 rpc::SpaceReservation* reservation,
                                  ShardScope scope = ShardScope::kAll);
+
+// Fails with 53100 if the migration, those that have committed, and the pages that await a
+// checkpoint would leave a worker with an active placement less than min_free_disk_bytes. Repeat it
+// with the catalog that the change replaces, so that no two changes count on the same space.
+Status CheckSpaceReservation(SchemaService& service, const rpc::SpaceReservation& reservation);
+
+// Makes workers keep the space until they have applied `change`.
+void AddSpaceReservation(rpc::SpaceReservation reservation, metadata::SchemaChange* change);
 
 }  // namespace kintsugi::coordinator

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/schema/migration_space.h"
 #include "coordinator/schema/schema_service.h"
 #include "sql/ddl/draft.h"
 #include "sql/ddl/editor.h"
@@ -60,6 +61,9 @@ catalog::RowMigration SerializeMigrationOptions(const sql::ddl::MigrationOptions
 }
 
 void AddCommitEffects(const catalog::PendingCommit& commit, metadata::SchemaChange* change) {
+  rpc::SpaceReservation reservation;
+  KINTSUGI_CHECK(reservation.ParseFromString(commit.space_reservation()));
+  AddSpaceReservation(std::move(reservation), change);
   if (!commit.reference_change().empty()) change->set_reference_change(commit.reference_change());
   for (const catalog::PendingCommit::SequenceValue& value : commit.sequence_values()) {
     metadata::SequenceReset& reset = *change->add_sequence_resets();

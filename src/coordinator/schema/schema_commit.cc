@@ -259,8 +259,10 @@ class SchemaCommit {
   // The other shards check their space while they build the hidden indexes.
   Task<Status> CheckStagingSpace() {
     checked_staging_estimates_ = plan_.staging_size_estimates;
-    Task<Status> check = CheckMigrationSpace(service_, locks_.shard_runner(),
-                                             checked_staging_estimates_, ShardScope::kParticipants);
+    rpc::SpaceReservation reservation;  // The transaction's own writes take this space at once.
+    Task<Status> check =
+        CheckMigrationSpace(service_, locks_.shard_runner(), checked_staging_estimates_,
+                            &reservation, ShardScope::kParticipants);
     co_return ConvertStageError(co_await interruption_.Run(std::move(check)));
   }
 
@@ -313,7 +315,8 @@ class SchemaCommit {
     for (const ddl::IndexBuild& build : plan_.index_builds) {
       CO_RETURN_IF_ERROR(co_await BuildIndex(service_, locks_, build));
     }
-    co_return co_await CheckMigrationSpace(service_, locks_.shard_runner(), plan_.size_estimates);
+    co_return co_await CheckMigrationSpace(service_, locks_.shard_runner(), plan_.size_estimates,
+                                           &space_reservation_);
   }
 
   Task<Status> Validate(ddl::Validation validation, ReferenceSnapshotPtr references) {
@@ -393,7 +396,9 @@ class SchemaCommit {
 
   // Returns it without its shards and its catalog.
   Result<catalog::PendingCommit> MakeCommit() const {
+    RETURN_IF_ERROR(CheckSpaceReservation(service_, space_reservation_));
     catalog::PendingCommit commit;
+    commit.set_space_reservation(space_reservation_.SerializeAsString());
     ASSIGN_OR_RETURN(*commit.mutable_reference_change(), MakeReferenceChange());
     RETURN_IF_ERROR(CheckReferenceChangeSize(commit.reference_change().size()));
     if (!commit.reference_change().empty()) {
@@ -468,6 +473,7 @@ class SchemaCommit {
     finished_plan_.reset();
     reserved_group_ids_.clear();
     moved_rows_.clear();
+    space_reservation_.Clear();
     if (operation_id_ == 0) co_return Status();
     KINTSUGI_PROBE("schema.rolled_back");
     const uint64_t operation_id = std::exchange(operation_id_, 0);
@@ -505,6 +511,7 @@ class SchemaCommit {
   std::vector<ColocationId> reserved_group_ids_;
   std::optional<ddl::ChangePlan> finished_plan_;
   std::string moved_rows_;
+  rpc::SpaceReservation space_reservation_;
 
   std::optional<int> dry_run_object_count_;  // The staged objects of the last dry run.
   std::vector<ddl::SizeEstimate> checked_staging_estimates_;

@@ -220,7 +220,8 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
   if (HasPendingCommit(*catalog)) co_return co_await interruption_.Run(locks_.WaitForCommits());
   std::vector<ddl::SizeEstimate> estimates = EstimateStaging(catalog, tables, written_table_ids);
   if (!estimates.empty() && estimates != checked_estimates_) {
-    Task<Status> check = CheckMigrationSpace(service_, locks_.shard_runner(), estimates);
+    Task<Status> check =
+        CheckMigrationSpace(service_, locks_.shard_runner(), estimates, &space_reservation_);
     CO_RETURN_IF_ERROR(ConvertStageError(co_await interruption_.Run(std::move(check))));
     checked_estimates_ = std::move(estimates);
     co_return Status();
@@ -249,8 +250,11 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
   Task<Status> dry_run =
       DryRunMigration(service_, catalog, std::make_shared<const catalog::Catalog>(data), {});
   CO_RETURN_IF_ERROR(co_await dry_run);
-  CO_ASSIGN_OR_RETURN(const bool is_published,
-                      co_await TryPublish(catalog, std::move(data), metadata::SchemaChange()));
+  if (estimates.empty()) space_reservation_.Clear();
+  CO_RETURN_IF_ERROR(CheckSpaceReservation(service_, space_reservation_));
+  CO_ASSIGN_OR_RETURN(
+      const bool is_published,
+      co_await TryPublish(catalog, std::move(data), metadata::SchemaChange(), &space_reservation_));
   if (!is_published) co_return Status();
   KINTSUGI_PROBE("schema.tables_staged");
   edited->PinIds();
@@ -347,10 +351,12 @@ catalog::PendingOperation& TransactionStage::EditOperation(catalog::CatalogData*
 
 Task<Result<bool>> TransactionStage::TryPublish(catalog::CatalogPtr catalog,
                                                 catalog::CatalogData data,
-                                                metadata::SchemaChange conditions) {
+                                                metadata::SchemaChange conditions,
+                                                const rpc::SpaceReservation* reservation) {
   CO_RETURN_IF_ERROR(CheckIntact());
   metadata::SchemaChange change = MakeSchemaChange(*catalog, std::move(data));
   change.MergeFrom(conditions);
+  if (reservation != nullptr) AddSpaceReservation(*reservation, &change);
   locks_.AddTo(&change, false);
   Task<std::optional<Status>> commit = interruption_.RunWithGracePeriod(
       service_.metadata().CommitSchemaChange(std::move(change)), kCancellationGraceUs);

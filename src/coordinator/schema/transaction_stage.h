@@ -98,7 +98,8 @@ class TransactionStage {
   catalog::PendingOperation& EditOperation(catalog::CatalogData* data) const;
   // Replaces `catalog` with `data`. Returns false if `catalog` is no longer current.
   Task<Result<bool>> TryPublish(catalog::CatalogPtr catalog, catalog::CatalogData data,
-                                metadata::SchemaChange conditions);
+                                metadata::SchemaChange conditions,
+                                const rpc::SpaceReservation* reservation = nullptr);
   Task<Status> UpdateOperation(std::function<void(catalog::PendingOperation&)> update);
   Task<Status> DrainTables(std::set<TableId> table_ids, LockPurpose purpose);
   // Estimates what shards add when `tables` are staged.
@@ -125,6 +126,7 @@ class TransactionStage {
   std::map<TableId, catalog::Table> validated_tables_;
   // Those that were found to fit, for tables that are not staged yet.
   std::vector<sql::ddl::SizeEstimate> checked_estimates_;
+  rpc::SpaceReservation space_reservation_;  // Their result.
   ShardId record_shard_id_ = 0;
   bool has_interrupted_migration_ = false;
   bool has_record_ = false;

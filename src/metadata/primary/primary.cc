@@ -255,11 +255,19 @@ void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& mess
   }
   const Observations::FreeDisk* known = state.observations.free_disk.Find(node_id);
   const uint64_t free_bytes = message.free_disk_bytes();
-  if (free_bytes != 0 && (known == nullptr || known->free_bytes / kFreeDiskResolutionBytes !=
-                                                  free_bytes / kFreeDiskResolutionBytes)) {
+  const auto is_different = [](uint64_t left_bytes, uint64_t right_bytes) {
+    return left_bytes / kFreeDiskResolutionBytes != right_bytes / kFreeDiskResolutionBytes;
+  };
+  if (free_bytes != 0 && (known == nullptr || is_different(known->free_bytes, free_bytes) ||
+                          is_different(known->reserved_bytes, message.reserved_disk_bytes()) ||
+                          known->reserved_catalog_version != message.reserved_catalog_version())) {
     FreeDisk& disk = *new_observations_.add_free_disk();
     disk.set_node_id(node_id);
     disk.set_free_bytes(free_bytes);
+    // Rounded down, because no update follows when a small reservation ends.
+    disk.set_reserved_bytes(message.reserved_disk_bytes() / kFreeDiskResolutionBytes *
+                            kFreeDiskResolutionBytes);
+    disk.set_reserved_catalog_version(message.reserved_catalog_version());
   }
 }
 

@@ -79,6 +79,16 @@ Status DiskBudget::CheckTemporaryWrite(int64_t size_bytes) {
                    limits_.min_free_disk_bytes);
 }
 
+Status DiskBudget::CheckSpillWrite(int64_t size_bytes) {
+  NoteChange(size_bytes);
+  const int64_t needed_bytes = size_bytes + GetRecoveryReserveBytes(limits_) / 16;
+  if (free_bytes_ - kMaxUnmeasuredBytes < needed_bytes) Refresh();
+  if (free_bytes_ >= needed_bytes) return {};
+  return MakeError(sqlstate::kDiskFull,
+                   "disk is full: the last sixteenth of min_free_disk_bytes ({}) is for the log",
+                   limits_.min_free_disk_bytes);
+}
+
 int64_t DiskBudget::MeasureCheckpointLimitBytes() {
   Refresh();
   return std::max(free_bytes_ - GetRecoveryReserveBytes(limits_) / 8, free_bytes_ / 4);
@@ -94,6 +104,10 @@ void DiskReservation::Resize(int64_t size_bytes) {
   // Pages that were written must show in the free space before they leave the reservation.
   budget_.NoteChange(growth_bytes);
   budget_.reserved_bytes_ += growth_bytes;
+}
+
+void DiskReservation::ResizeWithoutRefresh(int64_t size_bytes) {
+  budget_.reserved_bytes_ += size_bytes - std::exchange(size_bytes_, size_bytes);
 }
 
 Status TemporarySpaceAccount::Add(int64_t size_bytes) {

@@ -26,6 +26,7 @@ struct DiskLimits {
 //   R      writes that enlarge a shard
 //   R / 4  large writes that do not, such as deletes
 //   R / 8  checkpoints, and small writes while the log cannot be trimmed
+//   R / 16 spilled pages, such as those of a migration
 //   0      the log
 //
 // Thread-safe. See journal/resource-limits.md.
@@ -47,6 +48,7 @@ class DiskBudget {
   // The same for the leaders of the worker's followers: kLogFullBytes if CheckLogSpace fails.
   int64_t GetReportedBytes() const { return IsLogFull() ? kLogFullBytes : GetAvailableBytes(); }
   int64_t GetFreeBytes() const { return free_bytes_; }
+  int64_t GetReservedBytes() const { return reserved_bytes_; }
   int64_t GetTemporaryBytes() const { return temporary_bytes_; }
   // Whether reserved pages should be written, and free pages returned, without delay.
   bool IsUnderPressure() const { return GetAvailableBytes() < 3 * reserved_bytes_; }
@@ -63,6 +65,7 @@ class DiskBudget {
   // `available_bytes` is a worker's GetAvailableBytes() after the write.
   Status CheckWrite(int64_t available_bytes, bool enlarges_shard) const;
   Status CheckTemporaryWrite(int64_t size_bytes);
+  Status CheckSpillWrite(int64_t size_bytes);
   // The most that a checkpoint may write now.
   int64_t MeasureCheckpointLimitBytes();
 
@@ -94,6 +97,8 @@ class DiskReservation {
 
   // Cannot fail, because the pages may belong to a logged entry.
   void Resize(int64_t size_bytes);
+  // The same without a measurement of the free space, so that an event loop may call it.
+  void ResizeWithoutRefresh(int64_t size_bytes);
 
  private:
   DiskBudget& budget_;

@@ -1,5 +1,6 @@
 #include "storage/pages/page_pool.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "common/memory_account.h"
@@ -16,6 +17,8 @@ namespace {
 constexpr uint64_t kSpilledPagesPerMemoryPage = 32;
 // The pool limits that memory, so it does not count against the statement that stores a page.
 constexpr int64_t kHandleBytes = kPageSize / kSpilledPagesPerMemoryPage;
+
+constexpr size_t kMinPunchedSlotCount = 256;
 
 // A pool without a `file_system` has no limit, so its pages count against the statement instead.
 int64_t GetExemptBytes(const FileSystem* file_system) {
@@ -93,6 +96,7 @@ Result<PageHandle> PagePool::Store(PageBlock bytes, bool is_bulk) {
     return std::make_shared<const PooledPage>(this, std::move(bytes));
   }
   KINTSUGI_PROBE("storage.page_spilled");
+  if (!HasFreeSlot()) RETURN_IF_ERROR(disk_budget_.CheckSpillWrite(kPageSize));
   ASSIGN_OR_RETURN(uint64_t slot, AllocateSlot());
   auto page = std::make_shared<const PooledPage>(this, slot,
                                                  ComputeChecksum({bytes.get(), kPageSize}, slot));
@@ -130,9 +134,10 @@ Result<uint64_t> PagePool::AllocateSlot() {
     ASSIGN_OR_RETURN(auto file, file_system_->Open(spill_path_, OpenMode::kTruncate));
     spill_file_ = std::move(file);
   }
-  if (free_slots_.empty()) return slot_count_++;
-  const uint64_t slot = free_slots_.back();
-  free_slots_.pop_back();
+  std::vector<uint64_t>& slots = free_slots_.empty() ? punched_slots_ : free_slots_;
+  if (slots.empty()) return slot_count_++;
+  const uint64_t slot = slots.back();
+  slots.pop_back();
   return slot;
 }
 
@@ -141,6 +146,26 @@ void PagePool::FreeSlot(uint64_t slot) {
   free_slots_.push_back(slot);
   lock.unlock();
   if (!defers_file_removal_) RemoveUnusedFiles();
+}
+
+bool PagePool::ShouldPunchFreeSlots() const {
+  return free_slots_.size() >= kMinPunchedSlotCount && disk_budget_.IsUnderPressure();
+}
+
+// The checkpoints of the file's remaining pages may need this space. While the slots are in neither
+// list, they are not reused and the file is not removed.
+void PagePool::PunchFreeSlots() {
+  std::unique_lock lock(mutex_);
+  if (!ShouldPunchFreeSlots()) return;
+  std::vector<uint64_t> slots = std::exchange(free_slots_, {});
+  lock.unlock();
+  std::ranges::sort(slots);
+  for (size_t begin = 0, end = 1; begin < slots.size(); begin = end++) {
+    while (end < slots.size() && slots[end] == slots[end - 1] + 1) ++end;
+    spill_file_->PunchHole(slots[begin] * kPageSize, (end - begin) * kPageSize);
+  }
+  lock.lock();
+  punched_slots_.insert(punched_slots_.end(), slots.rbegin(), slots.rend());
 }
 
 void PagePool::DiscardFile(std::string path, std::unique_ptr<File> file) {
@@ -152,11 +177,13 @@ void PagePool::DiscardFile(std::string path, std::unique_ptr<File> file) {
 
 bool PagePool::HasUnusedFiles() {
   const std::lock_guard lock(mutex_);
-  return !discarded_files_.empty() || (spill_file_ && free_slots_.size() == slot_count_);
+  return !discarded_files_.empty() || ShouldPunchFreeSlots() ||
+         (spill_file_ && free_slots_.size() + punched_slots_.size() == slot_count_);
 }
 
 // ShardDirectory::Open removes a file if this fails.
 void PagePool::RemoveUnusedFiles() {
+  PunchFreeSlots();
   std::unique_ptr<File> unused_file;  // Closed after the lock is released.
   std::unique_lock lock(mutex_);
   auto files = std::exchange(discarded_files_, {});
@@ -164,12 +191,13 @@ void PagePool::RemoveUnusedFiles() {
   for (const auto& [path, file] : files) std::ignore = file_system_->Remove(path);
   files.clear();
   lock.lock();
-  if (!spill_file_ || free_slots_.size() < slot_count_) return;
+  if (!spill_file_ || free_slots_.size() + punched_slots_.size() < slot_count_) return;
   // If it were unlinked earlier, a crashed process would free its blocks before closing its
   // sockets.
   std::ignore = file_system_->Remove(spill_path_);
   unused_file = std::move(spill_file_);
   free_slots_ = {};
+  punched_slots_ = {};
   slot_count_ = 0;
 }
 

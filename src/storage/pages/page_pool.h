@@ -77,7 +77,7 @@ class PagePool {
   // Removes a temporary file, whose `path` is never used again.
   void DiscardFile(std::string path, std::unique_ptr<File> file);
   bool HasUnusedFiles();
-  // Blocking.
+  // Blocking. On a nearly full disk, it also frees the unused slots of the spill file.
   void RemoveUnusedFiles();
 
   // Of the volume that holds the spill file.
@@ -97,6 +97,9 @@ class PagePool {
   bool HasFreeSlot();
   Result<uint64_t> AllocateSlot();
   void FreeSlot(uint64_t slot);
+  // Requires mutex_.
+  bool ShouldPunchFreeSlots() const;
+  void PunchFreeSlots();
 
   CleanPageCache clean_pages_;
   FileSystem* const file_system_;
@@ -117,6 +120,7 @@ class PagePool {
   std::unique_ptr<File> spill_file_;
   uint64_t slot_count_ = 0;
   std::vector<uint64_t> free_slots_;
+  std::vector<uint64_t> punched_slots_;  // Free too, but without disk space.
 };
 
 }  // namespace kintsugi::storage
