@@ -1,4 +1,4 @@
-# H17: One bad bit in a sole placement's index blocks its repair
+# H17: One bad bit in a sole placement's index blocks its repair (open)
 
 **Found by** the project's own list of limits, and reproduced by a model.
 
@@ -24,3 +24,6 @@ Rejected: rebuilding only the image that the target gets. That pauses nothing, b
 **What remains.** A table's lost page has no second copy, so it still stops the repair until that table is truncated or dropped.
 
 **Tests.** `tests/cluster/test_page_recovery.py`, and `ShardFileTest.EveryPageOutsideATableIsRecovered`, which damages each page of a file in turn.
+
+**Expected to fail.** `test_a_sole_placement_with_a_damaged_table_gets_a_peer` in `tests/cluster/test_open_storage_issues.py`. No fix can bring the page's rows back.
+Copying the page as unreadable was not tried: it would end the former peer's claim to the shard, and so delete what may be the only intact copy.

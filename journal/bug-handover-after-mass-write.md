@@ -1,4 +1,4 @@
-# A graceful stop after a mass write stopped the shard
+# A graceful stop after a mass write stopped the shard (open)
 
 **Found by** a model that checked clients' histories independently. **Partly fixed.**
 
@@ -12,7 +12,18 @@
 **What remains.** A longer replay, or a crash, still stops the shard until the replay ends. Closing that means acknowledging a mass
 write only after the follower has replayed it, or serving during the replay.
 After an `INSERT` of 1,000,000 indexed rows and a SIGKILL, a read waited 4.9 s on a busy machine, as long as the write had taken.
-A prototype that held each response until the follower had replayed it hung, and was not debugged. The second way was not tried.
+A first prototype that held each response until the follower had replayed it hung. A second one kept the write hidden until then, in
+`Leader::PollScheduler`, and worked. With an `UPDATE` of 300,000 indexed rows on a busy machine:
+
+| | the write | a read after the leader's crash |
+|---|---|---|
+| without the wait, four runs | 2.2 to 3.1 s | 1.8 to 3.1 s |
+| with it, and a crash after the answer, one run | 5.3 s | 0.2 s |
+| with it, and a crash during the wait, one run | 6.7 s | 2.2 s |
+
+It is not merged. The window is as long as before and only precedes the answer, so the test would pass with the bug still there. And every
+mass write would hold its shard's other writes twice as long. Serving during the replay needs the write's keys, which the follower knows only
+after it; that was not tried.
 
 **Test.** The unit test `HandoverTest.UrgentHandoverAwaitsTheReplayForMostOfTheShutdownTimeout`. It sets a new input, so it cannot
 run on 0.4.0.

@@ -1,4 +1,4 @@
-# D38: One reverted page is served, and then overwrites the good copy
+# D38: One reverted page is served, and then overwrites the good copy (open)
 
 Found in the project's own list of limits, and reproduced by a model. It put an older version of one page into the leader's file. The leader
 answered from it, the follower then failed an effect digest, and repair copied the stale file over the good one.

@@ -103,6 +103,21 @@ def test_unique_index_with_duplicates_under_new_rules_admits_no_more(install_zon
         connection.execute(insert, ["2026-02-01 12:00Z"], prepare=True)
 
 
+def test_checks_and_reads_follow_new_rules_that_old_rows_violate(install_zone, start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    day = "(at AT TIME ZONE 'Europe/Berlin')::date"
+    rows = "VALUES ('2026-01-01 22:30Z'), ('2026-01-02 12:00Z')"
+    cluster.query(f"""
+        CREATE TABLE reports (at timestamptz); CREATE UNIQUE INDEX ON reports (({day}));
+        CREATE TABLE visits (at timestamptz CHECK ({day} < '2026-01-02'))""")
+    cluster.query(f"INSERT INTO reports {rows}; INSERT INTO visits SELECT min(at) FROM reports")
+    install_zone("Europe/Helsinki")
+    cluster.query("SELECT pg_sleep(0.01)")
+    assert cluster.query_value(f"SELECT count(*) FROM reports WHERE {day} = '2026-01-02'") == 2
+    with pytest.raises(errors.CheckViolation):
+        cluster.query("INSERT INTO visits TABLE visits")
+
+
 def test_shortage_of_descriptors_fails_only_the_lookups_during_it(start_cluster):
     cluster = start_cluster(coordinators=1, workers=2, racks=2)
     pid = cluster.get_node("coordinator-1")["pid"]
