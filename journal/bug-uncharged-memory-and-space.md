@@ -19,5 +19,4 @@ current catalog and reference pages are uncharged. `CheckWorkers` ignores commit
 
 **Status.** The [first five](bug-multiplied-memory.md) and the [last](bug-transaction-entry-fills-disk.md) are fixed and tested.
 
-**Test.** `test_a_change_that_does_not_fit_is_refused[staged_indexes]` is expected to fail: in one run under load, a placement
-became faulty and the disk stayed full. That cause is not established.
+**Test.** The space of migrations is [fixed](bug-migrations-share-free-space.md).
