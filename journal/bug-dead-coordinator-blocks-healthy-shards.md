@@ -1,4 +1,4 @@
-# H19: a dead coordinator and one unavailable shard block healthy shards (partly fixed)
+# H19: a dead coordinator and one unavailable shard block healthy shards (open)
 
 **Found by** the project's own documents, and shown by a model that tested the known limits independently.
 
@@ -17,6 +17,8 @@ is wrong in the first. Only a third copy of the decision helps, and two copies p
 |---|---|
 | Store each decision in Raft | A metadata commit for each multi-shard transaction, which limits the whole cluster's rate. |
 | Ask the other participants | It does not help in those two runs. It helps only if one has the outcome, and they keep no record of ended transactions. |
+| Contact the deciding shard before any `PREPARE` | It would avoid the test's case, in which that shard is silent before `COMMIT`, for one more round trip in every commit. The two runs above remain, so it would mostly hide the bug. Not built. |
+| Three-phase commit, with Raft only for recovery | By reasoning, this is a real fix. A commit needs a pre-commit on every participant, so any survivor can fence itself and propose its own state to Raft, where the first proposal wins. It adds a durable round, and snapshots, mixed commits and restores all read the outcome from the deciding shard. Not built. |
 
 **What was fixed.** Nothing that does not depend on the outcome needs to wait.
 
