@@ -1,4 +1,4 @@
-# H41: healthy workers are suspected, and a starved worker flaps (partly fixed)
+# H41: healthy workers are suspected, and a starved worker flaps (open)
 
 **Found by** the project's own benchmarks on virtual machines.
 
@@ -38,6 +38,13 @@ normal priority might end that, but would also remove a worker whose requests ar
 
 **Why those two have no test.** Both are timings of separate, overloaded machines. On one machine, workers with a loopback address take no real-time priority, and
 nodes that share an overloaded machine [detect only silence](../docs/failure-detection.md#limits).
+
+**Flapping on one machine.** One of six workers was paused for 1 s in every 2.4 s, under writes (one run). It was suspended, as designed. That run and the code show two weak rules:
+
+- The suspension ends by time alone. After 30 s the still failing worker got four placements back, and lost them all again.
+- Only a sixth of the workers can be suspended, so none in a cluster of under six. `tests/cluster/test_flapping_workers.py` shows that, and is expected to fail.
+
+Neither was changed. A suspension in a small cluster can take the only target of a repair, which needs a rule of its own.
 
 **Review.** A model that had not made the change compared `detect_slow_worker` with that of 0.4. Its checks and limits are the same, and one write and a slow leader
 make it stricter. A leader's slow disk is in neither version.
