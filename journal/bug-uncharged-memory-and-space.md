@@ -1,4 +1,4 @@
-# Memory and disk space that no limit counts (open)
+# Memory and disk space that no limit counts
 
 **Found by:** a model that tested or reviewed the fixes independently.
 
@@ -19,4 +19,4 @@ current catalog and reference pages are uncharged. `CheckWorkers` ignores commit
 
 **Status.** The [first five](bug-multiplied-memory.md) and the [last](bug-transaction-entry-fills-disk.md) are fixed and tested.
 
-**Test.** The space of migrations is [fixed](bug-migrations-share-free-space.md).
+So is the [space of migrations](bug-migrations-share-free-space.md).
