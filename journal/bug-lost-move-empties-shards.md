@@ -1,4 +1,4 @@
-# D43: a lost move emptied shards
+# D43: a lost move emptied shards (open)
 
 Found by a model that followed the other testers' leads independently. The cause and the generation are described in [D45](bug-lost-voter-keeps-other-history.md).
 
@@ -19,3 +19,6 @@ Found by a model that followed the other testers' leads independently. The cause
 **Tests.** In `test_metadata_loss.py`: `test_a_lost_move_leaves_the_remaining_placement_in_charge`, `test_a_shard_whose_moves_are_all_lost_is_not_served_as_empty`, `test_a_shard_waits_for_the_workers_that_it_may_have_moved_to`, `test_a_shard_waits_for_an_unlisted_worker_that_holds_its_only_current_copy` and `test_workers_that_joined_in_the_lost_entries_bring_their_shards_back`. Also `GenerationTest`.
 
 For the last three: `test_a_shard_waits_for_an_absent_worker_that_joined_in_the_lost_entries`, `test_a_shard_whose_listed_workers_have_new_disks_continues_from_its_newest_copy` and `test_a_loss_is_not_accepted_for_an_active_placement_that_has_moved_away`.
+
+**What remains.** A model that tried to break the fix called `remove_worker` with a mistyped name, which ends the wait as well. Storing the names would fix that.
+`test_a_mistyped_name_removes_no_worker_that_joined_in_lost_entries` in `test_open_recovery_issues.py` is expected to fail.

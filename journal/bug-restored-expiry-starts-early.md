@@ -8,7 +8,7 @@ key.
 **Cause.** The rule waited only for the keys that reference its table directly.
 
 **Fix.** A dump also records how many keys a delete can reach through actions, and the rule waits for those. Dumps of 0.4 lack
-that count, so their rules wait until the restoring session has ended.
+that count, so their rules wait until the restoring session has ended. That wait first had no test and no effect, because nothing set the session's pid.
 
 **What remains.** A restore of such a dump that is interrupted between two keys, and continued in another session. No rule is right for it: the first part is, byte for byte, the
 whole dump of a database without the last key, whose expiry must start. Both cases are `test_expiry_of_a_legacy_dump_waits_for_its_last_key` in

@@ -140,6 +140,7 @@ Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
     if (state_.sequences.Find(reset.sequence_id()) == nullptr) continue;
     SequenceCounter& counter = state_.sequences.Edit(reset.sequence_id());
     counter = {counter.id, reset.value(), reset.is_called(), counter.reset_count + 1};
+    state_.history_position.set_sync_id(state_.index);  // No skip replaces a lost setval.
   }
   rpc::BackupSettings& backups = state_.backup_settings;
   backups.set_min_base_index(std::max(backups.min_base_index(), change.min_backup_base_index()));
@@ -266,6 +267,7 @@ Status StateMachine::ResetSequence(const SequenceReset& reset) {
   RETURN_IF_ERROR(catalog::CheckAssignedValue(*sequence, reset.value()));
   SequenceCounter& counter = state_.sequences.Edit(sequence->id());
   counter = {counter.id, reset.value(), reset.is_called(), counter.reset_count + 1};
+  state_.history_position.set_sync_id(state_.index);  // No skip replaces a lost setval.
   return {};
 }
 

@@ -672,6 +672,15 @@ def test_a_sequence_repeats_no_value_beyond_those_that_it_skips(start_cluster, c
             cluster.query(draw)
 
 
+def test_a_sequence_is_refused_after_a_lost_setval_without_a_draw(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE events (id serial)")
+    lose_metadata(cluster, "SELECT setval('events_id_seq', 9000000)",
+                  "CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="call setval"):
+        cluster.query("INSERT INTO events DEFAULT VALUES")
+
+
 def lose_repair(cluster, target_name, *earlier_steps):
     """Leaves row 2 only on `target_name`, which is down, and which the metadata does not list."""
     first, second = list_active_names(cluster)

@@ -222,6 +222,7 @@ sql::ddl::EditContext SchemaTransaction::Implementation::MakeEditContext(
   service_.loop().FillSecureRandom(salt);
   sql::ddl::EditContext edit_context{.role_id = context.role_id,
                                      .session_role_id = context.session_role_id,
+                                     .backend_pid = owner_.shards_->GetProcessId(),
                                      .evaluation = context.evaluation,
                                      .statement = context.statement,
                                      .is_in_transaction_block = context.is_in_transaction_block,
