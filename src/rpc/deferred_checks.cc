@@ -45,4 +45,11 @@ Statement MakeCheckStatement(const DeferredCheck& check) {
   return statement;
 }
 
+void AddKeyEvent(const KeyEvent& event, std::vector<KeyEvent>* events) {
+  const auto is_equal = [&](const KeyEvent& other) {
+    return other.constraint_id() == event.constraint_id() && other.table_id() == event.table_id();
+  };
+  if (absl::c_none_of(*events, is_equal)) events->push_back(event);
+}
+
 }  // namespace kintsugi::rpc

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "rpc/data.pb.h"
 
@@ -20,5 +21,8 @@ std::optional<uint32_t> FindDeferredConstraint(const TransactionState& state, st
 
 // Returns a query without rows, which fails if a violation of `check` remains.
 Statement MakeCheckStatement(const DeferredCheck& check);
+
+// Appends `event` unless `events` has it.
+void AddKeyEvent(const KeyEvent& event, std::vector<KeyEvent>* events);
 
 }  // namespace kintsugi::rpc

@@ -208,6 +208,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   for (rpc::DeferredCheck& check : result.deferred_checks) {
     *response.add_deferred_checks() = std::move(check);
   }
+  for (const rpc::KeyEvent& event : result.key_events) *response.add_key_events() = event;
   if (message.has_snapshot() && result.effect_digest == 0) {
     response.set_has_later_changes(snapshot_resolver_.MayHaveLaterWrites(request));
   }

@@ -24,12 +24,12 @@ def expect_same_outcome(sides, statement):
 
 
 @expect_difference("constraints-checked-late-in-migrations")
-def test_alter_table_with_pending_checks_of_an_update_is_refused(sides):
+def test_alter_table_with_pending_checks_of_a_repeated_update_is_refused(sides):
     for side in sides:
         side.execute("CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children "
                      "(parent_id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED);"
-                     "INSERT INTO parents VALUES (1); INSERT INTO children VALUES (NULL)")
-        side.execute("BEGIN; UPDATE children SET parent_id = 1")
+                     "INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1)")
+        side.execute("BEGIN" + "; UPDATE children SET parent_id = 1" * 2)
     try:
         expect_same_outcome(sides, "ALTER TABLE children ADD note text")
     finally:

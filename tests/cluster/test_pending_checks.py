@@ -15,8 +15,14 @@ WRITES = [
     "SAVEPOINT s; INSERT INTO children VALUES (1, 1); ROLLBACK TO s",
     "INSERT INTO children VALUES (1, 1); SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
     "INSERT INTO children VALUES (1, 1); ALTER TABLE children RENAME TO old_children;"
-    "CREATE TABLE children (id int)"]
-VIOLATING_SHARD_WRITES = [
+    "CREATE TABLE children (id int)",
+    "UPDATE children SET parent_id = 1", "UPDATE children SET parent_id = NULL",
+    "UPDATE parents SET id = id", "UPDATE parents SET id = 5 WHERE id = 1",
+    "WITH added AS (INSERT INTO children VALUES (1, 1)) SELECT 1",
+    "UPDATE children SET parent_id = 1; SET CONSTRAINTS ALL IMMEDIATE;"
+    "SET CONSTRAINTS ALL DEFERRED; INSERT INTO parents VALUES (3)",
+    "TRUNCATE parents CASCADE; INSERT INTO parents VALUES (3)",
+    "ALTER TABLE children ALTER id TYPE smallint; DELETE FROM children WHERE id = 2",
     "UPDATE children SET parent_id = 9", "UPDATE parents SET id = 9 WHERE id = 2",
     "INSERT INTO children VALUES (2, 2) ON CONFLICT (id) DO UPDATE SET parent_id = 9"]
 CHANGES = ["ALTER TABLE children ADD note text", "ALTER TABLE parents ADD note text",
@@ -46,7 +52,7 @@ def test_schema_change_after_a_write_has_the_outcome_of_postgres(module_cluster,
             side.execute("ROLLBACK")
             return outcome
 
-        for write in WRITES + (VIOLATING_SHARD_WRITES if table_kind == "p" else []):
+        for write in WRITES:
             for change in CHANGES:
                 assert (get_change_outcome(kintsugi, write, change) ==
                         get_change_outcome(postgres, write, change)), f"{write}; {change}"

@@ -79,11 +79,6 @@ class Executor::Implementation {
     return session.shard_transaction != nullptr && !session.schema_transaction.is_active();
   }
 
-  std::span<const ShardTransaction::PendingCheck> GetPendingChecks() const {
-    if (session.shard_transaction == nullptr) return {};
-    return session.shard_transaction->pending_checks();
-  }
-
   // Whether the outcome `status` of the plan must pass through ConfirmOutcome().
   bool NeedsConfirmation(const sql::Plan& plan, const Status& status) const {
     return (status.ok() || MayRevealRows(status)) &&
@@ -211,7 +206,8 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   ClientSink client_sink(self.session, sink);
   RowSink* const rows_sink = plan.returns_rows ? &client_sink : nullptr;
   PlanRun run(self.session, plan, parameters);
-  const size_t earlier_check_count = self.GetPendingChecks().size();
+  // This discards earlier key events: the writes of a schema change queue none in PostgreSQL.
+  if (self.session.shard_transaction != nullptr) self.session.shard_transaction->BeginStatement();
   Status status = co_await run.RunAllSteps(rows_sink);
   if (run.has_written() || self.session.UsesTransactionSnapshot()) self.control.RetainTables();
   if (self.NeedsConfirmation(plan, status)) status = co_await self.ConfirmOutcome(plan, status);
@@ -219,9 +215,9 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
     self.session.queued_checks.RecordWrite(plan, *GetCatalog(),
                                            self.session.constraint_modes.get());
   }
-  for (size_t i = earlier_check_count; status.ok() && i < self.GetPendingChecks().size(); ++i) {
-    self.session.queued_checks.RecordViolation(plan, *GetCatalog(),
-                                               self.GetPendingChecks()[i].check.constraint_id());
+  if (status.ok() && self.session.shard_transaction != nullptr && run.has_written()) {
+    self.session.queued_checks.RecordEvents(self.session.shard_transaction->key_events(),
+                                            *GetCatalog(), self.session.constraint_modes.get());
   }
   if (status.ok()) co_return plan.counted_step ? run.changed_row_count() : client_sink.row_count();
   if (run.has_written() || run.has_called_routine() || client_sink.row_count() > 0) {

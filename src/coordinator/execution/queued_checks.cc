@@ -39,46 +39,32 @@ std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& 
   return tables;
 }
 
-// An UPDATE or upsert queues events only for rows whose keys change, which shards do not report.
+void QueuedChecks::Record(const catalog::Table& table, catalog::TableConstraint key,
+                          const rpc::TransactionState* modes) {
+  if (key.constraint->is_deferrable() &&
+      rpc::IsDeferred(modes != nullptr ? *modes : rpc::TransactionState::default_instance(),
+                      key.constraint->id(), key.constraint->is_initially_deferred())) {
+    checks_.insert({table.name(), key.table->name(), key.constraint->name()});
+  }
+}
+
+// A large insert runs no trigger, and so reports no event.
 void QueuedChecks::RecordWrite(const sql::Plan& plan, const catalog::Catalog& catalog,
                                const rpc::TransactionState* modes) {
   const sql::Step& step = plan.steps[plan.counted_step.value_or(0)];
   const catalog::Table* table = catalog.FindTable(step.written_table_id);
-  if (table == nullptr) return;
-  const auto record = [&](const catalog::Table& child, const catalog::Constraint& key) {
-    if (key.is_deferrable() &&
-        rpc::IsDeferred(modes != nullptr ? *modes : rpc::TransactionState::default_instance(),
-                        key.id(), key.is_initially_deferred())) {
-      checks_.insert({table->name(), child.name(), key.name()});
-    }
-  };
-  if (plan.command == sql::Command::kInsert && step.is_splittable) {
-    for (const catalog::Constraint& constraint : table->constraints()) record(*table, constraint);
-  }
-  if (plan.command != sql::Command::kDelete) return;
-  const auto is_not_null = [&](catalog::ColumnId id) {
-    return catalog::FindColumn(*table, id)->is_not_null();
-  };
-  for (const auto& [child, key] : catalog.GetReferencingConstraints(table->id())) {
-    if (key->on_delete() == catalog::ACTION_NO_ACTION &&
-        std::ranges::all_of(key->referenced_column_ids(), is_not_null)) {
-      record(*child, *key);
-    }
-  }
+  if (table == nullptr || plan.command != sql::Command::kInsert || !step.is_splittable) return;
+  for (const catalog::Constraint& key : table->constraints()) Record(*table, {table, &key}, modes);
 }
 
-void QueuedChecks::RecordViolation(const sql::Plan& plan, const catalog::Catalog& catalog,
-                                   catalog::ObjectId constraint_id) {
-  const auto [child, key] = catalog.FindConstraint(constraint_id);
-  if (child == nullptr) return;
-  std::set<TableId> written_ids;
-  for (const sql::Step& step : plan.steps) written_ids.insert(step.written_table_id);
-  for (const sql::RowChange& change : plan.row_changes) written_ids.insert(change.table_id);
-  // If the statement writes both tables, the event may belong to either.
-  const catalog::Table* parent = catalog.FindTable(key->referenced_table_id());
-  const bool writes_child = written_ids.contains(child->id());
-  if (parent != child && writes_child == written_ids.contains(parent->id())) return;
-  checks_.insert({(writes_child ? child : parent)->name(), child->name(), key->name()});
+void QueuedChecks::RecordEvents(std::span<const rpc::KeyEvent> events,
+                                const catalog::Catalog& catalog,
+                                const rpc::TransactionState* modes) {
+  for (const rpc::KeyEvent& event : events) {
+    const catalog::Table* table = catalog.FindTable(event.table_id());
+    const catalog::TableConstraint key = catalog.FindConstraint(event.constraint_id());
+    if (table != nullptr && key.table != nullptr) Record(*table, key, modes);
+  }
 }
 
 void QueuedChecks::Remove(std::span<const catalog::ObjectId> constraint_ids,

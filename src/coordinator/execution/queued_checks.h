@@ -25,9 +25,9 @@ class QueuedChecks {
   // Call it if the counted step of `plan` has changed rows. `modes` may be null.
   void RecordWrite(const sql::Plan& plan, const catalog::Catalog& catalog,
                    const rpc::TransactionState* modes);
-  // Call it if a shard has deferred a violation of `constraint_id` by a write of `plan`.
-  void RecordViolation(const sql::Plan& plan, const catalog::Catalog& catalog,
-                       catalog::ObjectId constraint_id);
+  // Call it with the events that a statement's triggers have reported.
+  void RecordEvents(std::span<const rpc::KeyEvent> events, const catalog::Catalog& catalog,
+                    const rpc::TransactionState* modes);
   // For SET CONSTRAINTS ... IMMEDIATE. An empty `constraint_ids` means all.
   void Remove(std::span<const catalog::ObjectId> constraint_ids, const catalog::Catalog& catalog);
   // Fails with 55006 if the schema change `statement` needs a table to have no pending events.
@@ -43,6 +43,8 @@ class QueuedChecks {
     std::string constraint_name;
   };
 
+  void Record(const catalog::Table& table, catalog::TableConstraint key,
+              const rpc::TransactionState* modes);
   void ApplyRename(const pg_query::RenameStmt& statement);
   Status CheckTable(const std::string& table_name, std::string_view command) const;
 

@@ -9,6 +9,7 @@
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/concurrency_limits.h"
 #include "io/future.h"
+#include "rpc/deferred_checks.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -166,6 +167,9 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
   if (call.status().ok()) {
     ++participant.write_count;
     participant.is_prepared = call.response().is_prepared();
+    for (const rpc::KeyEvent& event : call.response().key_events()) {
+      rpc::AddKeyEvent(event, &key_events_);
+    }
     for (rpc::DeferredCheck& check : *call.response().mutable_deferred_checks()) {
       participant.size_bytes += check.ByteSizeLong();
       pending_check_bytes_ += sizeof(PendingCheck) + check.ByteSizeLong();

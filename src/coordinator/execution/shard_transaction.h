@@ -38,7 +38,10 @@ class ShardTransaction {
   void SetBusy(bool is_busy);
 
   // Marks the point that RollBackStatement() returns to, in constant time.
-  void BeginStatement() { ++statement_number_; }
+  void BeginStatement() {
+    ++statement_number_;
+    key_events_.clear();
+  }
   Task<Status> RollBackStatement(Cancellation* cancellation);
 
   // Makes the READ see this transaction's writes to its shard: with a snapshot, only those before
@@ -65,6 +68,8 @@ class ShardTransaction {
   const std::vector<PendingCheck>& pending_checks() const { return pending_checks_; }
   // Removes those that are due at the end of the statement: see is_statement_batch in data.proto.
   std::vector<PendingCheck> TakeStatementChecks();
+  // Those of the writes since BeginStatement().
+  const std::vector<rpc::KeyEvent>& key_events() const { return key_events_; }
 
   // Aborts the transaction on these shards alone, which releases their locks. Requires that no
   // savepoint includes a write to them.
@@ -115,6 +120,7 @@ class ShardTransaction {
   std::vector<PendingCheck> pending_checks_;
   size_t pending_check_bytes_ = 0;
   MemoryAccount check_memory_;  // It lags by the writes in flight, whose answers cannot be refused.
+  std::vector<rpc::KeyEvent> key_events_;
   size_t pending_write_count_ = 0;
   uint64_t statement_number_ = 0;
   rpc::Timestamp commit_timestamp_;  // Set by Decide().

@@ -323,7 +323,11 @@ Task<Status> TransactionControl::RunPrecedingPlan(const sql::Plan& plan) {
   session_.GetShardTransaction();
   const std::span<const types::Value> no_parameters;
   PlanRun run(session_, plan, no_parameters);
-  co_return co_await run.RunAllSteps(nullptr);
+  // The plan stands for a schema change, which queues no check in PostgreSQL.
+  QueuedChecks queued_checks = session_.queued_checks;
+  const Status status = co_await run.RunAllSteps(nullptr);
+  session_.queued_checks = std::move(queued_checks);
+  co_return status;
 }
 
 void TransactionControl::ReleaseTables(size_t retained_count) {

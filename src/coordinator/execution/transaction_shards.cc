@@ -107,6 +107,11 @@ std::set<catalog::ObjectId> TransactionShards::ListDeferredConstraints() const {
   return ids;
 }
 
+void TransactionShards::RecordKeyEvents(std::span<const rpc::KeyEvent> events,
+                                        const catalog::Catalog& catalog) {
+  session_.queued_checks.RecordEvents(events, catalog, session_.constraint_modes.get());
+}
+
 std::optional<int64_t> TransactionShards::GetStatementIdleUs() const {
   return session_.statement.GetIdleUs();
 }

@@ -28,6 +28,8 @@ class TransactionShards final : public SessionShards {
   Task<Status> MigrateParticipant(ShardId shard_id) override;
   void RenumberConstraintModes(const ObjectIdMap& new_ids) override;
   std::set<catalog::ObjectId> ListDeferredConstraints() const override;
+  void RecordKeyEvents(std::span<const rpc::KeyEvent> events,
+                       const catalog::Catalog& catalog) override;
   std::optional<int64_t> GetStatementIdleUs() const override;
   void SetBusy(bool is_busy) override;
   Task<Status> CommitDurably() override;

@@ -58,6 +58,8 @@ std::vector<ddl::SchemaObject> GenerateCaptureTriggers(const catalog::Catalog& c
   for (const ddl::ForeignKey& foreign_key : ListShardForeignKeys(catalog, id)) {
     after_update.push_back(RenderRemovalRecord(foreign_key, true));
     after_delete.push_back(RenderRemovalRecord(foreign_key, false));
+    ddl::AddParentEvent(foreign_key, true, &after_update);
+    ddl::AddParentEvent(foreign_key, false, &after_delete);
   }
   const std::string name = fmt::format("capture{}", id);
   return {ddl::MakeTrigger(name + "_i", id, "AFTER INSERT", {render_capture("NEW")}),

@@ -57,8 +57,12 @@ bool MayDependOnRules(const catalog::Expression& expression) {
       kMarkers, [&](std::string_view marker) { return source.find(marker) != std::string::npos; });
 }
 
-bool HasUpdateAction(const catalog::Constraint& constraint) {
-  return constraint.on_update() != catalog::ACTION_NO_ACTION;
+bool HasRevisedTriggers(const catalog::Catalog& catalog, const catalog::Table& table) {
+  return std::ranges::any_of(table.constraints(), &catalog::Constraint::is_deferrable) ||
+         std::ranges::any_of(catalog.GetReferencingConstraints(table.id()), [](const auto& key) {
+           return key.constraint->is_deferrable() ||
+                  key.constraint->on_update() != catalog::ACTION_NO_ACTION;
+         });
 }
 
 // Renaming a column compiles its expressions again, and the commit then validates each changed
@@ -116,7 +120,7 @@ Task<> DefinitionRefresher::WatchCatalog() {
 }
 
 // Version 0.3 skipped an ON UPDATE action if the key changed to an equal value, such as 1.0
-// to 1.00.
+// to 1.00. The triggers of version 0.4 report no rpc::KeyEvent.
 Task<Status> DefinitionRefresher::RefreshTriggers() {
   const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
   if (catalog->data().trigger_revision() >= catalog::kTriggerRevision ||
@@ -125,10 +129,7 @@ Task<Status> DefinitionRefresher::RefreshTriggers() {
   }
   std::map<ColocationId, rpc::SchemaSteps> migrations;
   for (const catalog::Table& table : catalog->data().tables()) {
-    if (table.kind() == catalog::TABLE_REFERENCE ||
-        std::ranges::none_of(catalog->GetReferencingConstraints(table.id()), [](const auto& entry) {
-          return HasUpdateAction(*entry.constraint);
-        })) {
+    if (table.kind() == catalog::TABLE_REFERENCE || !HasRevisedTriggers(*catalog, table)) {
       continue;
     }
     rpc::SchemaSteps& steps = migrations[table.colocation_id()];

@@ -50,6 +50,7 @@ Task<Result<ReferenceWriteResult>> SchemaTransaction::Implementation::WriteRefer
   state.base_references = std::move(base);
   state.references = outcome.references;
   CO_RETURN_IF_ERROR(AddEffect(std::move(outcome.effect), std::move(state)));
+  owner_.shards_->RecordKeyEvents(outcome.result.key_events, *catalog);
   co_return ReferenceWriteResult{std::move(outcome.result.rows), outcome.result.row_count,
                                  outcome.result.changed_row_count};
 }

@@ -31,6 +31,9 @@ class SessionShards : public ShardRunner {
   virtual void RenumberConstraintModes(const ObjectIdMap& new_ids) = 0;
   // The foreign keys whose violations writes on shards have deferred.
   virtual std::set<catalog::ObjectId> ListDeferredConstraints() const = 0;
+  // For the events of a reference write, under `catalog`.
+  virtual void RecordKeyEvents(std::span<const rpc::KeyEvent> events,
+                               const catalog::Catalog& catalog) = 0;
   // See StatementExecution::GetIdleUs.
   virtual std::optional<int64_t> GetStatementIdleUs() const = 0;
   // See ShardTransaction::SetBusy.

@@ -250,6 +250,10 @@ std::string RenderParentAction(const ForeignKey& foreign_key, bool is_update) {
   return fmt::format("SELECT {} WHERE {}", RenderDeferral(sql, arguments), condition);
 }
 
+std::string RenderEvent(const catalog::Constraint& constraint, const catalog::Table& table) {
+  return fmt::format("SELECT kintsugi_note_event({}, {})", constraint.id(), table.id());
+}
+
 void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table& table,
                            std::vector<SchemaObject>* triggers) {
   std::vector<std::string> after_insert;
@@ -261,6 +265,8 @@ void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table
     if (foreign_key.GetScope() != ForeignKey::Scope::kLocal) continue;
     after_delete.push_back(RenderParentAction(foreign_key, false));
     after_update.push_back(RenderParentAction(foreign_key, true));
+    AddParentEvent(foreign_key, false, &after_delete);
+    AddParentEvent(foreign_key, true, &after_update);
     key_column_ids.insert(foreign_key.parent_column_ids().begin(),
                           foreign_key.parent_column_ids().end());
   }
@@ -277,6 +283,11 @@ void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table
     after_insert.push_back(RenderChildCheck(foreign_key, new_key, {}));
     after_update.push_back(RenderChildCheck(foreign_key, new_key, conditions,
                                             IsCascadeTarget(table, column_ids, constraint)));
+    if (constraint.is_deferrable()) {
+      after_insert.push_back(RenderEvent(constraint, table));
+      after_update.push_back(fmt::format("{} WHERE {} AND {}", RenderEvent(constraint, table),
+                                         RenderAllNotNull(new_key), conditions.front()));
+    }
     key_column_ids.insert(column_ids.begin(), column_ids.end());
   }
 
@@ -291,6 +302,18 @@ void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table
 }
 
 }  // namespace
+
+void AddParentEvent(const ForeignKey& foreign_key, bool is_update, std::vector<std::string>* body) {
+  const catalog::Constraint& key = foreign_key.constraint;
+  const catalog::ReferentialAction action = is_update ? key.on_update() : key.on_delete();
+  if (!key.is_deferrable() || action != catalog::ACTION_NO_ACTION) return;
+  const ColumnIdSpan column_ids = foreign_key.parent_column_ids();
+  const Key old_key = RenderColumns(column_ids, "OLD.");
+  body->push_back(RenderEvent(key, foreign_key.parent) + " WHERE " + RenderAllNotNull(old_key));
+  if (!is_update) return;
+  body->back() += " AND " + RenderKeyChange(foreign_key.parent, column_ids, old_key,
+                                            RenderColumns(column_ids, "NEW."));
+}
 
 SchemaObject MakeTrigger(std::string name, TableId table_id, std::string_view event,
                          const std::vector<std::string>& statements, const std::string& condition) {

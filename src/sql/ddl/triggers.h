@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "rpc/data.pb.h"
+#include "sql/ddl/foreign_key.h"
 
 // Constraints are triggers because SQLite cannot add its own to an existing table, and because its
 // errors are not PostgreSQL's. NOT NULL and CHECK fire before the row is written. Foreign keys fire
@@ -28,6 +29,9 @@ struct SchemaObject {
 SchemaObject MakeTrigger(std::string name, TableId table_id, std::string_view event,
                          const std::vector<std::string>& statements,
                          const std::string& condition = "");
+
+// Appends the trigger statement, if any, that reports the rpc::KeyEvent of a referenced row.
+void AddParentEvent(const ForeignKey& foreign_key, bool is_update, std::vector<std::string>* body);
 
 // The triggers that enforce the table's constraints, and the foreign keys that reference it from
 // the same database.

@@ -132,6 +132,7 @@ struct ExecuteResult {
   // The row id before the first one that the statement allocated, or zero.
   int64_t previous_row_id = 0;
   std::vector<rpc::DeferredCheck> deferred_checks;
+  std::vector<rpc::KeyEvent> key_events;  // Without duplicates.
 };
 
 }  // namespace kintsugi::storage

@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "rpc/deferred_checks.h"
 #include "storage/execution/distinct_counter.h"
 #include "storage/execution/hidden_index.h"
 #include "storage/execution/pending_triggers.h"
@@ -52,6 +53,14 @@ void NoteKey(sqlite3_context* call, int argument_count, sqlite3_value** argument
       .current_run()
       ->NoteKey({arguments, static_cast<size_t>(argument_count)});
   sqlite3_result_int(call, 1);
+}
+
+// Implements kintsugi_note_event(constraint_id, table_id).
+void NoteKeyEvent(sqlite3_context* call, int /*argument_count*/, sqlite3_value** arguments) {
+  rpc::KeyEvent event;
+  event.set_constraint_id(sqlite3_value_int64(arguments[0]));
+  event.set_table_id(sqlite3_value_int64(arguments[1]));
+  rpc::AddKeyEvent(event, &GetConnection(sqlite3_user_data(call)).current_run()->key_events());
 }
 
 // Implements kintsugi_check_work(), which is true unless it fails the statement.
@@ -209,6 +218,9 @@ int SqliteConnection::InstallCallbacks() {
   if (code != SQLITE_OK) return code;
   code = sqlite3_create_function(handle(), "kintsugi_note_key", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  this, NoteKey, nullptr, nullptr);
+  if (code != SQLITE_OK) return code;
+  code = sqlite3_create_function(handle(), "kintsugi_note_event", 2, SQLITE_UTF8 | SQLITE_INNOCUOUS,
+                                 this, NoteKeyEvent, nullptr, nullptr);
   if (code != SQLITE_OK) return code;
   code = sqlite3_create_function(handle(), "kintsugi_check_work", 0, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  this, CheckStatementWork, nullptr, nullptr);

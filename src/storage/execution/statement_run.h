@@ -51,6 +51,7 @@ class StatementRun {
   Status DeferStatement(std::span<sqlite3_value*> arguments);
   // Implements kintsugi_note_key(values...), whose last values a unique violation reports.
   void NoteKey(std::span<sqlite3_value*> values);
+  std::vector<rpc::KeyEvent>& key_events() { return result_->key_events; }
 
  private:
   struct DeferredStatement {
