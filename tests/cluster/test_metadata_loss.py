@@ -435,7 +435,8 @@ def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluste
     cluster.kill("coordinator-1", "worker-1")
 
     def read_backup():
-        return {file: file.read_bytes() for file in tmp_path.glob("[0-9]*/metadata/*/*")}
+        return {file: file.read_bytes() for section in ("metadata", "progress")
+                for file in tmp_path.glob(f"[0-9]*/{section}/*/*")}
 
     files = read_backup()
     path.write_bytes(old_log)

@@ -90,6 +90,18 @@ TEST_F(GenerationTest, PositionStaysLostAfterTheLogHasPassedItsIndex) {
   EXPECT_TRUE(state().loss_recovery.has_lost_entries());
 }
 
+TEST_F(GenerationTest, SequenceOfOutdatedStateNeedsResetAfterLostSync) {
+  WidenSequence();
+  rpc::HistoryPosition lost_position = MakeLostPosition();
+  lost_position.set_sync_id(7);
+  ReportPosition(lost_position);
+  ASSERT_TRUE(state().IsOutdated());
+  StartGeneration();
+  EXPECT_TRUE(state().AwaitsWorkerPositions());
+  ReportPosition(lost_position);
+  EXPECT_TRUE(state().sequences.Find(kSequenceId)->needs_reset);
+}
+
 TEST_F(GenerationTest, SequenceNeedsResetOnlyAfterLostSync) {
   WidenSequence();
   rpc::HistoryPosition lost_position = MakeLostPosition();
