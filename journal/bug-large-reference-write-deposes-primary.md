@@ -24,3 +24,7 @@ the primary stayed, and the other coordinators' longest gap was 0.5 s (one run).
 `request_timeout_ms` gets `08007`, as that one did. The pace is that of the majority, so a slower coordinator can still lose its lease.
 
 **Test.** `tests/cluster/test_slow_links.py`, and `RaftTest.PartlyReceivedMessageDoesNotDeposeLeader`. A slow link to a worker is [another bug](bug-reference-transfer-deactivates-followers.md).
+
+**A second regression.** The bound on partial frames also applied to a voter that was receiving an image, and so applied nothing. If the majority
+needed that voter, an election restarted the transfer every 4 s, for good. A third tester found that. Partial frames now count again once
+the leases have ended: `test_the_last_follower_receives_an_image_on_a_slow_link`.

@@ -194,6 +194,12 @@ Task<Result<CommandResult>> Client::Propose(Command command) {
   co_return co_await Submit(std::move(command), loop_.GetMonotonicTimeUs() + timeout_us);
 }
 
+Task<Result<CommandResult>> Client::ProposeBarrier() {
+  Command barrier;
+  barrier.set_barrier(true);
+  return Propose(std::move(barrier));
+}
+
 Task<Status> Client::WaitUntilAppliedEverywhere(LogIndex index) {
   const int64_t deadline_us = loop_.GetMonotonicTimeUs() +
                               service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;

@@ -100,6 +100,8 @@ class Client {
     commit_time_source_ = std::move(source);
   }
   Task<Result<CommandResult>> Propose(Command command);
+  // Afterwards, snapshot() has every change that was committed before the call.
+  Task<Result<CommandResult>> ProposeBarrier();
   // Ends when every SQL loop of every coordinator with a live session has applied `index`. Fails
   // with 08007 after request_timeout_ms.
   Task<Status> WaitUntilAppliedEverywhere(LogIndex index);

@@ -76,6 +76,7 @@ ReplicatedLog::ReplicatedLog(EventLoop& loop, MemberNetwork& network,
       network_(network),
       file_(std::move(file)),
       random_seed_(options.random_seed),
+      session_lease_(session_lease),
       max_transfer_time_(session_lease * 3 / 4 - 2 * options.election_timeout),
       raft_(std::move(options), std::move(state), GetTime()),
       on_progress_(std::move(on_progress)),
@@ -113,7 +114,9 @@ void ReplicatedLog::ReportDisconnected(const std::string& peer_name) {
 }
 
 void ReplicatedLog::ReportPartialMessage(const std::string& peer_name) {
-  if (GetTime() - applied_at_ >= max_transfer_time_) return;
+  // Once the leases have ended, an election saves none, and would restart the transfer of an image.
+  const consensus::Time idle_time = GetTime() - applied_at_;
+  if (idle_time >= max_transfer_time_ && idle_time < session_lease_) return;
   raft_.ReportPartialMessage(peer_name, GetTime());
   ScheduleWork();
 }

@@ -81,6 +81,7 @@ class ReplicatedLog {
   MemberNetwork& network_;
   std::shared_ptr<consensus::LogFile> file_;
   const uint64_t random_seed_;
+  const consensus::Time session_lease_;
   // Renewals wait behind a large entry. So a partial message counts as a sign of life only this
   // long after `applied_at_`, which leaves time to elect another leader before the leases end.
   const consensus::Time max_transfer_time_;

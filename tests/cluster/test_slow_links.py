@@ -1,4 +1,4 @@
-"""A large change of the metadata on slow links between coordinators ends no term and no lease."""
+"""Slow links between coordinators end no term and no lease, and cause no stale answer."""
 
 import contextlib
 import time
@@ -10,6 +10,7 @@ from harness import wait_until
 from node_proxy import NodeProxy
 from open_bugs import expect_fixed, mark_open_bug
 from slow_calls import get_listen_address
+from test_metadata_loss import try_query
 
 ROW_COUNT = 20
 ROW_SIZE_BYTES = 100_000
@@ -19,21 +20,31 @@ CREATE_TABLE = "CREATE TABLE notes (body text); SELECT create_reference_table('n
 
 
 @contextlib.contextmanager
-def limit_coordinator_links(cluster):
-    """Yields the rate of each sender, in bytes per second. A sender without one has no limit."""
+def proxy_coordinator_links(cluster):
+    """Yields the proxy of each coordinator."""
     names = cluster.get_node_names("coordinator")
     with contextlib.ExitStack() as stack:
-        addresses, rates = {}, dict.fromkeys(names, BYTES_PER_SECOND)
+        addresses, proxies = {}, {}
         for name in names:
             proxy = NodeProxy(cluster, name, is_advertised=False)
             stack.callback(proxy.close)
-            proxy.bytes_per_second = rates
+            proxies[name] = proxy
             addresses[name] = proxy.address
         for name in names:
             entries = {**addresses, name: get_listen_address(cluster, name)}
             cluster.terminate(name)
             cluster.start_node(name, coordinators=",".join(map("=".join, entries.items())))
             cluster.query("SELECT count(*) FROM notes", coordinator=name)
+        yield proxies
+
+
+@contextlib.contextmanager
+def limit_coordinator_links(cluster):
+    """Yields the rate of each sender, in bytes per second. A sender without one has no limit."""
+    with proxy_coordinator_links(cluster) as proxies:
+        rates = dict.fromkeys(proxies, BYTES_PER_SECOND)
+        for proxy in proxies.values():
+            proxy.bytes_per_second = rates
         yield rates
 
 
@@ -125,3 +136,39 @@ def test_a_slow_reference_transfer_to_a_worker_deactivates_no_follower(start_clu
             assert {write.result(60) for write in writes} == {"INSERT 0 1"}
         expect_fixed(count_deactivations(cluster) == initial_count,
                      "a follower was deactivated before it had received its new shard")
+
+
+def test_alter_sequence_on_a_lagging_coordinator_sees_earlier_draws(start_cluster):
+    cluster = start_cluster(coordinators=3, workers=2, racks=2, session_lease_ms=20_000)
+    cluster.query(CREATE_TABLE + "; CREATE SEQUENCE note_ids")
+    with proxy_coordinator_links(cluster) as proxies:
+        primary = cluster.get_primary_name()
+        follower = min(set(proxies) - {primary})
+        with open_sessions(cluster, 1, follower) as [session]:
+            proxies[primary].blocked_names.add(follower)
+            proxies[follower].blocked_names.add(primary)
+            cluster.query("SELECT nextval('note_ids') FROM generate_series(1, 9)",
+                          coordinator=primary)
+            statement = session.start_statement("ALTER SEQUENCE note_ids MAXVALUE 5")
+            for proxy in proxies.values():
+                proxy.blocked_names.clear()
+            assert statement.result(60) == "22023"
+
+
+def test_the_last_follower_receives_an_image_on_a_slow_link(start_cluster):
+    cluster = start_cluster(coordinators=3, workers=2, racks=2)
+    cluster.query(CREATE_TABLE)
+    with limit_coordinator_links(cluster) as rates:
+        primary = cluster.get_primary_name()
+        lagging, other = sorted(set(rates) - {primary})
+        rates.clear()
+        cluster.terminate(lagging)
+        for _ in range(5):
+            with cluster.connect(primary) as connection:
+                write_under_advisory_lock(connection)
+        cluster.kill(other)
+        rates[primary] = BYTES_PER_SECOND
+        cluster.start_node(lagging)
+        wait_until(lambda: try_query(cluster, "SELECT pg_try_advisory_lock(2)"),
+                   description="a majority")
+        assert cluster.query_value("SELECT count(*) FROM notes") == 5 * (ROW_COUNT + 1)

@@ -111,10 +111,8 @@ Task<Result<RowBatch>> GetBackupStatus(AdminCall call) {
 }
 
 Task<Result<RowBatch>> WaitForBackup(AdminCall call) {
-  metadata::Command barrier;
-  barrier.set_barrier(true);
   CO_ASSIGN_OR_RETURN(const metadata::CommandResult result,
-                      co_await call.context.metadata().Propose(std::move(barrier)));
+                      co_await call.context.metadata().ProposeBarrier());
   const backup::BackupId backup_id = call.context.snapshot()->backup_settings.backup_id();
   while (true) {
     const BackupStatus status(call.context);

@@ -127,9 +127,7 @@ Task<Status> RunRepair(AdminCall& call, metadata::Command command) {
 
 Task<Result<RowBatch>> RepairPlacement(AdminCall call) {
   // The caller may have seen the placement's loss through another coordinator.
-  metadata::Command barrier;
-  barrier.set_barrier(true);
-  Result<metadata::CommandResult> synchronized = co_await call.context.metadata().Propose(barrier);
+  Result<metadata::CommandResult> synchronized = co_await call.context.metadata().ProposeBarrier();
   CO_RETURN_IF_ERROR(synchronized.status());
   NodeId target_id = 0;
   if (!call.arguments[1].is_null()) {

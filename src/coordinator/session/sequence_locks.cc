@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/schema/schema_service.h"
 #include "io/future.h"
 
 namespace kintsugi::coordinator {
@@ -26,6 +27,11 @@ Task<> DrainSequences(metadata::Client& metadata, std::vector<catalog::ObjectId>
   }
 }
 
+Task<> PassBarrier(metadata::Client& metadata, Status& status) {
+  const Result<metadata::CommandResult> result = co_await metadata.ProposeBarrier();
+  status = ConvertStageError(result.status());
+}
+
 }  // namespace
 
 void SequenceLocks::Acquire(const sql::Plan& plan) {
@@ -36,6 +42,16 @@ void SequenceLocks::Acquire(const sql::Plan& plan) {
     std::ignore = context_.table_locks().TryAcquire({&access, 1}, holder_, /*own_operation_id=*/0,
                                                     /*uses_snapshot=*/false);
   }
+}
+
+Task<Status> SequenceLocks::SyncCounters(Cancellation& cancellation) {
+  if (context_.snapshot()->catalog->data().sequences().empty()) co_return Status();
+  Status status;
+  const Promise<> finished(context_.loop());
+  TaskScope scope;
+  scope.Spawn(ForwardResult(PassBarrier(context_.metadata(), status), finished));
+  CO_RETURN_IF_ERROR(co_await WaitForSignal(finished, &cancellation));
+  co_return status;
 }
 
 Task<Status> SequenceLocks::DrainAlteredSequences(std::vector<catalog::ObjectId> ids,

@@ -28,6 +28,9 @@ class SequenceLocks {
   void Acquire(const sql::Plan& plan);
   void Release() { context_.table_locks().Release(holder_, 0); }
 
+  // Waits until the local metadata has the draws that other coordinators have finished.
+  Task<Status> SyncCounters(Cancellation& cancellation);
+
   // For the published sequences `ids`, makes all coordinators drop their
   // blocks and waits for the other transactions that have drawn. If that takes long, it moves the
   // counters instead, as a draw would.

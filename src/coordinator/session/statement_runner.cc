@@ -50,12 +50,18 @@ Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatem
         name);
   }
   session.transaction.MarkQueryRun();
+  const bool may_alter_sequence = statement.node->has_alter_seq_stmt() ||
+                                  statement.node->has_alter_table_stmt() ||
+                                  statement.node->has_rename_stmt();
+  if (may_alter_sequence) {
+    const Timer timeout = session.StartPreparationTimeout();
+    CO_RETURN_IF_ERROR(
+        co_await session.sequence_locks.SyncCounters(session.preparation_cancellation));
+  }
   CO_ASSIGN_OR_RETURN(DdlResult result,
                       co_await session.executor.ExecuteDdl(statement, session.role_id(),
                                                            session.settings.session_role_id()));
-  if (session.executor.is_in_transaction() &&
-      (statement.node->has_alter_seq_stmt() || statement.node->has_alter_table_stmt() ||
-       statement.node->has_rename_stmt())) {
+  if (session.executor.is_in_transaction() && may_alter_sequence) {
     const Timer timeout = session.StartPreparationTimeout();
     Task<Status> drain = session.sequence_locks.DrainAlteredSequences(
         std::move(result.altered_sequence_ids), session.preparation_cancellation);

@@ -172,9 +172,7 @@ Task<Result<RowBatch>> ReadSystemRows(uint32_t relation_id, SystemContext contex
   const Relation* relation = FindSystemRelation(relation_id);
   KINTSUGI_CHECK(relation != nullptr);
   if (relation->definition.read_latest != nullptr) {
-    metadata::Command barrier;
-    barrier.set_barrier(true);
-    const auto result = co_await loop_context.metadata().Propose(std::move(barrier));
+    const auto result = co_await loop_context.metadata().ProposeBarrier();
     if (!result.ok()) {
       co_return MakeError(sqlstate::kSerializationFailure, "could not read sequence values: {}",
                           result.status().error().message);
