@@ -27,7 +27,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D20: a backup with large reference tables could not be restored](bug-restore-refuses-large-reference-tables.md)
 - [D21: the time just before `DROP TABLE` could not be restored](bug-drop-table-truncates-archived-log.md)
 - [D22: a timed restore silently omitted acknowledged writes](bug-timed-restore-omits-acknowledged-writes.md)
-- [D23: expiry deleted rows during `pg_restore`](bug-restored-expiry-starts-early.md)
+- [D23: expiry deleted rows during `pg_restore` (open)](bug-restored-expiry-starts-early.md)
 - [D24: `accept_data_loss` erases an intact log when its checkpoint fails](bug-failed-checkpoint-discards-log.md)
 - [D25: Repair erases a copy before its replacement exists](bug-repair-erases-copy-before-replacement.md)
 - [D26: A missing or old shard file is served as the truth](bug-missing-shard-file-is-served.md)
@@ -36,28 +36,28 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D29: One start with a wrong or unmounted directory deletes the last copy](bug-wrong-directory-deletes-last-copy.md)
 - [D29: a refused start with a wrong directory distrusted intact placements](bug-refused-start-distrusts-placements.md)
 - [D30: a coordinator with another cluster's directory overwrote the metadata](bug-foreign-coordinator-directory.md)
-- [D31: empty coordinators started a second cluster beside the first](bug-second-cluster.md)
+- [D31: empty coordinators started a second cluster beside the first (open)](bug-second-cluster.md)
 - [D32: a coordinator read and deleted rows on another cluster's workers](bug-foreign-workers.md)
-- [D33: two processes of one voter's name gave two primaries](bug-duplicate-voter.md)
+- [D33: two processes of one voter's name gave two primaries (open)](bug-duplicate-voter.md)
 - [D34: a failed declare_coordinator_lost stayed in effect](bug-failed-declaration-keeps-waiver.md)
 - [D35: restoring a deciding shard aborted an acknowledged transaction on intact shards](bug-restored-deciding-shard-aborts-participants.md)
 - [D36, D37 and W20: `restore_shard` ignored metadata that depended on the lost writes](bug-restore-shard-and-later-metadata.md)
-- [D38: One reverted page is served, and then overwrites the good copy](bug-reverted-page-is-served.md)
+- [D38: One reverted page is served, and then overwrites the good copy (open)](bug-reverted-page-is-served.md)
 - [D39: Another shard's file or page is accepted](bug-foreign-shard-file-is-accepted.md)
 - [D40: damage at the end of a metadata file passed for a torn write](bug-verify-accepts-damaged-backup-tail.md)
 - [D41 and H25: retention deleted foreign files, or stopped at one](bug-retention-and-foreign-files.md)
 - [D42: a lost TRUNCATE ran after the recovery](bug-lost-truncate-runs-later.md)
-- [D43: a lost move emptied shards](bug-lost-move-empties-shards.md)
+- [D43: a lost move emptied shards (open)](bug-lost-move-empties-shards.md)
 - [D44: a table counted as never written, and serial values repeated](bug-metadata-loss-forgets-inserts.md)
 - [D45: a voter that was declared lost returned and served another history](bug-lost-voter-keeps-other-history.md)
 - [D46: a restore filled a new table with a lost table's rows](bug-backup-mixes-shard-ids.md)
 - [D47: shards ahead of the catalog refused everything, then answered wrongly](bug-shards-ahead-of-catalog.md)
 - [D48: workers kept lost reference rows](bug-workers-keep-lost-reference-rows.md)
 - [D49: a non-voting coordinator aborted after a declared loss](bug-non-voter-aborts-after-loss.md)
-- [D50: a timed restore silently lacked up to 5 s after a clock ran ahead](bug-timed-restore-after-fast-clock.md)
+- [D50: a timed restore silently lacked up to 5 s after a clock ran ahead (open)](bug-timed-restore-after-fast-clock.md)
 - [D51: Both disks of a shard are rolled back, and the coordinators restart too (open)](bug-rollback-of-both-disks-and-coordinators.md)
-- [D52: a sole coordinator with an old disk reused history](bug-sole-coordinator-old-disk.md)
-- [D53: retention deleted files under a running restore](bug-retention-under-running-restore.md)
+- [D52: a sole coordinator with an old disk reused history (open)](bug-sole-coordinator-old-disk.md)
+- [D53: retention deleted files under a running restore (open)](bug-retention-under-running-restore.md)
 - [D54: a worker's death hung `restore_cluster`, and one unavailable shard freezes the restore point](bug-restore-and-lost-workers.md)
 - [D55: Distribution can fill the disk, and schema changes have no memory limit](bug-schema-changes-without-memory-limit.md)
 - [D56: A snapshot read does not report a damaged log record](bug-damaged-log-record-not-reported.md)
@@ -91,7 +91,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [W25: after a `tzdata` update, shards and unique indexes followed different rules](bug-zone-update-splits-answers.md)
 - [W26: foreign keys, indexes and checks of version 0.3 gave wrong results](bug-definitions-of-an-earlier-version.md)
 - [W27: `verify_placements()` reads no index](bug-verification-ignores-indexes.md)
-- [W28: Constraint modes and late validation differ from PostgreSQL](bug-constraints-checked-late-in-migrations.md)
+- [W28: Constraint modes and late validation differ from PostgreSQL (open)](bug-constraints-checked-late-in-migrations.md)
 - [W29: a row IN a correlated subquery failed if an index applied](bug-correlated-row-in.md)
 - [W30: lag over a RANGE frame failed in a write](bug-range-window-in-write.md)
 - [W31: A backfill of a table without a primary key fails with XX000](bug-backfill-gets-internal-error.md)
@@ -116,7 +116,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [C7: A read-only query quarantines healthy placements](bug-query-faults-healthy-placements.md)
 - [C8: Concurrent CREATE VIEW, or a replayed CREATE SEQUENCE, crashes the coordinator](bug-replayed-ddl-crashes-coordinator.md)
 - [C9: An open snapshot fills the disk with log](bug-snapshot-fills-disk.md)
-- [C10: One idle placement pins a worker's whole log](bug-idle-placement-pins-log.md)
+- [C10: One idle placement pins a worker's whole log (open)](bug-idle-placement-pins-log.md)
 - [C11: ADD PRIMARY KEY succeeds and then fills the disk](bug-table-rewrite-fills-disk.md)
 - [C12: open cursors exhausted a coordinator's memory](bug-cursors-exhaust-memory.md)
 - [C13: savepoints copied all parameters](bug-savepoints-copy-settings.md)
@@ -144,12 +144,12 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H14: nodes did not find a peer that was replaced at a new address](bug-stale-addresses.md)
 - [H15: two voters were chosen on one machine](bug-two-voters-on-one-machine.md)
 - [H16: a shard that cannot serve shows as available](bug-unserved-shard-shows-as-available.md)
-- [H17: One bad bit in a sole placement's index blocks its repair](bug-damaged-page-blocks-repair.md)
+- [H17: One bad bit in a sole placement's index blocks its repair (open)](bug-damaged-page-blocks-repair.md)
 - [H18: a load into very many shards deactivates healthy placements](bug-copy-into-many-shards-fails-over.md)
-- [H19: a dead coordinator and one unavailable shard block healthy shards (partly fixed)](bug-dead-coordinator-blocks-healthy-shards.md)
+- [H19: a dead coordinator and one unavailable shard block healthy shards (open)](bug-dead-coordinator-blocks-healthy-shards.md)
 - [H20: advisory locks within their limit deposed the primary](bug-advisory-lock-traffic-deposes-primary.md)
 - [H21: expiry stalled on NULL keys and on a failing action](bug-expiry-stalls.md)
-- [H21: expiry stayed off after a partial restore](bug-expiry-off-after-partial-restore.md)
+- [H21: expiry stayed off after a partial restore (open)](bug-expiry-off-after-partial-restore.md)
 - [H22: unrestorable times were reported as restorable](bug-restore-time-in-archive-gap.md)
 - [H23: one damaged metadata copy of three failed a restore](bug-damaged-metadata-copy-blocks-restore.md)
 - [H24: a restore locked out the new administrator, and dropped its memberships](bug-restore-and-admin-role.md)
@@ -169,7 +169,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H38: `COPY` errors named no line, and an oversized message reset the connection](bug-copy-line-and-oversized-message.md)
 - [H39: a huge FOLLOWING offset never ended](bug-large-following-offset.md)
 - [H40: a second voter's restart stops the cluster (fixed for SIGTERM; no safe fix for a crash)](bug-second-voter-restart-stops-cluster.md)
-- [H41: healthy workers are suspected, and a starved worker flaps (partly fixed)](bug-false-suspicion-and-flapping.md)
+- [H41: healthy workers are suspected, and a starved worker flaps (open)](bug-false-suspicion-and-flapping.md)
 - [H42: repair and long work delay other shards (open)](bug-repair-delays-other-shards.md)
 - [H43: unexplained observations (open)](bug-unexplained-observations.md)
 
@@ -177,54 +177,76 @@ The testers were models. The ids are those of the list of bugs that they found i
 
 - [A cascade from a reference table commits orphans](bug-reference-cascade-leaves-orphan.md)
 - [A cascade from a reference table evaluates the child's CHECK in UTC](bug-reference-cascade-ignores-time-zone.md)
+- [A compaction that is due during a large log entry aborts the worker](bug-compaction-during-large-entry.md)
 - [A conversion or an expression index that does not fit commits, and stops the shard](bug-growing-migration-stops-shard.md)
+- [A conversion that reads a new, dropped column stores NULL](bug-conversion-reads-dropped-new-column.md)
 - [A coordinator that lags by milliseconds skips a TRUNCATE](bug-lagging-coordinator-skips-truncate.md)
 - [A delayed statement sees a replaced reference table as empty](bug-delayed-statement-reads-replaced-reference-table.md)
+- [A delayed write follows the next holder of its locks](bug-delayed-write-follows-next-lock-holder.md)
 - [A drain broke the backup's log chain](bug-drain-breaks-backup-chain.md)
-- [A dump with over 900 MiB of one table on one shard does not load (open)](bug-dump-of-large-shard-does-not-load.md)
+- [A dump with over 900 MiB of one table on one shard did not load](bug-dump-of-large-shard-does-not-load.md)
 - [A failed copy removed the old file after one read error](bug-install-removes-unreadable-file-early.md)
+- [A failed schema step makes an undamaged placement faulty](bug-simulated-placement-faults.md)
 - [A flipped bit in a backup record's version is reported as another format](bug-damaged-version-field.md)
-- [A graceful stop after a mass write stopped the shard](bug-handover-after-mass-write.md)
+- [A graceful stop after a mass write stopped the shard (open)](bug-handover-after-mass-write.md)
 - [A key that one statement changes twice cascades only once](bug-key-changed-twice-cascades-once.md)
 - [A lagging coordinator took retention for a fault of the backup](bug-retention-fails-lagging-coordinator.md)
-- [A large reference write over slow links deposes the primary (open)](bug-large-reference-write-deposes-primary.md)
-- [A lost widening of a column leaves values outside its type (open)](bug-lost-widening-serves-invalid-values.md)
+- [A large reference write ends the lease of one slow coordinator (open)](bug-slow-coordinator-loses-lease.md)
+- [A large reference write on a slow link deposes the primary](bug-large-reference-write-deposes-primary.md)
+- [A large upsert must fit in a statement's memory (open)](bug-large-upsert-must-fit-in-memory.md)
 - [A migration commits a validated CHECK that a prepared row violates](bug-check-misses-prepared-row.md)
 - [A migration loses a write that has outlived its table locks](bug-migration-misses-outstanding-writes.md)
 - [A migration loses the delayed first write of a shard](bug-migration-misses-delayed-first-write.md)
 - [A migration whose indexes do not fit gets 40001](bug-full-disk-in-migration-gives-40001.md)
 - [A new backup waited at the old rate](bug-backup-keeps-old-rate-limit.md)
+- [A parallel restore of `INSERT` statements deadlocks (open)](bug-parallel-restore-deadlocks.md)
 - [A prepared transaction is never resolved while its deciding shard answers slowly](bug-slow-deciding-shard-never-answers.md)
+- [A read that needs over 8 MiB misses acknowledged writes of its snapshot](bug-large-read-loses-snapshot-writes.md)
 - [A reference write after FOR UPDATE got 40P01 without a deadlock](bug-row-lock-gives-false-deadlock.md)
+- [A restore forgot that a sequence needs `setval`](bug-restore-drops-sequence-guard.md)
 - [A restore into a pending commit brought back the old admin password, or showed half a cascade](bug-restore-of-pending-operations.md)
-- [A restore or a dump forgets that a sequence needs `setval` (open)](bug-restore-drops-sequence-guard.md)
+- [A restore to a time just before a schema change fails with XX001](bug-restore-fails-at-migrated-commit.md)
 - [A returning leader's lost writes were joined to the restored shard's in the backup](bug-backup-joins-two-histories.md)
 - [A rollback to 0.4.0 made the next upgrade mark healthy placements as damaged](bug-rollback-invalidates-checksum-files.md)
-- [A second `setval` hides a concurrent draw (open)](bug-sequence-repeats-after-second-setval.md)
+- [A schema change aborted a transaction that had cascaded to its table](bug-cascade-takes-no-table-lock.md)
+- [A schema change of a lost table stopped its shard](bug-schema-change-of-lost-table-stops-shard.md)
+- [A second `setval` hid a migration's repeated sequence values](bug-sequence-repeats-after-second-setval.md)
 - [A session sees a cascade, and then the old reference row](bug-cascade-precedes-its-reference-write.md)
 - [A shard row is visible before the reference row or table of its transaction](bug-shard-row-precedes-its-metadata.md)
+- [A slow transfer of reference rows deactivates a worker's followers (open)](bug-reference-transfer-deactivates-followers.md)
 - [A snapshot misses a transaction that the client has seen through another coordinator](bug-snapshot-misses-observed-commit.md)
 - [A stalled client held a reference table's lock indefinitely](bug-stalled-client-holds-reference-lock.md)
 - [A statement that version 0.3 logged could not be replayed](bug-old-statements-do-not-replay.md)
 - [A step of the wall clock turned off the retry of running statements](bug-clock-step-disables-retry.md)
 - [A stopping leader made a deadlock that probes could not see](bug-handover-holds-awaited-transaction.md)
 - [A subquery of `pg_settings` beside `set_config` showed the old value](bug-system-relation-misses-earlier-call.md)
+- [A transaction that overwrites its rows fills the disk](bug-transaction-entry-fills-disk.md)
+- [A wait for a reservation closed a cycle that no detector saw](bug-reservation-closes-a-cycle.md)
 - [A write whose request takes over 5 s to reach its worker never succeeds](bug-slow-upload-taken-for-silence.md)
 - [After a recovery without a voter, shards did not fail over from a dead worker](bug-generation-blocks-failover.md)
 - [An advisory lock was released while its holder's commit was in flight](bug-advisory-lock-released-before-commit.md)
+- [An obsolete incarnation blocked the election after one fault](bug-obsolete-incarnation-blocks-election.md)
 - [COPY into a self-referencing reference table gets a false 23503](bug-reference-copy-refuses-forward-references.md)
-- [Coordinators with old disks corrupt the backup (open)](bug-old-coordinator-disk-corrupts-backup.md)
+- [Compaction broke a schema history of version 0.3](bug-compaction-breaks-old-history.md)
+- [Coordinators with old disks added points to the backup](bug-old-coordinator-disk-corrupts-backup.md)
 - [Equal subqueries did not match in GROUP BY, DISTINCT and ORDER BY](bug-equal-subqueries-do-not-match.md)
 - [Four checks that had been loosened](bug-loosened-lock-checks.md)
 - [K12: a transaction that was prepared across a migration had no effect digest](bug-migrated-commit-not-compared.md)
-- [Memory and disk space that no limit counts (open)](bug-uncharged-memory-and-space.md)
+- [Lost schema changes left rows that contradict the catalog](bug-lost-widening-serves-invalid-values.md)
+- [Memory and disk space that no limit counts](bug-uncharged-memory-and-space.md)
+- [Memory that sessions and shards multiply aborted nodes](bug-multiplied-memory.md)
+- [Migrations count on the same free space, and fill the disk](bug-migrations-share-free-space.md)
 - [Migrations get a false 23514 from a check that reads the clock](bug-check-validated-in-another-context.md)
 - [ON CONFLICT DO NOTHING failed on the index expression of a skipped row](bug-do-nothing-evaluates-skipped-row.md)
 - [One fast clock made expiry delete live rows](bug-one-fast-clock-expires-live-rows.md)
 - [Short statements that expand to large values abort nodes](bug-expanded-values-exhaust-memory.md)
+- [Small differences in statements that clients send](bug-client-statement-differences.md)
 - [The cascades of one reference write run in another order than in PostgreSQL](bug-reference-cascades-run-in-wrong-order.md)
+- [The log is trimmed by one segment in each poll](bug-log-is-trimmed-one-segment-at-a-time.md)
 - [The refresh of a CHECK installed its new rule without validation](bug-refresh-skips-check-validation.md)
-- [Undamaged placements become faulty in the simulator (open)](bug-simulated-placement-faults.md)
+- [Three nested subqueries could fail with `54001`](bug-parser-stack-overflow.md)
+- [W36: the last digit of `power`, `exp` and `ln` of a `numeric`](bug-numeric-last-digit.md)
 - [\w within brackets matched no letter if case was ignored](bug-word-class-in-brackets.md)
-- [`ADD COLUMN` on a table with a lost conversion stops its shard (open)](bug-schema-change-of-lost-table-stops-shard.md)
+- [`ALTER SEQUENCE` read a stale counter](bug-alter-sequence-reads-stale-counter.md)
+- [`FOR UPDATE` of a small table stopped the writes of its whole co-location group](bug-unfiltered-row-lock-takes-shards.md)
 - [pg_dump exits 0 with the effects of a later conversion or TRUNCATE](bug-snapshot-sees-later-conversion.md)
