@@ -130,8 +130,9 @@ class FaultDriver:
 
     def damage_shard_files(self):
         """Restarts a worker with flipped bits, and waits until no damaged placement is left."""
-        name = self._generator.choice(
-            list(filter(self._list_shard_files, self._cluster.get_node_names("worker"))))
+        names = self._cluster.get_node_names("worker")
+        name = self._generator.choice(wait_until(
+            lambda: list(filter(self._list_shard_files, names)), description="a checkpoint"))
         self._kill_redundant_node(name)
         self.damaged_names.add(name)
         for path in self._list_shard_files(name):

@@ -92,13 +92,15 @@ def test_unfinished_messages_are_charged(cluster, connect):
     wait_until(lambda: try_execute(connection, sql), 30)
 
 
-def test_unread_results_are_charged(cluster, connect):
+@pytest.mark.parametrize("session_count, size_bytes", [(40, 9_999_999), (60, 6_000_000)])
+def test_unread_results_are_charged(cluster, connect, session_count, size_bytes):
     create_table(cluster, "items")
     cluster.query("INSERT INTO items VALUES (1, 'x')")
     with assert_growth_below(cluster, "coordinator-1", 200 * MIB):
-        for _ in range(60):
+        for _ in range(session_count):
             connection = connect()
-            connection.pgconn.send_query(b"SELECT repeat(content, 6000000) FROM items WHERE id = 1")
+            connection.pgconn.send_query(
+                b"SELECT repeat(content, %d) FROM items WHERE id = 1" % size_bytes)
             with socket.socket(fileno=os.dup(connection.pgconn.socket)) as client:
                 client.settimeout(30)
                 client.recv(1)
