@@ -37,7 +37,8 @@ its violating row from another session, and keeps every assertion. The random te
 validation postponed a violation to `COMMIT`, and by our reading one came from the collector of dropped groups. Now only a change of
 a table that the migration involves does (`test_the_statement_reports_a_violation_beside_other_schema_changes`).
 
-**Expected to fail.** `test_alter_table_with_pending_checks_of_a_repeated_update_is_refused` in `tests/cluster/test_known_evaluation_differences.py`.
+**Expected to fail.** `test_alter_table_with_pending_checks_of_a_repeated_update_is_refused` in `tests/cluster/test_known_evaluation_differences.py`, and
+`test_alter_table_with_pending_checks_of_a_reference_cascade_is_refused` in `tests/cluster/test_open_residual_bugs.py`.
 
 **A lost mutation.** With this fix, the simulator no longer caught the removal of `staged_constraints_validated`. Its migrations wrote
 their own violating row, which the `ALTER TABLE` now reports. `interrupt_migrations` therefore ends with a script (`WriteBeforeStaging`)

@@ -1,4 +1,4 @@
-# D44: a table counted as never written, and serial values repeated
+# D44: a table counted as never written, and serial values repeated (open)
 
 Found by a model that followed the other testers' leads independently. The cause and the generation are described in [D45](bug-lost-voter-keeps-other-history.md).
 
@@ -15,3 +15,7 @@ The second again requires the insert to succeed without `setval`, as the finder'
 
 **A regression.** A model that tried to break the fix lost a `setval` that no draw had followed, and an id that the client had inserted itself was repeated.
 Every `setval` and `RESTART` now changes the `sync_id`, at the cost of one sync on each worker (`test_a_sequence_is_refused_after_a_lost_setval_without_a_draw`). It does not wait for that sync.
+
+**What remains.** The same model found that a `CYCLE` sequence is neither advanced nor refused, even after a proven loss, so it repeats the lost values. `DependsOnSkip` excludes it.
+
+**Expected to fail.** `test_a_cyclic_sequence_repeats_no_value_after_a_declared_loss` in `tests/cluster/test_open_residual_bugs.py`.

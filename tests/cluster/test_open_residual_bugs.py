@@ -1,0 +1,96 @@
+"""Open cases of partly fixed bugs: lost metadata, sequence calls and pending deferred checks."""
+
+import psycopg
+
+from open_bugs import OpenBugError, expect_fixed, mark_open_bug
+from sql_outcomes import distribute_table, get_outcome
+from test_metadata_loss import create_table, lose_metadata, wait_for_workers
+
+
+# Not strict: if every shard has applied the TRUNCATE before the loss, no truncated row remains.
+@mark_open_bug("lost-widening-serves-invalid-values")
+def test_an_unrelated_alter_does_not_accept_a_partly_truncated_table(start_cluster):
+    cluster = start_cluster(workers=2, default_shard_count=4)
+    create_table(cluster, "items", ", value int")
+    cluster.query("INSERT INTO items SELECT generate_series(1, 40)")
+    lose_metadata(cluster, "TRUNCATE items", "INSERT INTO items VALUES (100)")
+    cluster.query("ALTER TABLE items ADD note text")
+    try:
+        old_row_count = len(cluster.query("SELECT id, note FROM items WHERE id <= 40"))
+    except psycopg.DatabaseError as error:
+        assert "no such table" in str(error)
+    else:
+        expect_fixed(old_row_count in (0, 40), f"{old_row_count} of 40 truncated rows are served")
+
+
+@mark_open_bug("shards-ahead-of-catalog", is_strict=True)
+def test_a_restored_index_that_fails_on_the_rows_does_not_stop_the_shard(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, amount int);"
+                  "CREATE INDEX ON items ((amount + 1)); CREATE TABLE other (id int)")
+    cluster.query("INSERT INTO items VALUES (1, 1); INSERT INTO other VALUES (1)")
+    lose_metadata(cluster, "ALTER TABLE items ALTER amount TYPE bigint",
+                  "INSERT INTO items VALUES (2, 5000000000)")
+    try:
+        assert cluster.query("TABLE other") == [(1,)]
+    except psycopg.errors.ObjectNotInPrerequisiteState as error:
+        assert "out of range" in str(error)
+        raise OpenBugError(f"another table of the shard is refused: {error}") from error
+
+
+@mark_open_bug("metadata-loss-forgets-inserts", is_strict=True)
+def test_a_cyclic_sequence_repeats_no_value_after_a_declared_loss(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE SEQUENCE tickets AS int CYCLE")
+    draw = "SELECT nextval('tickets')"
+    lost_values = []
+    # The write to a new table makes the workers store a position that proves the loss.
+    lose_metadata(cluster, lambda: lost_values.append(cluster.query_value(draw)),
+                  "CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
+    wait_for_workers(cluster)
+    assert cluster.query_value("SELECT to_regclass('lost')") is None
+    try:
+        value = cluster.query_value(draw)
+    except psycopg.errors.ObjectNotInPrerequisiteState as error:
+        assert "setval" in str(error)
+    else:
+        expect_fixed(value not in lost_values, f"nextval returned {value} twice")
+
+
+@mark_open_bug("nextval-beside-set-returning-call", is_strict=True)
+def test_nextval_beside_a_set_returning_call_has_the_values_of_postgres(start_cluster,
+                                                                        postgres_url):
+    cluster = start_cluster(coordinators=1, workers=1)
+    query = "SELECT nextval('numbers'), generate_series(1, 2) FROM items"
+    with cluster.connect() as kintsugi, psycopg.connect(postgres_url, autocommit=True) as postgres:
+        for side in (kintsugi, postgres):
+            side.execute("CREATE SEQUENCE numbers; CREATE TABLE items (id int PRIMARY KEY)")
+            side.execute("INSERT INTO items VALUES (1), (2)")
+        expected = sorted(postgres.execute(query))
+        assert expected == [(1, 1), (2, 2), (4, 1), (5, 2)]
+        rows = sorted(kintsugi.execute(query))
+    assert len(dict(rows)) == len(rows) == len(expected)
+    expect_fixed(rows == expected, f"the rows are {rows}, and PostgreSQL's are {expected}")
+
+
+@mark_open_bug("constraints-checked-late-in-migrations", is_strict=True)
+def test_alter_table_with_pending_checks_of_a_reference_cascade_is_refused(start_cluster,
+                                                                           postgres_url):
+    def get_alter_outcome(side):
+        side.execute("CREATE TABLE limits (id int PRIMARY KEY);"
+                     "CREATE TABLE prices (rate int REFERENCES rates ON UPDATE CASCADE,"
+                     "FOREIGN KEY (rate) REFERENCES limits INITIALLY DEFERRED)")
+        side.execute("INSERT INTO rates VALUES (1)")
+        side.execute("INSERT INTO limits VALUES (1), (2); INSERT INTO prices VALUES (1)")
+        side.execute("BEGIN; UPDATE rates SET id = 2")
+        return get_outcome(side, "ALTER TABLE prices ADD note text")[0]
+
+    cluster = start_cluster(coordinators=1, workers=1)
+    with cluster.connect() as kintsugi, psycopg.connect(postgres_url, autocommit=True) as postgres:
+        for side in (kintsugi, postgres):
+            side.execute("CREATE TABLE rates (id int PRIMARY KEY)")
+        distribute_table(kintsugi, "rates", "r", "id")
+        assert get_alter_outcome(postgres) == b"55006"
+        outcome = get_alter_outcome(kintsugi)
+    assert outcome in (b"55006", (b"ALTER TABLE", [], []))
+    expect_fixed(outcome == b"55006", "ALTER TABLE succeeded with a pending deferred check")
