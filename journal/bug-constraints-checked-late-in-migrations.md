@@ -39,6 +39,8 @@ a table that the migration involves does (`test_the_statement_reports_a_violatio
 
 **Expected to fail.** `test_alter_table_with_pending_checks_of_a_repeated_update_is_refused` in `tests/cluster/test_known_evaluation_differences.py`, and
 `test_alter_table_with_pending_checks_of_a_reference_cascade_is_refused` in `tests/cluster/test_open_residual_bugs.py`.
+A model that tested the fix found a third case, `test_alter_table_with_pending_checks_of_a_self_referencing_copy_is_refused`:
+by reading, `FinishCopy` records no events for a step that cannot be split. No fix was tried.
 
 **A lost mutation.** With this fix, the simulator no longer caught the removal of `staged_constraints_validated`. Its migrations wrote
 their own violating row, which the `ALTER TABLE` now reports. `interrupt_migrations` therefore ends with a script (`WriteBeforeStaging`)

@@ -13,3 +13,12 @@
 target was faulty or damaged, if its log no longer reaches back, or if a replay would cost more. The missing digest of a migrated transaction is [fixed](bug-migrated-commit-not-compared.md).
 
 **Why they have no test.** None of the four observations has been reproduced, and their causes are unknown.
+
+## While testing 0.5.0
+
+Models saw these, and did not find their causes:
+
+- After a lost `TRUNCATE` and an unrelated `ADD COLUMN`, a read without the new column sometimes got `no such table`.
+- One of four catch-ups of a voter at 1 Mbit/s had not ended after 60 s, with no election.
+- Twice, `ALTER ... TYPE` on a reference table succeeded where PostgreSQL gives `23503` at once. In 108 similar cases no orphan was committed.
+- One run of 262 process tests stalled for 14 minutes beside an idle cluster, at a load average of 130.

@@ -48,10 +48,10 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D41 and H25: retention deleted foreign files, or stopped at one](bug-retention-and-foreign-files.md)
 - [D42: a lost TRUNCATE ran after the recovery](bug-lost-truncate-runs-later.md)
 - [D43: a lost move emptied shards (open)](bug-lost-move-empties-shards.md)
-- [D44: a table counted as never written, and serial values repeated](bug-metadata-loss-forgets-inserts.md)
+- [D44: a table counted as never written, and serial values repeated (open)](bug-metadata-loss-forgets-inserts.md)
 - [D45: a voter that was declared lost returned and served another history](bug-lost-voter-keeps-other-history.md)
 - [D46: a restore filled a new table with a lost table's rows](bug-backup-mixes-shard-ids.md)
-- [D47: shards ahead of the catalog refused everything, then answered wrongly](bug-shards-ahead-of-catalog.md)
+- [D47: shards ahead of the catalog refused everything, then answered wrongly (open)](bug-shards-ahead-of-catalog.md)
 - [D48: workers kept lost reference rows](bug-workers-keep-lost-reference-rows.md)
 - [D49: a non-voting coordinator aborted after a declared loss](bug-non-voter-aborts-after-loss.md)
 - [D50: a timed restore silently lacked up to 5 s after a clock ran ahead (open)](bug-timed-restore-after-fast-clock.md)
@@ -232,7 +232,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [Equal subqueries did not match in GROUP BY, DISTINCT and ORDER BY](bug-equal-subqueries-do-not-match.md)
 - [Four checks that had been loosened](bug-loosened-lock-checks.md)
 - [K12: a transaction that was prepared across a migration had no effect digest](bug-migrated-commit-not-compared.md)
-- [Lost schema changes left rows that contradict the catalog](bug-lost-widening-serves-invalid-values.md)
+- [Lost schema changes left rows that contradict the catalog (open)](bug-lost-widening-serves-invalid-values.md)
 - [Memory and disk space that no limit counts](bug-uncharged-memory-and-space.md)
 - [Memory that sessions and shards multiply aborted nodes](bug-multiplied-memory.md)
 - [Migrations count on the same free space, and fill the disk](bug-migrations-share-free-space.md)
@@ -249,4 +249,5 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [\w within brackets matched no letter if case was ignored](bug-word-class-in-brackets.md)
 - [`ALTER SEQUENCE` read a stale counter](bug-alter-sequence-reads-stale-counter.md)
 - [`FOR UPDATE` of a small table stopped the writes of its whole co-location group](bug-unfiltered-row-lock-takes-shards.md)
+- [nextval beside a set-returning call lacks PostgreSQL's gaps (open)](bug-nextval-beside-set-returning-call.md)
 - [pg_dump exits 0 with the effects of a later conversion or TRUNCATE](bug-snapshot-sees-later-conversion.md)

@@ -94,3 +94,16 @@ def test_alter_table_with_pending_checks_of_a_reference_cascade_is_refused(start
         outcome = get_alter_outcome(kintsugi)
     assert outcome in (b"55006", (b"ALTER TABLE", [], []))
     expect_fixed(outcome == b"55006", "ALTER TABLE succeeded with a pending deferred check")
+
+
+@mark_open_bug("constraints-checked-late-in-migrations", is_strict=True)
+def test_alter_table_with_pending_checks_of_a_self_referencing_copy_is_refused(start_cluster):
+    with start_cluster(coordinators=1, workers=1).connect() as connection:
+        connection.execute("CREATE TABLE parts (id int PRIMARY KEY,"
+                           "parent_id int REFERENCES parts INITIALLY DEFERRED)")
+        connection.execute("BEGIN")
+        with connection.cursor().copy("COPY parts FROM STDIN") as copy:
+            copy.write_row((1, 1))
+        outcome = get_outcome(connection, "ALTER TABLE parts ADD note text")[0]
+    assert outcome in (b"55006", (b"ALTER TABLE", [], []))
+    expect_fixed(outcome == b"55006", "ALTER TABLE succeeded with a pending deferred check")
