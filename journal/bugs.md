@@ -228,6 +228,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [An obsolete incarnation blocked the election after one fault](bug-obsolete-incarnation-blocks-election.md)
 - [COPY into a self-referencing reference table gets a false 23503](bug-reference-copy-refuses-forward-references.md)
 - [Compaction broke a schema history of version 0.3](bug-compaction-breaks-old-history.md)
+- [Constraints and old snapshots still abort nodes (open)](bug-remaining-memory-aborts.md)
 - [Coordinators with old disks added points to the backup](bug-old-coordinator-disk-corrupts-backup.md)
 - [Equal subqueries did not match in GROUP BY, DISTINCT and ORDER BY](bug-equal-subqueries-do-not-match.md)
 - [Four checks that had been loosened](bug-loosened-lock-checks.md)

@@ -48,10 +48,11 @@ def test_cascade_satisfies_another_key_of_the_column(module_cluster, postgres_ur
 
 @pytest.mark.parametrize("ending, expected", [
     ("DROP TABLE children", None),
-    ("ALTER TABLE children DROP CONSTRAINT late", None),
-    ("ALTER TABLE children DROP CONSTRAINT late, ADD FOREIGN KEY (id) REFERENCES parents", "23503"),
+    ("ALTER TABLE children DROP CONSTRAINT late", "55006"),
+    ("ALTER TABLE children DROP CONSTRAINT late, ADD FOREIGN KEY (id) REFERENCES parents", "55006"),
     ("ALTER TABLE children ADD note text", "23503")])
 def test_schema_change_follows_a_deferred_removal(module_cluster, ending, expected):
+    """The expected values are those of PostgreSQL."""
     drop_all_objects(module_cluster)
     with module_cluster.connect() as connection:
         run_script(connection, """
