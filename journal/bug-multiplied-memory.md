@@ -33,3 +33,6 @@ history. Neither was timed.
 by the process check, so one role can keep a coordinator refusing others until a superuser ends its sessions.
 
 **Tests.** `tests/cluster/test_multiplied_memory.py`, and `schema_history_test.cc`.
+
+**A regression.** With requests charged, an `INSERT ... SELECT` of 9 to 16 MB into one shard got `53200` under a node limit of 64 MiB, which
+the scripts of C12 and C14 showed. An input is now split above a sixteenth of that limit: `test_a_large_insert_into_one_shard_fits_a_small_node_limit`.

@@ -280,3 +280,10 @@ def test_old_metadata_does_not_exhaust_another_coordinator(start_cluster, write,
             for index, reader in enumerate(readers):
                 cluster.query(write.format(index))
                 reader.execute(read)
+
+
+def test_a_large_insert_into_one_shard_fits_a_small_node_limit(cluster):
+    cluster.query("CREATE TABLE items (id int, content text)")
+    cluster.query("INSERT INTO items SELECT i, lpad(i::text, 1000) "
+                  "FROM generate_series(1, 15000) i")
+    assert cluster.query_value("SELECT count(*) FROM items") == 15000

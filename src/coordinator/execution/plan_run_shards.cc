@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "common/memory_account.h"
 #include "coordinator/execution/advisory_lock_guard.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/table_locks.h"
@@ -131,8 +132,10 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
   CO_ASSIGN_OR_RETURN(const RowSpool* input, co_await SpoolInput(step.inputs.at(0), buffer));
   CO_RETURN_IF_ERROR(co_await input->SendTo(partitioner, &session_.statement.cancellation()));
   partitioner.FillStatement(statement);
-  // A split input needs a transaction even on one shard.
-  statement.splits_input = step.is_splittable && input->size_bytes() > kMaxShardInputBytes / 16;
+  // A split input needs a transaction even on one shard. An unsplit one is charged several times.
+  const uint64_t max_unsplit_bytes =
+      std::min<uint64_t>(kMaxShardInputBytes, GetNodeMemoryLimitBytes()) / 16;
+  statement.splits_input = step.is_splittable && input->size_bytes() > max_unsplit_bytes;
   co_return co_await RunFanOut(step, statement, sink);
 }
 
