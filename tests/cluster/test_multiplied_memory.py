@@ -283,7 +283,7 @@ def test_old_metadata_does_not_exhaust_another_coordinator(start_cluster, write,
 
 
 def test_a_large_insert_into_one_shard_fits_a_small_node_limit(cluster):
-    cluster.query("CREATE TABLE items (id int, content text)")
+    create_table(cluster, "items", shard_count=1)
     cluster.query("INSERT INTO items SELECT i, lpad(i::text, 1000) "
                   "FROM generate_series(1, 15000) i")
     assert cluster.query_value("SELECT count(*) FROM items") == 15000
