@@ -12,4 +12,4 @@
 
 The last two probably came with the fixes, which replaced aborts and faulty placements with these errors.
 
-**Status.** No fix has been tried, and there is no test yet.
+**Status.** No fix has been tried. `test_admitted_checks_stay_near_the_limit_on_shard_schemas` is expected to fail. The other three have no test yet.

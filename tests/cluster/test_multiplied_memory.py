@@ -13,6 +13,7 @@ from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB, create_table
+from open_bugs import expect_fixed, mark_open_bug
 from process_status import read_peak_memory_bytes
 
 NODE_LIMIT_BYTES = 64 * MIB
@@ -283,7 +284,24 @@ def test_old_metadata_does_not_exhaust_another_coordinator(start_cluster, write,
 
 
 def test_a_large_insert_into_one_shard_fits_a_small_node_limit(cluster):
-    create_table(cluster, "items", shard_count=1)
-    cluster.query("INSERT INTO items SELECT i, lpad(i::text, 1000) "
-                  "FROM generate_series(1, 15000) i")
-    assert cluster.query_value("SELECT count(*) FROM items") == 15000
+    cluster.query("CREATE TABLE items (id bigint PRIMARY KEY, amount bigint, content text);"
+                  "SELECT create_distributed_table('items', 'id', shard_count => 1)")
+    cluster.query("INSERT INTO items VALUES (0)")
+    cluster.query("INSERT INTO items SELECT i, 0, repeat(md5(i::text), 28) "
+                  "FROM generate_series(1, 14000) i")
+    assert cluster.query_value("SELECT count(*) FROM items") == 14001
+
+
+@mark_open_bug("remaining-memory-aborts")
+def test_admitted_checks_stay_near_the_limit_on_shard_schemas(cluster):
+    columns = ", ".join(f"value{index} int CHECK (value{index} IN {tuple(range(30))})"
+                        for index in range(30))
+    pid = cluster.get_node("worker-1")["pid"]
+    initial_bytes = read_peak_memory_bytes(pid)
+    with contextlib.suppress(errors.ProgramLimitExceeded):
+        for index in range(30):
+            cluster.query(f"CREATE TABLE wide{index} (id int, {columns}); "
+                          f"SELECT create_distributed_table('wide{index}', 'id')")
+    cluster.query("INSERT INTO wide0 SELECT generate_series(1, 500)")
+    growth_bytes = read_peak_memory_bytes(pid) - initial_bytes
+    expect_fixed(growth_bytes < 4 * NODE_LIMIT_BYTES, f"the worker grew by {growth_bytes} bytes")
