@@ -1,6 +1,7 @@
 # Defines the library kintsugi_<name> from every .cc and .proto file below the current directory,
 # except in subdirectories that have a CMakeLists.txt, and the test program <name>_test from
-# tests/unit/<name>/*.cc. Other arguments are the library's dependencies.
+# tests/unit/<name>/*.cc. Other arguments are the library's dependencies. If the caller sets
+# test_process_count, the tests are divided among that many processes.
 function(kintsugi_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
@@ -37,6 +38,15 @@ function(kintsugi_library name)
     add_executable(${name}_test ${test_sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_test PRIVATE kintsugi_${name} GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    if(test_process_count)
+      math(EXPR last_index "${test_process_count} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}_test_${index} COMMAND ${name}_test)
+        set_tests_properties(${name}_test_${index} PROPERTIES ENVIRONMENT
+                             "GTEST_TOTAL_SHARDS=${test_process_count};GTEST_SHARD_INDEX=${index}")
+      endforeach()
+    else()
+      add_test(NAME ${name}_test COMMAND ${name}_test)
+    endif()
   endif()
 endfunction()

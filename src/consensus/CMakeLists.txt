@@ -1,1 +1,2 @@
+set(test_process_count 8)
 kintsugi_library(consensus kintsugi_io)

@@ -89,6 +89,9 @@ enum class OpenMode {
   kReadWriteIfSpare,
   kCreate,    // kReadWrite, creating the file if it is missing.
   kTruncate,  // kCreate, discarding any content.
+  // kTruncate, but it removes the file and fails with 53000 instead of taking one of the last
+  // eighth of descriptors. Those are for the checkpoints that release the others.
+  kTruncateIfSpare,
 };
 
 struct DiskSpace {

@@ -53,10 +53,10 @@ bool IsFreeMemoryScarce() {
 }
 
 // The kernel assigns the lowest free number, so all lower ones are in use.
-bool IsInLastQuarter(const FileDescriptor& descriptor) {
+bool IsInReserve(const FileDescriptor& descriptor, rlim_t reserve_divisor) {
   rlimit limit{};
   return getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
-         static_cast<rlim_t>(descriptor.get()) >= limit.rlim_cur / 4 * 3;
+         static_cast<rlim_t>(descriptor.get()) >= limit.rlim_cur - limit.rlim_cur / reserve_divisor;
 }
 
 bool IsAddressSpaceLimited() {
@@ -284,9 +284,15 @@ class PosixFileSystem final : public FileSystem {
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
     int flags = mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR;
     if (mode == OpenMode::kCreate) flags |= O_CREAT;
-    if (mode == OpenMode::kTruncate) flags |= O_CREAT | O_TRUNC;
+    if (mode == OpenMode::kTruncate || mode == OpenMode::kTruncateIfSpare) {
+      flags |= O_CREAT | O_TRUNC;
+    }
     ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, flags));
-    if (mode == OpenMode::kReadWriteIfSpare && IsInLastQuarter(descriptor)) {
+    if (mode == OpenMode::kReadWriteIfSpare && IsInReserve(descriptor, /*reserve_divisor=*/4)) {
+      return MakeFileError("open", path, EMFILE);
+    }
+    if (mode == OpenMode::kTruncateIfSpare && IsInReserve(descriptor, /*reserve_divisor=*/8)) {
+      RETURN_IF_ERROR(Remove(path));
       return MakeFileError("open", path, EMFILE);
     }
     return std::make_unique<PosixFile>(path, std::move(descriptor));

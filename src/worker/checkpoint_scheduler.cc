@@ -92,8 +92,11 @@ void CheckpointScheduler::Poll() {
     const auto age_us = static_cast<double>(now_us - backlog.first_commit_time_us);
     backlog_urgency_.Raise(std::max(backlog.entry_count / kDueEntryCount, age_us / kDueAgeUs), 1,
                            kOverdueFactor);
-    if (exceeds_descriptors) backlog_urgency_.SetMaximum();
-    if (is_quiet || frees_space || exceeds_descriptors || backlog.entry_count >= kDueEntryCount) {
+    if (exceeds_descriptors) {
+      // The checkpoints that create a file may fail until this one has run.
+      backlog_urgency_.SetMaximum();
+      due_shard_ids_.push_front(shard_id);
+    } else if (is_quiet || frees_space || backlog.entry_count >= kDueEntryCount) {
       due_shard_ids_.push_back(shard_id);
     } else if (age_us >= kDueAgeUs) {
       aged_shards.emplace_back(backlog.first_commit_time_us, shard_id);

@@ -124,8 +124,8 @@ Result<LogSegment> CreateSegment(FileSystem& file_system, const std::string& dir
   constexpr uint64_t kPartBytes = 1 << 20;
   // Linux caches each write as one folio, and walks all of it at every later write and sync.
   constexpr uint64_t kWriteBytes = 32 << 10;
-  ASSIGN_OR_RETURN(auto file,
-                   file_system.Open(FormatSegmentPath(directory, number), OpenMode::kTruncate));
+  ASSIGN_OR_RETURN(auto file, file_system.Open(FormatSegmentPath(directory, number),
+                                               OpenMode::kTruncateIfSpare));
   const std::string zeros(kWriteBytes, '\0');
   for (uint64_t offset = 0; offset < size_bytes;) {
     RETURN_IF_ERROR(file->Write(offset, std::string_view(zeros).substr(0, size_bytes - offset)));

@@ -20,7 +20,7 @@ Result<std::shared_ptr<EvictionFile>> EvictionFile::Create(PagePool& pool) {
                      pool.eviction_file_count_.load());
   }
   std::string path = fmt::format("{}-{}.tmp", pool.spill_path_, ++pool.last_eviction_file_number_);
-  ASSIGN_OR_RETURN(auto file, pool.file_system_->Open(path, OpenMode::kTruncate));
+  ASSIGN_OR_RETURN(auto file, pool.file_system_->Open(path, OpenMode::kTruncateIfSpare));
   file->Advise(0, 0, CacheAdvice::kRandom);
   return std::make_shared<EvictionFile>(pool, std::move(path), std::move(file));
 }

@@ -50,7 +50,7 @@ Result<std::unique_ptr<PageFile>> PageFile::Open(FileSystem* file_system, const 
 
 Result<std::unique_ptr<PageFile>> PageFile::Create(FileSystem* file_system,
                                                    const ShardPaths& paths) {
-  ASSIGN_OR_RETURN(auto file, file_system->Open(paths.GetTemporary(), OpenMode::kTruncate));
+  ASSIGN_OR_RETURN(auto file, file_system->Open(paths.GetTemporary(), OpenMode::kTruncateIfSpare));
   ASSIGN_OR_RETURN(ChecksumFile checksums,
                    ChecksumFile::Open(file_system, paths.GetTemporary(), OpenMode::kTruncate));
   return std::make_unique<PageFile>(file_system, paths, std::move(file), std::move(checksums));

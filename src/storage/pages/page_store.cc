@@ -249,7 +249,10 @@ Status PageStore::ContinueCheckpoint(int64_t size_bytes) {
       unloaded_page_numbers_.empty() ? update_->RunStep(size_bytes) : LoadEvictedPages();
   if (status.ok() && !update_->is_finished()) return {};
   update_.reset();
-  RETURN_IF_ERROR(status);
+  if (!status.ok()) {
+    new_file_.reset();  // The next checkpoint creates it again, and needs its descriptors.
+    return status;
+  }
   PageMap obsolete_pages;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
   if (!file_) file_ = std::move(new_file_);

@@ -120,12 +120,13 @@ Result<std::unique_ptr<File>> SimulatedFileSystem::Open(const std::string& path,
   RETURN_IF_ERROR(CheckAccess(path));
   std::shared_ptr<Inode> inode = GetDisk(path).FindFile(path);
   if (!inode) {
-    const bool creates = mode == OpenMode::kCreate || mode == OpenMode::kTruncate;
+    const bool creates = mode == OpenMode::kCreate || mode == OpenMode::kTruncate ||
+                         mode == OpenMode::kTruncateIfSpare;
     if (!creates || !GetDisk(path).HasDirectory(GetParentPath(path)))
       return MakeMissingFileError(path);
     RETURN_IF_ERROR(CheckChange(path, /*needs_space=*/true));
     inode = GetDisk(path).CreateFile(path);
-  } else if (mode == OpenMode::kTruncate) {
+  } else if (mode == OpenMode::kTruncate || mode == OpenMode::kTruncateIfSpare) {
     RETURN_IF_ERROR(CheckChange(path, /*needs_space=*/false));
     inode->Resize(0);
   }
