@@ -19,5 +19,5 @@ The way out is one call for each dead worker, and no longer one for each shard: 
 
 **Cost.** After a declaration, the shards that list a dead worker wait until it is started or removed. A failover from before the declaration is unaffected.
 
-**Tests.** In `test_metadata_loss.py`: `test_a_failover_that_only_the_absent_worker_has_heard_of_is_not_undone`, `test_a_lost_failover_does_not_promote_the_removed_placement`, and
+**Tests.** In `test_lost_placement_changes.py`: `test_a_failover_that_only_the_absent_worker_has_heard_of_is_not_undone`, `test_a_lost_failover_does_not_promote_the_removed_placement`, and
 `test_shards_continue_without_a_worker_that_is_lost_with_a_voter`. The last is the finder's case with that call added, and the same checks.

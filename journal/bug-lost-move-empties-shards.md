@@ -16,7 +16,7 @@ Found by a model that followed the other testers' leads independently. The cause
 
 **`accept_data_loss` on a deleted copy** (the same model). The report promised all writes but those of stopped workers, and the shard became empty. A waiting shard now records who has its newest log, and the function refuses an active placement while that worker is up. Its other reports no longer make that promise.
 
-**Tests.** In `test_metadata_loss.py`: `test_a_lost_move_leaves_the_remaining_placement_in_charge`, `test_a_shard_whose_moves_are_all_lost_is_not_served_as_empty`, `test_a_shard_waits_for_the_workers_that_it_may_have_moved_to`, `test_a_shard_waits_for_an_unlisted_worker_that_holds_its_only_current_copy` and `test_workers_that_joined_in_the_lost_entries_bring_their_shards_back`. Also `GenerationTest`.
+**Tests.** In `test_lost_placement_changes.py`: `test_a_lost_move_leaves_the_remaining_placement_in_charge`, `test_a_shard_whose_moves_are_all_lost_is_not_served_as_empty`, `test_a_shard_waits_for_the_workers_that_it_may_have_moved_to`, `test_a_shard_waits_for_an_unlisted_worker_that_holds_its_only_current_copy` and `test_workers_that_joined_in_the_lost_entries_bring_their_shards_back`. Also `GenerationTest`.
 
 For the last three: `test_a_shard_waits_for_an_absent_worker_that_joined_in_the_lost_entries`, `test_a_shard_whose_listed_workers_have_new_disks_continues_from_its_newest_copy` and `test_a_loss_is_not_accepted_for_an_active_placement_that_has_moved_away`.
 

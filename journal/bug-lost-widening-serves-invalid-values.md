@@ -20,7 +20,7 @@ The first version passed its test only because a lost `DROP NOT NULL` in the sam
 
 **Cost.** A shard that has applied a lost change scans its tables once. Every migration reads the table names. After a proven loss, the operator validates the constraints.
 
-**Tests.** In `test_metadata_loss.py`: `test_a_value_of_a_lost_wider_type_is_not_served`, `test_a_lost_type_change_shows_without_another_storage_class`,
+**Tests.** In `test_lost_schema_changes.py`: `test_a_value_of_a_lost_wider_type_is_not_served`, `test_a_lost_type_change_shows_without_another_storage_class`,
 `test_a_table_that_a_lost_truncate_has_emptied_in_part_is_not_served` and `test_a_restored_constraint_is_not_valid_until_it_is_validated`.
 
 **What remains.** A model that tried to break the fix found that only the shards that had applied a lost `TRUNCATE` suspend the table, so reads by key return truncated rows from the others.

@@ -10,7 +10,7 @@ Two rules make that skip enough. Before a coordinator uses a value that is 2^22 
 
 **Cost.** A gap in each sequence at every generation. One `nextval` in 4,194,304 values waits for a worker's sync, and so does a SQL loop's first one of a larger sequence. After a declaration, inserts that draw values fail while a worker is down and not removed. A dump in that state has only the skip.
 
-**Tests.** In `test_metadata_loss.py`: `test_lost_schema_changes_and_reference_writes_have_no_later_effect`, `test_a_sequence_repeats_no_value_after_a_declared_loss`, `test_a_sequence_repeats_no_value_of_a_loss_that_no_worker_has_seen` and `test_a_sequence_repeats_no_value_beyond_those_that_it_skips`.
+**Tests.** In `test_metadata_loss.py`: `test_lost_schema_changes_and_reference_writes_have_no_later_effect`. In `test_lost_sequence_changes.py`: `test_a_sequence_repeats_no_value_after_a_declared_loss`, `test_a_sequence_repeats_no_value_of_a_loss_that_no_worker_has_seen` and `test_a_sequence_repeats_no_value_beyond_those_that_it_skips`.
 The second again requires the insert to succeed without `setval`, as the finder's script does. The third now starts its workers before it draws, and its `CACHE 10000000` has moved to the fourth, because that reservation needs a worker.
 
 **A regression.** A model that tried to break the fix lost a `setval` that no draw had followed, and an id that the client had inserted itself was repeated.

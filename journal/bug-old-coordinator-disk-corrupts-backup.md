@@ -12,4 +12,4 @@ Found by a model that tested the operator's tools independently.
 
 **Cost.** A starting coordinator reads the latest backup's metadata segments once.
 
-**Test.** `test_metadata_loss.py::test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup`.
+**Test.** `test_old_coordinator_disks.py::test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup`.

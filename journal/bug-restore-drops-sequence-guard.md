@@ -8,4 +8,4 @@ Found by a model that tested the operator's tools independently.
 
 **Fix.** Such a sequence also moves to its limit, so every copy fails with `2200H` until `setval`.
 
-**Test.** `test_metadata_loss.py::test_a_restored_sequence_still_requires_setval`.
+**Test.** `test_lost_sequence_changes.py::test_a_restored_sequence_still_requires_setval`.

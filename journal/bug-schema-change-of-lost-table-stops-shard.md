@@ -8,4 +8,4 @@ Found by a model that tested the operator's tools independently.
 
 **Fix.** The steps of a table are skipped while only `lost_t<OID>` exists, and a lost drop leaves an empty table of that name. An index build fails with `42P01` before it logs anything; the first attempt missed that path, and the second reported the error as a fault of the placement, so `CREATE INDEX` hung.
 
-**Test.** `test_metadata_loss.py::test_a_change_of_a_lost_table_does_not_stop_its_shard`.
+**Test.** `test_lost_schema_changes.py::test_a_change_of_a_lost_table_does_not_stop_its_shard`.

@@ -12,6 +12,6 @@ Rows that contradict the restored catalog are [a later fix](bug-lost-widening-se
 
 **What remains.** A restored index that fails on the rows stops the shard until `DROP INDEX`. With 256 or more lost changes of one group, the skipped versions do not suffice.
 
-**Tests.** In `test_metadata_loss.py`: `test_a_shard_undoes_lost_schema_changes` and `test_lost_schema_changes_and_reference_writes_have_no_later_effect`.
+**Tests.** In `test_lost_schema_changes.py`: `test_a_shard_undoes_lost_schema_changes` and `test_lost_schema_changes_and_reference_writes_have_no_later_effect`.
 
 **Expected to fail.** `test_a_restored_index_that_fails_on_the_rows_does_not_stop_the_shard` in `tests/cluster/test_open_residual_bugs.py`.

@@ -16,4 +16,4 @@ An index alone does not work: session renewals carry the old log past it within 
 
 **Cost.** A worker syncs its log once for each change of its shards, their schemas or a reference table, and once after a burst of writes. While a worker is down, a coordinator that starts within a second of an election waits for the rest of it.
 
-**Tests.** In `test_metadata_loss.py`: `test_a_sole_coordinator_does_not_serve_an_old_disk`, `test_an_operator_accepts_the_old_disk_of_a_sole_coordinator` and `test_a_coordinator_that_does_not_vote_reveals_old_disks_of_all_voters`.
+**Tests.** In `test_old_coordinator_disks.py`: `test_a_sole_coordinator_does_not_serve_an_old_disk`, `test_an_operator_accepts_the_old_disk_of_a_sole_coordinator` and `test_a_coordinator_that_does_not_vote_reveals_old_disks_of_all_voters`.

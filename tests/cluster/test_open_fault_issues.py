@@ -5,8 +5,8 @@ import shutil
 
 from accounts import create_accounts, find_accounts_on_distinct_shards, get_placement_nodes
 from background_session import open_sessions
+from metadata_loss import try_query
 from open_bugs import expect_fixed, mark_open_bug
-from test_metadata_loss import try_query
 from test_open_outages import does_hold_soon, does_succeed
 from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, start_pair,
                               update_until_checkpoint, wait_for_file, write_page)

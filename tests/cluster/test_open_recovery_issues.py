@@ -9,10 +9,10 @@ import psycopg
 import pytest
 
 from harness import POSTGRES_BINARIES, run_command, wait_until
+from metadata_loss import (assert_unavailable, lose_repair, roll_back_logs, start_plain_shard,
+                           try_query)
 from open_bugs import expect_fixed, mark_open_bug
 from test_backup import create_notes, get_status, start_backup
-from test_metadata_loss import (assert_unavailable, get_log_path, lose_repair, start_plain_shard,
-                                try_query)
 
 
 @mark_open_bug("second-cluster", is_strict=True)
@@ -30,11 +30,8 @@ def test_an_old_disk_is_not_served_beside_a_worker_that_missed_the_later_entries
     cluster = start_cluster(coordinators=1, workers=1)
     cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
     cluster.kill("worker-1")
-    path = get_log_path(cluster, "coordinator-1")
-    old_log = path.read_bytes()
-    cluster.query("INSERT INTO kinds VALUES (1)")
-    cluster.kill("coordinator-1")
-    path.write_bytes(old_log)
+    with roll_back_logs(cluster, "coordinator-1"):
+        cluster.query("INSERT INTO kinds VALUES (1)")
     cluster.start_node("coordinator-1", "worker-1")
     expect_fixed(try_query(cluster, "TABLE kinds") != [], "the row is lost")
 

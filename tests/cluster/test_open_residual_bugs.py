@@ -2,9 +2,9 @@
 
 import psycopg
 
+from metadata_loss import create_table, lose_metadata, wait_for_workers
 from open_bugs import OpenBugError, expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
-from test_metadata_loss import create_table, lose_metadata, wait_for_workers
 
 
 # Not strict: if every shard has applied the TRUNCATE before the loss, no truncated row remains.

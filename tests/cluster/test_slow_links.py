@@ -7,10 +7,10 @@ import pytest
 
 from background_session import open_sessions
 from harness import wait_until
+from metadata_loss import try_query
 from node_proxy import NodeProxy
 from open_bugs import expect_fixed, mark_open_bug
 from slow_calls import get_listen_address
-from test_metadata_loss import try_query
 
 ROW_COUNT = 20
 ROW_SIZE_BYTES = 100_000

@@ -1,0 +1,86 @@
+"""Makes a cluster lose the last entries of its metadata."""
+
+import contextlib
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+
+def create_table(cluster, name, columns="", colocate_with="default"):
+    cluster.query(f"CREATE TABLE {name} (id int PRIMARY KEY{columns})")
+    cluster.query("SELECT create_distributed_table(%s, 'id', colocate_with => %s)",
+                  [name, colocate_with])
+
+
+def get_log_path(cluster, name):
+    return Path(cluster.get_node(name)["data_directory"]) / "metadata.log"
+
+
+@contextlib.contextmanager
+def roll_back_logs(cluster, *names, stopped_names=()):
+    """On exit, kills `names` and `stopped_names`, and gives `names` the logs they had on entry."""
+    old_logs = [get_log_path(cluster, name).read_bytes() for name in names]
+    yield
+    cluster.kill(*names, *stopped_names)
+    for name, old_log in zip(names, old_logs):
+        get_log_path(cluster, name).write_bytes(old_log)
+
+
+def lose_metadata(cluster, *statements, stopped_names=()):
+    """Runs `statements`, and then rolls two voters back and declares coordinator-3 lost.
+
+    A statement may be a function. The workers `stopped_names` are killed with the voters.
+    """
+    cluster.wait_for_redundancy()
+    cluster.query("SELECT kintsugi.stop_rebalance()")
+    names = ["coordinator-1", "coordinator-2"]
+    with roll_back_logs(cluster, *names, stopped_names=["coordinator-3", *stopped_names]):
+        for statement in statements:
+            statement() if callable(statement) else cluster.query(statement)
+    cluster.start_node(*names, lost_coordinator="coordinator-3")
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
+
+
+def try_query(cluster, sql):
+    """Returns None if the cluster refuses the statement."""
+    with contextlib.suppress(psycopg.OperationalError):
+        return cluster.query(sql)
+
+
+def list_active_names(cluster):
+    return [name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE state = 'active' ORDER BY 1")]
+
+
+def start_plain_shard(start_cluster, workers):
+    """Returns the cluster, and the statements that move both placements of its only shard."""
+    cluster = start_cluster(workers=workers, racks=workers)
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    cluster.wait_for_redundancy()
+    return cluster, [f"SELECT kintsugi.drain_worker('{name}')"
+                     for name in list_active_names(cluster)]
+
+
+def assert_unavailable(cluster, timeout_ms=4000):
+    """Waits for longer than the primary does for absent workers."""
+    with cluster.connect(options=f"-c statement_timeout={timeout_ms}") as connection:
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("SELECT id FROM items")
+
+
+def wait_for_workers(cluster):
+    wait_until(lambda: cluster.query_value(
+        "SELECT bool_and(is_up) FROM kintsugi.nodes WHERE role = 'worker'"))
+
+
+def lose_repair(cluster, target_name, *earlier_steps):
+    """Leaves row 2 only on `target_name`, which is down, and which the metadata does not list."""
+    first, second = list_active_names(cluster)
+    lose_metadata(cluster, *earlier_steps, lambda: cluster.kill(first),
+                  lambda: cluster.wait_for_redundancy(first), "SELECT kintsugi.pause_repairs()",
+                  lambda: cluster.kill(second), "INSERT INTO items VALUES (2)",
+                  stopped_names=[target_name])
+    cluster.start_node(first, second)

@@ -1,0 +1,164 @@
+"""All voters start with old or empty disks, and no operator has declared a loss."""
+
+import shutil
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from metadata_loss import create_table, get_log_path, roll_back_logs, try_query
+
+
+def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    # This worker hears of no later entry, and so lets the coordinator open a session.
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    idle_name = cluster.add_worker("rack-x")
+    wait_until(lambda: cluster.get_metrics(idle_name)["kintsugi_ready"])
+    cluster.kill(idle_name)
+    cluster.query("SELECT kintsugi.start_backup(%s)", [str(tmp_path)])
+    path = get_log_path(cluster, "coordinator-1")
+    old_log = path.read_bytes()
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.query("SELECT kintsugi.wait_for_backup()")
+    cluster.kill("coordinator-1", "worker-1")
+
+    def read_backup():
+        return {file: file.read_bytes() for section in ("metadata", "progress")
+                for file in tmp_path.glob(f"[0-9]*/{section}/*/*")}
+
+    files = read_backup()
+    path.write_bytes(old_log)
+    cluster.start_node("coordinator-1", request_timeout_ms=1000)
+    cluster.start_node(idle_name)
+
+    def is_refused():
+        try:
+            cluster.query("TABLE kinds")
+        except psycopg.OperationalError as error:
+            return "older than what the backup has seen" in str(error)
+        return False
+
+    wait_until(is_refused)
+    assert files and read_backup() == files
+    cluster.kill("coordinator-1")
+    cluster.start_node("coordinator-1", lost_coordinator="coordinator-1", request_timeout_ms=30000)
+    cluster.start_node("worker-1")
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
+    cluster.query("INSERT INTO kinds VALUES (2)")
+    cluster.query("SELECT kintsugi.wait_for_backup()")
+    target = start_cluster(coordinators=1, workers=1)
+    target.query("SELECT kintsugi.restore_cluster(%s)", [str(tmp_path)])
+    assert target.query("TABLE kinds") == [(2,)]
+
+
+def wait_for_refusal(cluster, coordinator=0):
+    def is_refused():
+        try:
+            assert cluster.query("SELECT id FROM kinds", coordinator=coordinator) is None
+        except psycopg.OperationalError as error:
+            return "its metadata is older than what" in str(error)
+
+    wait_until(is_refused)
+
+
+@pytest.mark.parametrize("restarts_workers", [False, True])
+def test_a_sole_coordinator_does_not_serve_an_old_disk(start_cluster, restarts_workers):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.query("CREATE TABLE items (id int)")
+    path = get_log_path(cluster, "coordinator-1")
+    old_log = path.read_bytes()
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.query("INSERT INTO items SELECT id FROM kinds")
+    cluster.kill("coordinator-1")
+    if restarts_workers:
+        cluster.restart("worker-1", "worker-2")
+    current_log = path.read_bytes()
+
+    def restart_coordinator(log=None, **settings):
+        cluster.kill("coordinator-1")
+        if log:
+            path.write_bytes(log)
+        cluster.start_node("coordinator-1", request_timeout_ms=1000, **settings)
+
+    restart_coordinator(old_log)
+    wait_for_refusal(cluster)
+    restart_coordinator(current_log)
+    assert wait_until(lambda: try_query(cluster, "SELECT * FROM kinds, items")) == [(1, 1)]
+
+
+def test_an_operator_accepts_the_old_disk_of_a_sole_coordinator(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    path = get_log_path(cluster, "coordinator-1")
+    cluster.query("CREATE TABLE items (id int)")
+    old_log = path.read_bytes()
+    for version in (1, 2):
+        # The second time, the disk also lacks the generation that the first one has started.
+        cluster.query("CREATE TABLE lost (id int PRIMARY KEY)")
+        cluster.query("SELECT create_distributed_table('lost', 'id', shard_count => 1)")
+        cluster.query("INSERT INTO lost VALUES (1)")
+        cluster.query("INSERT INTO kinds VALUES (1)")
+        cluster.query("INSERT INTO items SELECT %s FROM kinds", [version])
+        shard_id = cluster.query_value("SELECT max(shard_id) FROM kintsugi.shards")
+        cluster.kill("coordinator-1")
+        path.write_bytes(old_log)
+        cluster.start_node("coordinator-1", lost_coordinator="coordinator-1")
+        wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
+        assert cluster.query("SELECT count(*), (SELECT count(*) FROM kinds) FROM items") == [
+            (version, 0)]
+    create_table(cluster, "fresh")
+    assert cluster.query_value("SELECT min(shard_id) FROM kintsugi.shards WHERE shard_id > 1") > (
+        shard_id)
+    assert cluster.query("TABLE fresh") == []
+
+
+def test_a_coordinator_that_does_not_vote_reveals_old_disks_of_all_voters(start_cluster):
+    cluster = start_cluster(workers=1)
+    learner_name = cluster.add_coordinator()
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.kill("worker-1")
+    names = ["coordinator-1", "coordinator-2", "coordinator-3"]
+    with roll_back_logs(cluster, *names):
+        cluster.query("INSERT INTO kinds VALUES (1)", coordinator=learner_name)
+    cluster.start_node(*names, request_timeout_ms=1000)
+    wait_for_refusal(cluster)
+
+
+def test_an_empty_coordinator_that_starts_first_creates_no_second_cluster(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.stop()
+    shutil.rmtree(cluster.get_node("coordinator-1")["data_directory"])
+    cluster.start_node("coordinator-1", request_timeout_ms=3000)
+    assert try_query(cluster, "SELECT 1") is None
+    cluster.start_node("worker-1")
+    log = Path(cluster.get_node("coordinator-1")["log_file"])
+    wait_until(lambda: "waiting for the metadata of an existing cluster" in log.read_text())
+
+
+def test_a_worker_with_the_log_of_another_cluster_does_not_stop_this_one(start_cluster):
+    cluster, other = (start_cluster(coordinators=1, workers=1) for _ in range(2))
+    other.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    for each in (cluster, other):
+        each.terminate("worker-1")
+    source, target = (Path(each.get_node("worker-1")["data_directory"])
+                      for each in (other, cluster))
+    shutil.rmtree(target)
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns("identity"))
+    cluster.start_node("worker-1")
+    wait_until(lambda: cluster.query_value(
+        "SELECT incarnation FROM kintsugi.nodes WHERE role = 'worker'") == 2)
+
+
+def test_restarted_coordinators_serve_nothing_before_a_worker_connects(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.kill(*cluster.get_node_names())
+    cluster.start_node("coordinator-1", request_timeout_ms=5000)
+    with pytest.raises(psycopg.OperationalError, match="no worker has confirmed"):
+        cluster.query("TABLE kinds")
+    cluster.start_node("worker-1")
+    assert wait_until(lambda: try_query(cluster, "SELECT count(*) FROM kinds")) == [(0,)]
