@@ -39,7 +39,8 @@ constexpr int64_t kMinLogRetentionBytes = 1 << 20;
 constexpr int64_t kAvailableBytesPerLogByte = 4;
 // A relocation holds its records in memory. It writes at most a share of the log and of the free
 // space, so that it frees more than it takes.
-constexpr uint64_t kMaxRelocationBytes = 256 << 20;
+const ShrinkableLimit<uint64_t> kMaxRelocationBytes("checkpoint.max_relocation_bytes", 256 << 20,
+                                                    256);
 constexpr uint64_t kRelocationDivisor = 2;
 
 }  // namespace
@@ -58,15 +59,15 @@ void CheckpointScheduler::Poll() {
   directory_->pool()->disk_budget().SetLogExcessBytes(
       pinning_shard_ids.empty()
           ? 0
-          : static_cast<int64_t>(host_.log().GetSizeBytes()) - retention_bytes);
+          : static_cast<int64_t>(host_.log().GetActiveSizeBytes()) - retention_bytes);
   RelocateIdleRecords(pinning_shard_ids);
   due_shard_ids_.assign(pinning_shard_ids.begin(), pinning_shard_ids.end());
   RelievePool();
   backlog_urgency_ = {};
   if (needs_disk_space) backlog_urgency_.SetMaximum();
   if (!pinning_shard_ids.empty()) {
-    backlog_urgency_.Raise(static_cast<double>(host_.log().GetSizeBytes()) / retention_bytes, 1,
-                           kOverdueLogFactor);
+    backlog_urgency_.Raise(static_cast<double>(host_.log().GetActiveSizeBytes()) / retention_bytes,
+                           1, kOverdueLogFactor);
   }
   const int64_t now_us = host_.GetRunningTimeUs();
   std::vector<std::pair<int64_t, ShardId>> aged_shards;
@@ -115,7 +116,7 @@ void CheckpointScheduler::Poll() {
 
 int64_t CheckpointScheduler::ChooseLogRetentionBytes() {
   const int64_t room_bytes = directory_->pool()->disk_budget().GetAvailableBytes() +
-                             static_cast<int64_t>(host_.log().GetSizeBytes());
+                             static_cast<int64_t>(host_.log().GetActiveSizeBytes());
   return std::min(host_.config().log_retention_bytes,
                   std::max(room_bytes / kAvailableBytesPerLogByte, kMinLogRetentionBytes));
 }
@@ -138,7 +139,7 @@ void CheckpointScheduler::RelocateIdleRecords(const std::vector<ShardId>& pinnin
   const auto free_bytes = static_cast<uint64_t>(directory_->pool()->disk_budget().GetFreeBytes());
   host_.log().RelocateRecords(
       idle_shard_ids,
-      std::min(kMaxRelocationBytes,
+      std::min(kMaxRelocationBytes.value(),
                std::min(host_.log().GetSizeBytes(), free_bytes) / kRelocationDivisor));
 }
 

@@ -12,7 +12,8 @@
 // to a multiple of 8 bytes. A record is a RecordHeader and its payload. Numbers are little-endian.
 //
 // A batch is written only after its predecessor is durable, and each process starts a new segment.
-// So only the last batch can be torn, and a gap in the batch numbers is damage.
+// So only the last batch can be torn, and a gap in the batch numbers is damage unless it precedes
+// the first required segment.
 namespace kintsugi::storage {
 
 struct BatchHeader {
@@ -28,7 +29,7 @@ struct BatchHeader {
   uint64_t disk_id = 0;
   uint64_t batch_number = 0;
   uint64_t durable_position = 0;
-  // Recovery needs no segment below this one.
+  // Only idle shards need segments below this one: see LogIndex::NoteGap.
   uint64_t first_required_segment = 0;
 };
 

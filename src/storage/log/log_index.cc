@@ -1,6 +1,7 @@
 #include "storage/log/log_index.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kintsugi::storage {
 
@@ -11,34 +12,62 @@ void LogIndex::ApplyRecord(const RecordHeader& header, LogOffset offset) {
   }
   auto [position, is_new] = shards_.try_emplace(header.shard_id);
   Shard& shard = position->second;
+  const bool repeats_last_lsn = header.type == RecordType::kTruncate &&
+                                header.lsn == shard.GetLastLsn() &&
+                                header.epoch == shard.FindEpoch(header.lsn);
+  if (std::exchange(shard.precedes_gap, false) && !repeats_last_lsn) {
+    shard = {};
+    is_new = true;
+  }
   if (header.type == RecordType::kAppend) {
     if (is_new) shard.base_lsn = header.lsn - 1;
     KINTSUGI_CHECK(header.lsn == shard.GetLastLsn() + 1);
     KINTSUGI_CHECK(header.payload_size_bytes <= kMaxLogPayloadBytes);
-    if (shard.FindEpoch(header.lsn) != header.epoch) {
-      shard.epoch_starts.emplace_back(header.lsn, header.epoch);
+    const uint64_t high_offset_bits = offset >> kOffsetBitCount;
+    if (shard.runs.empty() || shard.runs.back().epoch != header.epoch ||
+        shard.runs.back().high_offset_bits != high_offset_bits) {
+      shard.runs.push_back({header.lsn, header.epoch, high_offset_bits});
     }
     shard.entries.push_back({offset, header.payload_size_bytes});
-    last_offset_ = offset;
   } else if (header.type == RecordType::kTruncate && !is_new && header.lsn > shard.base_lsn) {
     shard.entries.resize(std::min<size_t>(shard.entries.size(), header.lsn - shard.base_lsn));
-    std::erase_if(shard.epoch_starts, [&](const auto& start) { return start.first > header.lsn; });
+    std::erase_if(shard.runs, [&](const EntryRun& run) { return run.first_lsn > header.lsn; });
     shard.trim_lsn = std::min(shard.trim_lsn, header.lsn);
   } else {
-    shard = {.base_lsn = header.lsn, .epoch_starts = {{header.lsn, header.epoch}}};
+    shard = {.base_lsn = header.lsn, .runs = {{header.lsn, header.epoch}}};
   }
   shard.last_offset = offset;
+  if (repeats_last_lsn) return;
+  shard.last_change_offset = offset;
+  shard.is_idle = false;
 }
 
-void LogIndex::DropRecordsBefore(LogOffset offset) {
+void LogIndex::DropRecords(LogOffset start_offset, LogOffset end_offset) {
   for (auto& [shard_id, shard] : shards_) {
-    while (!shard.entries.empty() && UnpackOffset(shard.entries.front()) < offset) {
+    if (shard.last_change_offset < start_offset) continue;
+    while (shard.GetOffset(shard.base_lsn + 1) < end_offset) {
       ++shard.base_lsn;
       shard.entries.pop_front();
     }
-    auto& starts = shard.epoch_starts;
-    while (starts.size() > 1 && starts[1].first <= shard.base_lsn) starts.erase(starts.begin());
+    auto& runs = shard.runs;
+    while (runs.size() > 1 && runs[1].first_lsn <= shard.base_lsn) runs.erase(runs.begin());
   }
+}
+
+void LogIndex::NoteGap() {
+  for (auto& [shard_id, shard] : shards_) shard.precedes_gap = true;
+}
+
+void LogIndex::DropUnconfirmedShards() {
+  absl::erase_if(shards_, [](const auto& entry) { return entry.second.precedes_gap; });
+}
+
+LogOffset LogIndex::FindFirstOffset() const {
+  LogOffset offset = UINT64_MAX;
+  for (const auto& [shard_id, shard] : shards_) {
+    offset = std::min(offset, shard.GetOffset(shard.base_lsn + 1));
+  }
+  return offset;
 }
 
 const LogIndex::Shard* LogIndex::FindShard(ShardId shard_id) const {
@@ -65,7 +94,7 @@ std::optional<Epoch> LogIndex::GetEpoch(ShardId shard_id, Lsn lsn) const {
 LogIndex::Entry LogIndex::GetEntry(ShardId shard_id, Lsn lsn) const {
   const Shard* shard = FindShard(shard_id);
   const PackedEntry entry = shard->entries[lsn - shard->base_lsn - 1];
-  return {UnpackOffset(entry), shard->FindEpoch(lsn),
+  return {shard->GetOffset(lsn), shard->FindEpoch(lsn),
           static_cast<uint32_t>(entry.payload_size_bytes)};
 }
 
@@ -79,39 +108,54 @@ std::vector<ShardId> LogIndex::ListShards() const {
 
 void LogIndex::SetTrimLsn(ShardId shard_id, Lsn lsn) {
   const auto position = shards_.find(shard_id);
-  if (position != shards_.end()) position->second.trim_lsn = lsn;
+  if (position == shards_.end()) return;
+  if (std::exchange(position->second.trim_lsn, lsn) != lsn) position->second.is_idle = false;
+}
+
+void LogIndex::MarkIdle(ShardId shard_id) { shards_.at(shard_id).is_idle = true; }
+
+const LogIndex::EntryRun* LogIndex::Shard::FindRun(Lsn lsn) const {
+  const auto run = std::find_if(runs.rbegin(), runs.rend(),
+                                [lsn](const EntryRun& other) { return other.first_lsn <= lsn; });
+  return run == runs.rend() ? nullptr : &*run;
 }
 
 Epoch LogIndex::Shard::FindEpoch(Lsn lsn) const {
-  const auto start = std::find_if(epoch_starts.rbegin(), epoch_starts.rend(),
-                                  [lsn](const auto& other) { return other.first <= lsn; });
-  return start == epoch_starts.rend() ? Epoch() : start->second;
+  const EntryRun* run = FindRun(lsn);
+  return run == nullptr ? Epoch() : run->epoch;
 }
 
-// The log is far smaller than the 4 TiB that the stored bits span.
-LogOffset LogIndex::UnpackOffset(PackedEntry entry) const {
-  constexpr uint64_t kMask = (uint64_t{1} << kOffsetBitCount) - 1;
-  return last_offset_ - ((last_offset_ - entry.low_offset_bits) & kMask);
+LogOffset LogIndex::Shard::GetOffset(Lsn lsn) const {
+  const uint64_t entry_index = lsn - base_lsn - 1;
+  if (entry_index >= entries.size()) return UINT64_MAX;
+  return (FindRun(lsn)->high_offset_bits << kOffsetBitCount) + entries[entry_index].low_offset_bits;
 }
 
-LogOffset LogIndex::GetFirstRequiredOffset(const Shard& shard) const {
-  const Lsn trimmable_count = shard.trim_lsn - std::min(shard.trim_lsn, shard.base_lsn);
-  return trimmable_count < shard.entries.size() ? UnpackOffset(shard.entries[trimmable_count])
-                                                : UINT64_MAX;
+LogOffset LogIndex::Shard::GetFirstRequiredOffset() const {
+  return trim_lsn < GetLastLsn() ? GetOffset(std::max(trim_lsn, base_lsn) + 1) : UINT64_MAX;
 }
 
 LogOffset LogIndex::FindFirstRequiredOffset() const {
   LogOffset offset = UINT64_MAX;
   for (const auto& [shard_id, shard] : shards_) {
-    offset = std::min(offset, GetFirstRequiredOffset(shard));
+    if (!shard.is_idle) offset = std::min(offset, shard.GetFirstRequiredOffset());
   }
   return offset;
+}
+
+std::vector<std::pair<LogOffset, LogOffset>> LogIndex::ListIdleRanges() const {
+  std::vector<std::pair<LogOffset, LogOffset>> ranges;
+  for (const auto& [shard_id, shard] : shards_) {
+    if (shard.is_idle)
+      ranges.emplace_back(shard.GetFirstRequiredOffset(), shard.last_change_offset);
+  }
+  return ranges;
 }
 
 std::vector<ShardId> LogIndex::ListShardsRequiredBefore(LogOffset offset) const {
   std::vector<std::pair<LogOffset, ShardId>> required_offsets;
   for (const auto& [shard_id, shard] : shards_) {
-    const LogOffset required_offset = GetFirstRequiredOffset(shard);
+    const LogOffset required_offset = shard.GetFirstRequiredOffset();
     if (required_offset < offset) required_offsets.emplace_back(required_offset, shard_id);
   }
   std::ranges::sort(required_offsets);

@@ -26,8 +26,15 @@ class LogIndex {
   };
 
   void ApplyRecord(const RecordHeader& header, LogOffset offset);
-  // Forgets the records below `offset`, but not their shards' ranges.
-  void DropRecordsBefore(LogOffset offset);
+  // Forgets the records in [start_offset, end_offset), and the earlier ones of each shard that has
+  // changed since `start_offset`, but not their shards' ranges.
+  void DropRecords(LogOffset start_offset, LogOffset end_offset);
+  // For recovery, where batches are missing. A shard keeps its records only if its next one is a
+  // kTruncate that confirms its last LSN and epoch: logs that share those agree up to them.
+  void NoteGap();
+  void DropUnconfirmedShards();
+  // The offset of the first entry of any shard, or UINT64_MAX.
+  LogOffset FindFirstOffset() const;
 
   std::optional<LogRange> GetRange(ShardId shard_id) const;
   std::optional<Epoch> GetEpoch(ShardId shard_id, Lsn lsn) const;
@@ -36,9 +43,14 @@ class LogIndex {
   std::vector<ShardId> ListShards() const;
 
   void SetTrimLsn(ShardId shard_id, Lsn lsn);
-  // The offset of the first record that is above its shard's trim LSN, or UINT64_MAX.
+  // Until its records or its trim LSN change, the shard requires no later part of the log.
+  void MarkIdle(ShardId shard_id);
+  // The offset of the first record that is above its shard's trim LSN, or UINT64_MAX. It omits the
+  // idle shards.
   LogOffset FindFirstRequiredOffset() const;
-  // The shards with such a record below `offset`, by that record's offset.
+  // The offsets of the first and the last record that each idle shard requires.
+  std::vector<std::pair<LogOffset, LogOffset>> ListIdleRanges() const;
+  // The shards, idle or not, with a required record below `offset`, by that record's offset.
   std::vector<ShardId> ListShardsRequiredBefore(LogOffset offset) const;
   // The shard's last LSN that is not required. Requires that the shard has a range.
   Lsn GetLastUnrequiredLsn(ShardId shard_id) const;
@@ -57,25 +69,36 @@ class LogIndex {
     uint64_t payload_size_bytes : kPayloadSizeBitCount;
   };
 
+  // Consecutive entries whose epochs and high offset bits are equal.
+  struct EntryRun {
+    Lsn first_lsn;
+    Epoch epoch;
+    uint64_t high_offset_bits = 0;
+  };
+
   struct Shard {
     Lsn GetLastLsn() const { return base_lsn + entries.size(); }
+    const EntryRun* FindRun(Lsn lsn) const;
+    // Returns UINT64_MAX if `lsn` follows the last entry. Requires lsn > base_lsn.
+    LogOffset GetOffset(Lsn lsn) const;
+    LogOffset GetFirstRequiredOffset() const;
     // Returns zero if the epoch is unknown.
     Epoch FindEpoch(Lsn lsn) const;
 
     Lsn base_lsn = 0;  // Of the record before the first entry.
     Lsn trim_lsn = 0;
     LogOffset last_offset = 0;
+    // Of the last record, apart from a kTruncate that only repeats the last LSN.
+    LogOffset last_change_offset = 0;
+    bool is_idle = false;
+    bool precedes_gap = false;
     std::deque<PackedEntry> entries;
-    // The first LSN of each run of equal epochs, in increasing order.
-    std::vector<std::pair<Lsn, Epoch>> epoch_starts;
+    std::vector<EntryRun> runs;  // In increasing order.
   };
 
-  LogOffset UnpackOffset(PackedEntry entry) const;
-  LogOffset GetFirstRequiredOffset(const Shard& shard) const;
   const Shard* FindShard(ShardId shard_id) const;
 
   absl::node_hash_map<ShardId, Shard> shards_;
-  LogOffset last_offset_ = 0;
 };
 
 }  // namespace kintsugi::storage

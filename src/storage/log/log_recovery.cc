@@ -65,7 +65,8 @@ Status LogScanner::ApplyBatch(const BatchHeader& header, std::string_view conten
   if (header.disk_id != log_.last_batch.disk_id ||
       header.batch_number != log_.last_batch.batch_number + 1) {
     first_intact_segment_ = offset == 0 ? segment_number : segment_number + 1;
-    log_.index = {};
+    if (header.disk_id != log_.last_batch.disk_id) log_.index = {};
+    log_.index.NoteGap();
   }
   log_.last_batch = header;
   if (segment_number < first_intact_segment_) return {};
@@ -90,7 +91,10 @@ Result<RecoveredLog> LogScanner::Finish() {
                      "log {} is intact only from segment {}, but is required from segment {}",
                      directory_, first_intact_segment_, log_.last_batch.first_required_segment);
   }
-  while (!log_.segments.empty() && log_.segments.front().number < first_intact_segment_) {
+  log_.index.DropUnconfirmedShards();
+  const LogOffset first_offset = log_.index.FindFirstOffset();
+  while (!log_.segments.empty() && log_.segments.front().number < first_intact_segment_ &&
+         log_.segments.front().start_offset + log_.segments.front().size_bytes <= first_offset) {
     KINTSUGI_PROBE("log.unneeded_damage_dropped");
     unused_segment_numbers_.push_back(log_.segments.front().number);
     log_.segments.pop_front();

@@ -17,6 +17,11 @@ struct LogSegment {
   LogOffset start_offset = 0;
   uint64_t size_bytes = 0;  // Of the file, preallocated space included.
   std::shared_ptr<File> file;
+  // As of the last StatementLog::Trim:
+  bool is_required = true;
+  bool is_idle = false;  // Only idle shards require it.
+  // Covers the records that have made it obsolete.
+  SyncSequence release_sequence = 0;
 };
 
 // The content of a log directory.
@@ -29,7 +34,8 @@ struct RecoveredLog {
 };
 
 // Reads the directory, makes what it found durable, and removes the segments that are empty, or
-// damaged but not required. Fails with XX001 if a required batch is damaged or missing.
+// damaged but not required. Fails with XX001 if a required batch is damaged or missing. If that is
+// in a segment of idle shards, they only lose their records, which their files then lack.
 Result<RecoveredLog> RecoverLog(FileSystem& file_system, const std::string& directory);
 
 // Durably creates a segment of zeros. Overwriting those changes no file metadata, which keeps the

@@ -1,6 +1,7 @@
 #include "storage/log/statement_log.h"
 
 #include <algorithm>
+#include <map>
 
 #include "common/function.h"
 #include "common/log.h"
@@ -102,6 +103,7 @@ class SegmentedLog : public StatementLog {
     return open_batch_.size() + (running_write_ ? running_write_->bytes.size() : 0);
   }
   uint64_t GetSizeBytes() const override;
+  uint64_t GetActiveSizeBytes() const override;
 
   SyncSequence Append(ShardId shard_id, Lsn lsn, Epoch epoch, std::string_view payload) override {
     KINTSUGI_CHECK(lsn != 0);
@@ -161,8 +163,11 @@ class SegmentedLog : public StatementLog {
   void FinishWrite();
   void PrepareSpareSegment();
   const LogSegment& FindSegment(LogOffset offset) const;
-  // The number of oldest segments that the log must delete to be within its retention.
-  size_t CountExcessSegments() const;
+  // The log is within its retention once it has only idle segments below the result.
+  LogOffset FindExcessEndOffset() const;
+  void UpdateRequiredSegments(uint64_t first_required_segment);
+  void DeleteObsoleteSegments();
+  void MarkIdle(ShardId shard_id);
   void DeleteSegments(std::vector<LogSegment> segments);
   void FinishRelocation(const Relocation& relocation);
 
@@ -245,6 +250,13 @@ Status SegmentedLog::Recover() {
 uint64_t SegmentedLog::GetSizeBytes() const {
   uint64_t size_bytes = 0;
   for (const LogSegment& segment : segments_) size_bytes += segment.size_bytes;
+  return size_bytes;
+}
+
+uint64_t SegmentedLog::GetActiveSizeBytes() const {
+  uint64_t size_bytes = 0;
+  for (const LogSegment& segment : segments_)
+    size_bytes += segment.is_idle ? 0 : segment.size_bytes;
   return size_bytes;
 }
 
@@ -404,14 +416,51 @@ Result<RecordReads> SegmentedLog::SelectRecords(ShardId shard_id, Lsn from_lsn,
   return reads;
 }
 
-size_t SegmentedLog::CountExcessSegments() const {
-  size_t count = 0;
-  uint64_t size_bytes = GetSizeBytes();
-  while (segments_.size() - count > kMaxRetainedSegmentCount ||
-         (segments_.size() - count > 1 && size_bytes > options_.retention_bytes)) {
-    size_bytes -= segments_[count++].size_bytes;
+LogOffset SegmentedLog::FindExcessEndOffset() const {
+  size_t count = std::ranges::count(segments_, false, &LogSegment::is_idle);
+  uint64_t size_bytes = GetActiveSizeBytes();
+  auto segment = segments_.begin();
+  for (; count > kMaxRetainedSegmentCount || (count > 1 && size_bytes > options_.retention_bytes);
+       ++segment) {
+    if (segment->is_idle) continue;
+    size_bytes -= segment->size_bytes;
+    --count;
   }
-  return count;
+  return segment->start_offset;
+}
+
+void SegmentedLog::UpdateRequiredSegments(uint64_t first_required_segment) {
+  std::map<uint64_t, uint64_t> last_numbers_by_first;
+  for (const auto& [first_offset, last_offset] : index_.ListIdleRanges()) {
+    uint64_t& last_number = last_numbers_by_first[FindSegment(first_offset).number];
+    last_number = std::max(last_number, FindSegment(last_offset).number);
+  }
+  uint64_t last_idle_number = 0;
+  for (LogSegment& segment : segments_) {
+    last_idle_number = std::max(last_idle_number, last_numbers_by_first[segment.number]);
+    const bool is_active = segment.number >= first_required_segment;
+    segment.is_idle = !is_active && segment.number <= last_idle_number;
+    if (std::exchange(segment.is_required, is_active || segment.is_idle)) {
+      segment.release_sequence = GetLastSequence();
+    }
+  }
+}
+
+void SegmentedLog::DeleteObsoleteSegments() {
+  const LogOffset excess_end_offset = FindExcessEndOffset();
+  std::vector<LogSegment> obsolete_segments;
+  for (auto segment = segments_.begin(); segment->start_offset < excess_end_offset;) {
+    // Recovery takes a missing segment for damage unless a durable batch has released it.
+    if (segment->is_required || segment->number >= durable_batch_.first_required_segment ||
+        segment->release_sequence > durable_sequence_) {
+      ++segment;
+      continue;
+    }
+    index_.DropRecords(segment->start_offset, std::next(segment)->start_offset);
+    obsolete_segments.push_back(std::move(*segment));
+    segment = segments_.erase(segment);
+  }
+  if (!obsolete_segments.empty()) DeleteSegments(std::move(obsolete_segments));
 }
 
 std::vector<ShardId> SegmentedLog::Trim() {
@@ -422,38 +471,37 @@ std::vector<ShardId> SegmentedLog::Trim() {
   const LogSegment& first_required =
       FindSegment(std::min(index_.FindFirstRequiredOffset(), durable_end_offset - 1));
   const uint64_t first_required_segment = first_required.number;
+  const LogOffset required_offset = first_required.start_offset;
   // Each shard's last LSN must outlive its records, or else a missing or old file would pass for
   // current. These records share a batch with the release of the segments.
-  for (const ShardId shard_id : index_.ListShardsUnchangedSince(first_required.start_offset)) {
+  for (const ShardId shard_id : index_.ListShardsUnchangedSince(required_offset)) {
     const LogRange range = *GetRange(shard_id);
     AddRecord(RecordType::kTruncate, shard_id, range.last_lsn, range.last_epoch, {});
   }
   first_required_segment_ = std::max(first_required_segment_, first_required_segment);
 
-  // Recovery takes a missing segment for damage unless a durable batch has released it.
-  const uint64_t first_kept_segment =
-      std::min(first_required_segment, durable_batch_.first_required_segment);
-  std::vector<LogSegment> obsolete_segments;
-  while (CountExcessSegments() != 0 && segments_.front().number < first_kept_segment) {
-    obsolete_segments.push_back(std::move(segments_.front()));
-    segments_.pop_front();
-  }
-  if (!obsolete_segments.empty()) {
-    index_.DropRecordsBefore(segments_.front().start_offset);
-    DeleteSegments(std::move(obsolete_segments));
-  }
-  const size_t excess_count = CountExcessSegments();
-  if (excess_count == 0) return {};
+  UpdateRequiredSegments(first_required_segment);
+  DeleteObsoleteSegments();
+  const LogOffset excess_end_offset = FindExcessEndOffset();
+  const bool has_excess = excess_end_offset != segments_.front().start_offset;
+  if (!has_excess && std::ranges::none_of(segments_, &LogSegment::is_idle)) return {};
   if (first_required_segment_ > durable_batch_.first_required_segment) RequestSync();
-  return index_.ListShardsRequiredBefore(segments_[excess_count].start_offset);
+  return index_.ListShardsRequiredBefore(std::max(excess_end_offset, required_offset));
 }
 
 uint64_t SegmentedLog::GetBytesAfter(ShardId shard_id, Lsn lsn) const {
   const LogRange range = GetRange(shard_id).value_or(LogRange());
   const Lsn last_unpinned_lsn = std::max<Lsn>(lsn, range.first_lsn - 1);
   if (last_unpinned_lsn >= range.last_lsn) return 0;
-  return open_batch_offset_ + open_batch_.size() -
-         index_.GetEntry(shard_id, last_unpinned_lsn + 1).offset;
+  const LogOffset offset = index_.GetEntry(shard_id, last_unpinned_lsn + 1).offset;
+  // Segments in between may have been deleted while the shard was idle.
+  return std::min(open_batch_offset_ + open_batch_.size() - offset,
+                  GetSizeBytes() + open_batch_.size());
+}
+
+void SegmentedLog::MarkIdle(ShardId shard_id) {
+  // The segment of the open batch is not known yet.
+  if (index_.FindLastOffset(shard_id) < open_batch_offset_) index_.MarkIdle(shard_id);
 }
 
 void SegmentedLog::RelocateRecords(const std::vector<ShardId>& shard_ids, uint64_t max_bytes) {
@@ -467,6 +515,7 @@ void SegmentedLog::RelocateRecords(const std::vector<ShardId>& shard_ids, uint64
     for (Lsn lsn = base_lsn + 1; lsn <= range->last_lsn && size_bytes <= max_bytes; ++lsn) {
       size_bytes += sizeof(RecordHeader) + index_.GetEntry(shard_id, lsn).payload_size_bytes;
     }
+    if (size_bytes > max_bytes) MarkIdle(shard_id);
     if (size_bytes == 0 || size_bytes > max_bytes) continue;
     max_bytes -= size_bytes;
     relocations->push_back({shard_id, base_lsn, *index_.FindLastOffset(shard_id),
@@ -489,10 +538,11 @@ void SegmentedLog::RelocateRecords(const std::vector<ShardId>& shard_ids, uint64
 void SegmentedLog::FinishRelocation(const Relocation& relocation) {
   const ShardId shard_id = relocation.shard_id;
   const Lsn base_lsn = relocation.base_lsn;
-  if (!relocation.records.ok() || index_.FindLastOffset(shard_id) != relocation.last_offset ||
+  if (index_.FindLastOffset(shard_id) != relocation.last_offset ||
       index_.GetLastUnrequiredLsn(shard_id) != base_lsn) {
     return;
   }
+  if (!relocation.records.ok()) return MarkIdle(shard_id);
   KINTSUGI_PROBE("log.records_relocated");
   Reset(shard_id, base_lsn, GetEpoch(shard_id, base_lsn).value_or(0));
   for (const LogRecord& record : *relocation.records) {

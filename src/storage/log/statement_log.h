@@ -72,6 +72,8 @@ class StatementLog {
   // For backpressure: the size of the changes that are not durable yet.
   virtual uint64_t GetUnsyncedBytes() const = 0;
   virtual uint64_t GetSizeBytes() const = 0;
+  // The same without the segments that only idle shards require. The retention applies to this.
+  virtual uint64_t GetActiveSizeBytes() const = 0;
 
   // Each of these changes takes effect in memory at once, and returns the sequence of its sync.
 
@@ -121,11 +123,12 @@ class StatementLog {
   virtual void SetRetentionBytes(uint64_t size_bytes) = 0;
   // Deletes old segments in the background. Call it about once a second. If the log still exceeds
   // retention_bytes, returns the shards that pin the excess segments, oldest first; they need a
-  // checkpoint.
+  // checkpoint. Idle shards are among them.
   virtual std::vector<ShardId> Trim() = 0;
   // Writes these shards' records above their trim LSNs again in the background, at the log's end,
   // so that they pin no old segment. It drops their older records. It skips a shard that changes
-  // meanwhile, or whose records are unreadable or do not fit in `max_bytes` with the others.
+  // meanwhile. One whose records are unreadable, or do not fit in `max_bytes` with the others, is
+  // *idle* until it changes: Trim keeps its segments, and deletes later ones.
   virtual void RelocateRecords(const std::vector<ShardId>& shard_ids, uint64_t max_bytes) = 0;
 };
 

@@ -26,7 +26,7 @@ TEST(LogIndexTest, EpochsFollowTruncationAndTrimming) {
   EXPECT_EQ(index.GetEpoch(1, 4), std::nullopt);
   index.ApplyRecord(MakeHeader(RecordType::kTruncate, 7, 7), 9);
   index.ApplyRecord(MakeHeader(RecordType::kAppend, 8, 7), 10);
-  index.DropRecordsBefore(7);
+  index.DropRecords(0, 7);
   EXPECT_EQ(index.GetEpoch(1, 5), std::nullopt);
   EXPECT_EQ(index.GetEpoch(1, 6), 6);
   EXPECT_EQ(index.GetEpoch(1, 8), 7);

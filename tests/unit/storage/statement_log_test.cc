@@ -283,6 +283,97 @@ TEST(StatementLogTest, RelocatedRecordsSurviveCrashesAndPinNoOldSegment) {
   }
 }
 
+// Shards 2 to 5 change at random, and are idle in between. Shard 1 turns the log over.
+TEST(StatementLogTest, IdleShardsKeepTheirRecordsAndPinNoLaterSegment) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    LogMachine machine(seed);
+    simulator::Random& random = machine.scheduler.random();
+    std::map<ShardId, Lsn> trim_lsns = {{2, 0}, {3, 0}, {4, 0}, {5, 0}};
+    const auto read_required_records = [&](const std::map<ShardId, Lsn>& lsns) {
+      std::string text;
+      for (const auto& [shard_id, lsn] : lsns) {
+        const auto records = machine.log->Read(shard_id, lsn + 1, UINT64_MAX);
+        if (!records.ok()) return records.status().ToString();
+        for (const LogRecord& record : *records) {
+          text += fmt::format(" {}:{}@{}", shard_id, record.lsn, record.epoch);
+        }
+      }
+      return text;
+    };
+    const auto get_last_lsn = [&](ShardId shard_id) {
+      return machine.log->GetRange(shard_id).value_or(LogRange()).last_lsn;
+    };
+    for (uint64_t step = 1; step <= 600; ++step) {
+      const std::string old_records = read_required_records(trim_lsns);
+      const ShardId shard_id = random.DrawBetween(2, 5);
+      const Lsn last_lsn = get_last_lsn(shard_id);
+      if (random.DrawPercent(3)) {
+        machine.log->Append(shard_id, last_lsn + 1, step, "entry");
+      } else if (random.DrawPercent(2) && last_lsn > trim_lsns[shard_id]) {
+        machine.log->Truncate(shard_id, last_lsn - 1);
+      } else if (random.DrawPercent(1)) {
+        trim_lsns[shard_id] = last_lsn;
+      }
+      const std::string new_records = read_required_records(trim_lsns);
+      machine.log->SetTrimLsn(1, get_last_lsn(1));
+      machine.log->Append(1, get_last_lsn(1) + 1, 1, std::string(1500, 'x'));
+      for (const auto& [id, lsn] : trim_lsns) machine.log->SetTrimLsn(id, lsn);
+      if (random.DrawPercent(3)) {
+        machine.file_system->CrashAfterChanges(random.DrawBetween(0, 8), [] {});
+      }
+      machine.log->RelocateRecords(machine.log->Trim(), random.DrawPercent(1) ? 100 : 0);
+      machine.Settle();
+      ASSERT_EQ(
+          machine.file_system->is_connected() ? read_required_records(trim_lsns) : new_records,
+          new_records);
+      if (machine.file_system->is_connected()) continue;
+      machine.Stop();
+      machine.disk.LosePower(random);
+      machine.Start();
+      ASSERT_OK(machine.log->GetRecoveryDamage());
+      const std::string records = read_required_records(trim_lsns);
+      ASSERT_TRUE(records == old_records || records == new_records) << seed << records;
+    }
+  }
+}
+
+// Leaves the only record of shard 2 in segment 1, followed by a gap.
+void MakeIdleShard(LogMachine& machine) {
+  machine.log->Append(2, 1, 1, "idle");
+  for (Lsn lsn = 1; lsn <= 200; ++lsn) {
+    machine.AppendSynced(1, lsn, lsn);
+    machine.log->SetTrimLsn(1, lsn);
+    machine.log->RelocateRecords(machine.log->Trim(), /*max_bytes=*/0);
+  }
+  machine.Settle();
+  EXPECT_LT(machine.log->GetSizeBytes(), 30'000U);
+}
+
+TEST(StatementLogTest, IdleSegmentIsKeptUntilItsReleaseIsDurable) {
+  LogMachine machine;
+  MakeIdleShard(machine);
+  machine.log->SetRetentionBytes(machine.log->GetActiveSizeBytes());
+  const uint64_t size_bytes = machine.log->GetSizeBytes();
+  machine.log->Reset(2, 1, 1);
+  machine.log->Trim();
+  EXPECT_EQ(machine.log->GetSizeBytes(), size_bytes);
+  machine.Settle();
+  machine.log->Trim();
+  machine.Settle();
+  EXPECT_FALSE(Unwrap(machine.file_system->Exists(FormatSegmentPath("/log", 1))));
+}
+
+TEST(StatementLogTest, IdleShardKeepsItsLastLsnIfItsSegmentIsLost) {
+  LogMachine machine;
+  MakeIdleShard(machine);
+  machine.Restart();
+  EXPECT_EQ(ReadAll(*machine.log, 2), "last 1@1: 1@1=idle");
+  machine.DamageSegment(1);
+  machine.Restart();
+  ASSERT_OK(machine.log->GetRecoveryDamage());
+  EXPECT_EQ(ReadAll(*machine.log, 2), "last 1@1:");
+}
+
 TEST(StatementLogTest, RelocationSkipsAShardThatChangesMeanwhile) {
   LogMachine machine;
   machine.log->Append(1, 1, 1, "old");
