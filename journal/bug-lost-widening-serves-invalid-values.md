@@ -1,4 +1,4 @@
-# Lost schema changes left rows that contradict the catalog (open)
+# Lost schema changes left rows that contradict the catalog
 
 **Found by** a model that tested the operator's procedures independently. The lost `TRUNCATE` and the unvalidated constraints were known limits.
 
@@ -23,7 +23,8 @@ The first version passed its test only because a lost `DROP NOT NULL` in the sam
 **Tests.** In `test_lost_schema_changes.py`: `test_a_value_of_a_lost_wider_type_is_not_served`, `test_a_lost_type_change_shows_without_another_storage_class`,
 `test_a_table_that_a_lost_truncate_has_emptied_in_part_is_not_served` and `test_a_restored_constraint_is_not_valid_until_it_is_validated`.
 
-**What remains.** A model that tried to break the fix found that only the shards that had applied a lost `TRUNCATE` suspend the table, so reads by key return truncated rows from the others.
-Any change of a column ends the suspension (`IsAltered`), so an unrelated `ALTER` accepts the partly truncated table.
+**Second fix.** A model that tried to break the fix found that any change of a column ended any suspension, so an unrelated `ALTER` accepted a partly truncated table.
+The suspended table's name now has the reason. A lost `TRUNCATE` ends only by another one, or by the comment `accept_data_loss`. Any comment used to do, but migration tools set comments too.
+A shard that applies several versions at once keeps the acceptance of an earlier one. The same test shows all three.
 
-**Expected to fail.** `test_an_unrelated_alter_does_not_accept_a_partly_truncated_table` in `tests/cluster/test_open_residual_bugs.py`.
+Shards that had not applied the `TRUNCATE` still answer reads by key with their old rows. That is the declared loss itself: in the surviving history, the table was never truncated.

@@ -11,6 +11,8 @@ namespace {
 
 namespace oid = types::oid;
 
+constexpr std::string_view kLossAcceptanceComment = "accept_data_loss";
+
 // Returns the type with the most values to which a column can change without a conversion.
 types::Oid GetWidestType(types::Oid type) {
   if (const types::Oid element_type = types::GetElementType(type);
@@ -60,6 +62,8 @@ RowChecksByGroup MakeAlteredTableChecks(const catalog::Catalog& old_catalog,
     }
     rpc::RowCheck& check = *checks[table.colocation_id()].Add() = MakeRowCheck(table);
     check.set_ends_suspension(true);
+    check.set_accepts_data_loss(table.comment() == kLossAcceptanceComment &&
+                                old_table->comment() != table.comment());
   }
   return checks;
 }

@@ -57,7 +57,9 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
     const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
     if (change == nullptr) return std::nullopt;
     for (const SchemaStep& step : change->steps()) steps.push_back(&step);
-    for (const rpc::RowCheck& check : change->row_checks()) row_checks[check.table_name()] = check;
+    for (const rpc::RowCheck& check : change->row_checks()) {
+      row_checks[check.table_name()].MergeFrom(check);  // Keeps the flags of earlier checks.
+    }
     new_version = std::max(new_version, change->min_final_version());
   }
   MigrationScript script{JoinMigrations(std::move(steps)), new_version};

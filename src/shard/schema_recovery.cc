@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/log.h"
 #include "replication/migration_script.h"
 #include "storage/execution/schema_reversal.h"
 #include "storage/execution/schema_steps.h"
@@ -11,10 +12,20 @@ namespace {
 
 using rpc::SchemaStep;
 
+// A suspended table's name is kSuspendedPrefix, the first of these reasons that applies, "_" and
+// its own name.
 constexpr std::string_view kSuspendedPrefix = "suspended_";
+// A lost TRUNCATE may have emptied only some of its shards. Ends by RowCheck.accepts_data_loss.
+constexpr std::string_view kTruncatedReason = "truncated";
+// Its rows violate the catalog's types or NOT NULL. Ends when an rpc::RowCheck passes.
+constexpr std::string_view kInvalidReason = "invalid";
+// An index has failed on its rows. Ends when that index's placeholder is dropped.
+constexpr std::string_view kUnindexedReason = "unindexed";
 
-std::string GetSuspendedName(const std::string& name) {
-  return std::string(kSuspendedPrefix) + name;
+using SuspensionReasons = std::map<std::string, std::string>;  // By the table's own name.
+
+std::string GetSuspendedName(std::string_view name, std::string_view reason) {
+  return fmt::format("{}{}_{}", kSuspendedPrefix, reason, name);
 }
 
 Status RenameTable(storage::Database& database, const std::string& old_name,
@@ -45,6 +56,56 @@ Result<bool> HasInvalidRow(storage::Database& database, const rpc::RowCheck& che
   return !result.rows.empty();
 }
 
+Result<SuspensionReasons> RestoreTableNames(storage::Database& database,
+                                            rpc::SchemaSteps& applied_steps) {
+  ASSIGN_OR_RETURN(const auto suffixes, storage::ListTablesWithPrefix(database, kSuspendedPrefix));
+  SuspensionReasons reasons;
+  for (const std::string& suffix : suffixes) {
+    const size_t separator_index = suffix.find('_');
+    reasons[suffix.substr(separator_index + 1)] = suffix.substr(0, separator_index);
+  }
+  for (const auto& [name, reason] : reasons) {
+    RETURN_IF_ERROR(RenameTable(database, GetSuspendedName(name, reason), name, applied_steps));
+  }
+  return reasons;
+}
+
+// Replaces each of `steps` that creates an index, and fails on the rows, by a placeholder.
+Status ApplyStepsWithPlaceholders(storage::Database& database, rpc::SchemaSteps& steps) {
+  std::map<const SchemaStep*, SchemaStep> placeholders;
+  const auto create_placeholder = [&](const SchemaStep& step, const Status& status) {
+    const std::string& code = status.error().sqlstate;
+    if ((step.kind() != SchemaStep::CREATE_INDEX && step.kind() != SchemaStep::PUBLISH_INDEX) ||
+        (!code.starts_with("22") && !code.starts_with("23"))) {
+      return false;
+    }
+    LOG_ERROR("a table is not served until this index is dropped", "index", step.name(), "reason",
+              status.ToString());
+    rpc::SchemaSteps replacement;
+    *replacement.Add() = placeholders[&step] = storage::MakePlaceholderIndexStep(step);
+    return storage::ApplySchemaSteps(database, replacement).ok();
+  };
+  RETURN_IF_ERROR(storage::ApplySchemaSteps(database, steps, create_placeholder));
+  for (SchemaStep& step : steps) {
+    if (auto placeholder = placeholders.extract(&step)) step = std::move(placeholder.mapped());
+  }
+  return {};
+}
+
+Status RunRowCheck(storage::Database& database, const rpc::RowCheck& check, bool has_reversal,
+                   SuspensionReasons& reasons) {
+  bool is_due = has_reversal;
+  if (const auto found = reasons.find(check.table_name()); found != reasons.end()) {
+    is_due = found->second == kTruncatedReason ? check.accepts_data_loss()
+                                               : has_reversal || check.ends_suspension();
+  }
+  if (!is_due) return {};
+  ASSIGN_OR_RETURN(const bool has_invalid_row, HasInvalidRow(database, check));
+  reasons.erase(check.table_name());
+  if (has_invalid_row) reasons[check.table_name()] = kInvalidReason;
+  return {};
+}
+
 }  // namespace
 
 Status ApplyMigration(storage::Database& database,
@@ -52,30 +113,27 @@ Status ApplyMigration(storage::Database& database,
                       const std::map<std::string, rpc::RowCheck>& row_checks,
                       rpc::SchemaSteps& steps) {
   rpc::SchemaSteps applied_steps;
-  ASSIGN_OR_RETURN(std::set<std::string> suspended_names,
-                   storage::ListTablesWithPrefix(database, kSuspendedPrefix));
-  for (const std::string& name : suspended_names) {
-    RETURN_IF_ERROR(RenameTable(database, GetSuspendedName(name), name, applied_steps));
-  }
+  ASSIGN_OR_RETURN(SuspensionReasons reasons, RestoreTableNames(database, applied_steps));
+  if (reasons.empty() && !reversal_history) return storage::ApplySchemaSteps(database, steps);
   if (reversal_history) {
-    ASSIGN_OR_RETURN(storage::SchemaReversal reversal,
+    ASSIGN_OR_RETURN(const storage::SchemaReversal reversal,
                      storage::PlanSchemaReversal(database, *reversal_history));
     PrependReversal(reversal.steps, steps);
-    suspended_names.merge(reversal.recreated_table_names);
+    for (const std::string& name : reversal.recreated_table_names) reasons[name] = kTruncatedReason;
   }
-  RETURN_IF_ERROR(storage::ApplySchemaSteps(database, steps));
+  RETURN_IF_ERROR(ApplyStepsWithPlaceholders(database, steps));
   for (SchemaStep& step : steps) {
-    if (step.kind() == SchemaStep::DROP_TABLE) suspended_names.erase(step.name());
+    if (step.kind() == SchemaStep::DROP_TABLE) reasons.erase(step.name());
     applied_steps.Add(std::move(step));
   }
   for (const auto& [name, check] : row_checks) {
-    if (suspended_names.contains(name) ? !check.ends_suspension() : !reversal_history) continue;
-    ASSIGN_OR_RETURN(const bool has_invalid_row, HasInvalidRow(database, check));
-    suspended_names.erase(name);
-    if (has_invalid_row) suspended_names.insert(name);
+    RETURN_IF_ERROR(RunRowCheck(database, check, reversal_history.has_value(), reasons));
   }
-  for (const std::string& name : suspended_names) {
-    RETURN_IF_ERROR(RenameTable(database, name, GetSuspendedName(name), applied_steps));
+  std::erase_if(reasons, [](const auto& entry) { return entry.second == kUnindexedReason; });
+  ASSIGN_OR_RETURN(const auto unindexed_names, storage::ListTablesWithPlaceholderIndex(database));
+  for (const std::string& name : unindexed_names) reasons.try_emplace(name, kUnindexedReason);
+  for (const auto& [name, reason] : reasons) {
+    RETURN_IF_ERROR(RenameTable(database, name, GetSuspendedName(name, reason), applied_steps));
   }
   steps = std::move(applied_steps);
   return {};

@@ -140,7 +140,11 @@ def test_a_table_that_a_lost_truncate_has_emptied_in_part_is_not_served(start_cl
     cluster.query("TRUNCATE orders")
     assert cluster.query("TABLE orders") == []
     assert_not_served(cluster, "items")
-    cluster.query("COMMENT ON TABLE items IS 'partly truncated'")
+    for change in ("ALTER TABLE items ADD note text", "COMMENT ON TABLE items IS 'parts'"):
+        cluster.query(change)
+        assert_not_served(cluster, "items")
+    cluster.query("COMMENT ON TABLE items IS 'accept_data_loss'")
+    cluster.query("COMMENT ON TABLE items IS 'parts'")
     assert cluster.query("SELECT id FROM items WHERE id > 40") == [(100,)]
 
 
@@ -161,3 +165,31 @@ def test_a_restored_constraint_is_not_valid_until_it_is_validated(start_cluster)
         cluster.query(correction)
         cluster.query(f"ALTER TABLE items VALIDATE CONSTRAINT {name}")
     assert cluster.query(list_invalid) == []
+
+
+@pytest.mark.parametrize("index, lost_change, amount, repeated_change", [
+    ("INDEX amounts ON items ((amount + 1))", "ALTER TABLE items ALTER amount TYPE bigint",
+     5000000000, "ALTER TABLE items ALTER amount TYPE bigint"),
+    ("UNIQUE INDEX amounts ON items (amount)", "DROP INDEX amounts", 1, None)],
+    ids=["expression", "unique"])
+def test_a_restored_index_that_fails_on_the_rows_does_not_stop_the_shard(
+        start_cluster, index, lost_change, amount, repeated_change):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, amount int);"
+                  f"CREATE {index}; CREATE TABLE other (id int)")
+    cluster.query("INSERT INTO items VALUES (1, 1); INSERT INTO other VALUES (1)")
+    lose_metadata(cluster, lost_change, f"INSERT INTO items VALUES (2, {amount})")
+    # A rebuild creates the index again. With an expression, it is refused: it first reads the rows.
+    rebuilds = [] if repeated_change else ["ALTER TABLE items DROP CONSTRAINT items_pkey"]
+    for change in ("TABLE other", "ALTER TABLE items ADD note text", *rebuilds):
+        cluster.query(change)
+        assert cluster.query("UPDATE other SET id = 1 RETURNING id") == [(1,)]
+        assert_not_served(cluster, "items")
+    cluster.query("DROP INDEX amounts")
+    if repeated_change:
+        assert_not_served(cluster, "items")
+        cluster.query(repeated_change)
+    assert cluster.query("SELECT amount FROM items ORDER BY id") == [(1,), (amount,)]
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []

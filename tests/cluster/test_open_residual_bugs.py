@@ -2,40 +2,9 @@
 
 import psycopg
 
-from metadata_loss import create_table, lose_metadata, wait_for_workers
-from open_bugs import OpenBugError, expect_fixed, mark_open_bug
+from metadata_loss import lose_metadata, wait_for_workers
+from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
-
-
-# Not strict: if every shard has applied the TRUNCATE before the loss, no truncated row remains.
-@mark_open_bug("lost-widening-serves-invalid-values")
-def test_an_unrelated_alter_does_not_accept_a_partly_truncated_table(start_cluster):
-    cluster = start_cluster(workers=2, default_shard_count=4)
-    create_table(cluster, "items", ", value int")
-    cluster.query("INSERT INTO items SELECT generate_series(1, 40)")
-    lose_metadata(cluster, "TRUNCATE items", "INSERT INTO items VALUES (100)")
-    cluster.query("ALTER TABLE items ADD note text")
-    try:
-        old_row_count = len(cluster.query("SELECT id, note FROM items WHERE id <= 40"))
-    except psycopg.DatabaseError as error:
-        assert "no such table" in str(error)
-    else:
-        expect_fixed(old_row_count in (0, 40), f"{old_row_count} of 40 truncated rows are served")
-
-
-@mark_open_bug("shards-ahead-of-catalog", is_strict=True)
-def test_a_restored_index_that_fails_on_the_rows_does_not_stop_the_shard(start_cluster):
-    cluster = start_cluster(workers=2)
-    cluster.query("CREATE TABLE items (id int PRIMARY KEY, amount int);"
-                  "CREATE INDEX ON items ((amount + 1)); CREATE TABLE other (id int)")
-    cluster.query("INSERT INTO items VALUES (1, 1); INSERT INTO other VALUES (1)")
-    lose_metadata(cluster, "ALTER TABLE items ALTER amount TYPE bigint",
-                  "INSERT INTO items VALUES (2, 5000000000)")
-    try:
-        assert cluster.query("TABLE other") == [(1,)]
-    except psycopg.errors.ObjectNotInPrerequisiteState as error:
-        assert "out of range" in str(error)
-        raise OpenBugError(f"another table of the shard is refused: {error}") from error
 
 
 @mark_open_bug("metadata-loss-forgets-inserts", is_strict=True)

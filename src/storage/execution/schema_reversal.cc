@@ -19,6 +19,8 @@ using rpc::AddSchemaStep;
 using rpc::SchemaStep;
 using Rows = std::vector<std::vector<std::string>>;
 
+constexpr std::string_view kPlaceholderIndexSuffix = "(NULL /* placeholder */) WHERE 0";
+
 struct TableDefinition {
   std::string sql;
   std::map<std::string, std::string> column_types;  // With their collations and comments.
@@ -162,6 +164,16 @@ Result<bool> AddTableReversal(Database& database, const std::string& name,
   return !violates_key;
 }
 
+Result<std::set<std::string>> QueryNames(Database& database, const std::string& sql) {
+  Rows rows;
+  const SqliteConnection::Use use(database.connection());
+  RETURN_IF_ERROR(database.connection().RunInternally(
+      [&](sqlite3* handle) { return AppendRows(handle, sql, rows); }));
+  std::set<std::string> names;
+  for (const auto& row : rows) names.insert(row[0]);
+  return names;
+}
+
 }  // namespace
 
 Result<bool> HasTable(Database& database, const std::string& name) {
@@ -176,15 +188,26 @@ Result<bool> HasTable(Database& database, const std::string& name) {
 }
 
 Result<std::set<std::string>> ListTablesWithPrefix(Database& database, std::string_view prefix) {
-  Rows rows;
-  const std::string sql = fmt::format(
-      "SELECT name FROM sqlite_schema WHERE type = 'table' AND name GLOB '{}*'", prefix);
-  const SqliteConnection::Use use(database.connection());
-  RETURN_IF_ERROR(database.connection().RunInternally(
-      [&](sqlite3* handle) { return AppendRows(handle, sql, rows); }));
-  std::set<std::string> names;
-  for (const auto& row : rows) names.insert(row[0].substr(prefix.size()));
-  return names;
+  return QueryNames(database, fmt::format("SELECT substr(name, {}) FROM sqlite_schema "
+                                          "WHERE type = 'table' AND name GLOB '{}*'",
+                                          prefix.size() + 1, prefix));
+}
+
+SchemaStep MakePlaceholderIndexStep(const SchemaStep& creation) {
+  SchemaStep step;
+  step.set_kind(SchemaStep::CREATE_INDEX);
+  step.set_name(creation.name());
+  step.set_sql(fmt::format("CREATE INDEX {} ON {} {}", creation.name(),
+                           rpc::GetOwningTableName(creation), kPlaceholderIndexSuffix));
+  return step;
+}
+
+Result<std::set<std::string>> ListTablesWithPlaceholderIndex(Database& database) {
+  return QueryNames(
+      database,
+      fmt::format(
+          "SELECT tbl_name FROM sqlite_schema WHERE type = 'index' AND substr(sql, -{}) = '{}'",
+          kPlaceholderIndexSuffix.size(), kPlaceholderIndexSuffix));
 }
 
 Result<bool> IsTableLost(Database& database, const std::string& name) {

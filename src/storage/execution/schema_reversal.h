@@ -25,6 +25,10 @@ Result<bool> HasTable(Database& database, const std::string& name);
 // Returns what follows `prefix` in the names of the tables that begin with it.
 Result<std::set<std::string>> ListTablesWithPrefix(Database& database, std::string_view prefix);
 
+// Returns a step that creates an index without entries in place of that of `creation`.
+rpc::SchemaStep MakePlaceholderIndexStep(const rpc::SchemaStep& creation);
+Result<std::set<std::string>> ListTablesWithPlaceholderIndex(Database& database);
+
 // Whether PlanSchemaReversal has replaced the table `name`, and no step has dropped it since.
 Result<bool> IsTableLost(Database& database, const std::string& name);
 
