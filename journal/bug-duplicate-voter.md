@@ -27,9 +27,12 @@ Storing the incarnations was rejected: a disk may be old, and a hung one would h
 - A member that was recovering again, or had read a list, accepted a process that had not asked it. Only a recovery request now replaces the accepted process.
 - A replaced process confirmed a disk with an old [stop notice](bug-second-voter-restart-stops-cluster.md). A disk that is ahead of the notice now voids it.
 
-**What remains.** The last rule needs the disk to show that the voter has run since. If it was rolled back to that stop, or the run wrote nothing, the voter and the replaced process form a majority.
-Both then have exactly the state of a clean restart while the third voter is down, so the only fix is to give up that restart, and H40 would return. `StopNoticeOfEarlierProcessConfirmsNoRolledBackDisk` expects the failure.
-A durable mark before each start's first answer would close the case without a rollback; it was not tried, because a hung disk would then block the peers' recovery.
+**A run that wrote nothing** left the disk at that notice too. `metadata.log` now counts its starts, and a notice confirms only the next one (`StopNoticeConfirmsNothingAfterProcessThatStoredNoEntry`).
+We had rejected such a mark, guessing that a hung disk would then block the peers' recovery. But each start already rewrites and syncs the file before its first message, so it costs nothing.
+
+**What remains.** If the disk was rolled back to exactly that stop, the voter and the replaced process form a majority. Take a second history, in which the voter restarts cleanly for the first time while the third is down.
+Both nodes have the same disk, memory and messages in both, so a rule that serves in the second splits in the first. Refusing both means to remove stop notices. H40 would then return for a plain restart,
+while this case needs two processes of one name, a partition and a restored disk. `StopNoticeOfEarlierProcessConfirmsNoRolledBackDisk` expects the failure.
 
 **Cost.** One more round trip in a voter's recovery, and two if all restart together.
 

@@ -31,6 +31,7 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
   durable_index_ = written_index_ = last_index();
   loaded_term_ = term_;
   loaded_index_ = last_index();
+  start_count_ = state.start_count;
   was_log_empty_ = last_index() == 0;
   FinishRecoveryIfComplete();
 }
@@ -123,7 +124,7 @@ bool Raft::HasUnwrittenChanges() const {
 
 std::optional<PersistentState> Raft::TakeWrite() {
   if (is_writing() || !HasUnwrittenChanges()) return std::nullopt;
-  PersistentState write{.term = term_, .voted_for = voted_for_};
+  PersistentState write{.term = term_, .voted_for = voted_for_, .start_count = start_count_};
   if (is_image_unwritten_) {
     write.image = image_;
     written_index_ = image_.position.index;

@@ -248,6 +248,7 @@ class Raft {
   // What the disk held at the start.
   Term loaded_term_ = 0;
   Index loaded_index_ = 0;
+  uint64_t start_count_ = 0;
   // A counter in the high half, and random bits in the low half. See Message.incarnation.
   uint64_t incarnation_ = recovery_nonce_ >> 32;
   std::map<PeerId, uint64_t> peer_incarnations_;

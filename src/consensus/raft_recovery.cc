@@ -162,6 +162,7 @@ void Raft::Stop() {
     Message message = MakeMessage(last_voter_id_);
     StopNotice& notice = *message.mutable_stop_notice();
     notice.set_term(term_);
+    notice.set_start_count(start_count_);
     notice.set_last_term(log_.last().term);
     notice.set_last_index(log_.last().index);
     SendWhenDurable(std::move(message));
@@ -171,7 +172,10 @@ void Raft::Stop() {
 
 bool Raft::HasStateOf(const StopNotice& notice) const {
   // Another process has run since, and may have accepted a replacement of the notice's holder.
-  if (loaded_term_ > notice.term() || loaded_index_ > notice.last_index()) return false;
+  if (loaded_term_ > notice.term() || loaded_index_ > notice.last_index() ||
+      start_count_ != notice.start_count() + 1) {
+    return false;
+  }
   return term_ >= notice.term() && notice.last_index() <= last_index() &&
          (notice.last_index() < log_.base().index ||
           log_.GetTerm(notice.last_index()) == notice.last_term());

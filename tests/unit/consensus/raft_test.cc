@@ -351,7 +351,7 @@ TEST(RaftTest, StopNoticeServesOneProcess) {
 
 // "2" leaves a stop notice with a process of "3", runs again while another replaces that, and then
 // restarts beside the first. Returns whether those two elect a leader.
-bool ElectsWithReplacedNoticeHolder(bool has_old_disk) {
+bool ElectsWithReplacedNoticeHolder(bool has_old_disk, bool keeps_start_count = false) {
   SimulatedGroup group(3, 1);
   group.RunFor(500ms);
   group.Isolate({"1"});
@@ -368,7 +368,10 @@ bool ElectsWithReplacedNoticeHolder(bool has_old_disk) {
   group.RunFor(100ms);
 
   group.Crash("2");
-  if (has_old_disk) group.GetMember("2").disk = stopped_disk;
+  PersistentState& disk = group.GetMember("2").disk;
+  const uint64_t start_count = disk.start_count;
+  if (has_old_disk) disk = stopped_disk;
+  if (keeps_start_count) disk.start_count = start_count;
   group.GetMember("3") = std::move(old_process);
   group.Isolate({"1"});
   group.Start("2");
@@ -378,6 +381,10 @@ bool ElectsWithReplacedNoticeHolder(bool has_old_disk) {
 
 TEST(RaftTest, StopNoticeOfEarlierProcessConfirmsNothing) {
   EXPECT_FALSE(ElectsWithReplacedNoticeHolder(/*has_old_disk=*/false));
+}
+
+TEST(RaftTest, StopNoticeConfirmsNothingAfterProcessThatStoredNoEntry) {
+  EXPECT_FALSE(ElectsWithReplacedNoticeHolder(/*has_old_disk=*/true, /*keeps_start_count=*/true));
 }
 
 // Expected to fail: journal/bug-duplicate-voter.md.
