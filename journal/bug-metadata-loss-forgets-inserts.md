@@ -1,4 +1,4 @@
-# D44: a table counted as never written, and serial values repeated (open)
+# D44: a table counted as never written, and serial values repeated
 
 Found by a model that followed the other testers' leads independently. The cause and the generation are described in [D45](bug-lost-voter-keeps-other-history.md).
 
@@ -14,8 +14,8 @@ Two rules make that skip enough. Before a coordinator uses a value that is 2^22 
 The second again requires the insert to succeed without `setval`, as the finder's script does. The third now starts its workers before it draws, and its `CACHE 10000000` has moved to the fourth, because that reservation needs a worker.
 
 **A regression.** A model that tried to break the fix lost a `setval` that no draw had followed, and an id that the client had inserted itself was repeated.
-Every `setval` and `RESTART` now changes the `sync_id`, at the cost of one sync on each worker (`test_a_sequence_is_refused_after_a_lost_setval_without_a_draw`). It does not wait for that sync.
+Every `setval` and `RESTART` now changes the `sync_id`, at the cost of one sync on each worker (`test_a_sequence_is_refused_after_a_lost_setval_without_a_draw`).
+At first it did not wait for that sync, so a `setval` that no worker had stored was still undone. It now waits for one worker, and ends with `08007` without any (`test_an_assignment_is_not_acknowledged_before_a_worker_has_stored_it`).
 
-**What remains.** The same model found that a `CYCLE` sequence is neither advanced nor refused, even after a proven loss, so it repeats the lost values. `DependsOnSkip` excludes it.
-
-**Expected to fail.** `test_a_cyclic_sequence_repeats_no_value_after_a_declared_loss` in `tests/cluster/test_open_residual_bugs.py`.
+**`CYCLE`.** The same model found that such a sequence was neither advanced nor refused, because it may repeat values anyway. But it did so long before its end. It now follows the same rules (`test_a_cyclic_sequence_repeats_no_value_after_a_declared_loss`).
+A coordinator's last synchronized value counts only within its cycle. The cost: a short cycling sequence needs `setval` after every generation.

@@ -218,9 +218,17 @@ Task<Status> Client::CommitSchemaChange(SchemaChange change) {
   if (change.has_catalog() && change.expected_catalog_version() == snapshot_->catalog->version()) {
     CO_RETURN_IF_ERROR(PlaceNewGroups(*snapshot_, service_.config_, change));
   }
+  // A new sequence cannot outlive the loss of its first value.
+  const bool sets_existing_sequence =
+      std::ranges::any_of(change.sequence_resets(), [this](const SequenceReset& reset) {
+        return snapshot_->sequences.Find(reset.sequence_id()) != nullptr;
+      });
   Command command;
   *command.mutable_schema_change() = std::move(change);
   CO_ASSIGN_OR_RETURN(CommandResult result, co_await Propose(std::move(command)));
+  if (sets_existing_sequence) {
+    CO_RETURN_IF_ERROR(co_await WaitUntilAssignmentStored(result.index()));
+  }
   co_return co_await WaitUntilAppliedEverywhere(result.index());
 }
 
@@ -367,9 +375,10 @@ Task<Result<SequenceBlock>> Client::ReserveSequenceValues(catalog::ObjectId sequ
   }
   CO_RETURN_IF_ERROR(result.status());
   const SequenceBlock block{result->value(), result->increment(), result->value_count(),
-                            result->reset_count()};
+                            result->reset_count(), result->cycle_count()};
   if (NeedsHistorySync(sequence_id, block)) {
-    CO_RETURN_IF_ERROR(co_await SyncHistory(result->index(), deadline_us));
+    CO_RETURN_IF_ERROR(
+        co_await SyncHistory(result->index(), /*has_new_sync_id=*/false, deadline_us));
     synced_blocks_[sequence_id] = block;
   }
   co_return block;
@@ -377,14 +386,19 @@ Task<Result<SequenceBlock>> Client::ReserveSequenceValues(catalog::ObjectId sequ
 
 bool Client::NeedsHistorySync(catalog::ObjectId sequence_id, const SequenceBlock& block) const {
   const catalog::Sequence* sequence = snapshot_->catalog->FindSequence(sequence_id);
-  if (sequence == nullptr || sequence->is_cyclic()) return false;
+  if (sequence == nullptr) return false;
+  // A generation refuses so short a sequence, and each of its cycles would need a sync.
+  const __int128_t length =
+      (__int128_t{sequence->maximum()} - sequence->minimum()) / block.increment;
+  if (sequence->is_cyclic() && std::max(length, -length) < kSkippedSequenceValueCount) return false;
   const auto get_last_value = [](const SequenceBlock& values) {
     return values.first_value + __int128_t{values.increment} * (values.value_count - 1);
   };
   const auto synced = synced_blocks_.find(sequence_id);
   __int128_t safe_value = block.increment > 0 ? std::min<int64_t>(sequence->minimum(), 0)
                                               : std::max<int64_t>(sequence->maximum(), 0);
-  if (synced != synced_blocks_.end() && synced->second.reset_count == block.reset_count) {
+  if (synced != synced_blocks_.end() && synced->second.reset_count == block.reset_count &&
+      synced->second.cycle_count == block.cycle_count) {
     safe_value = get_last_value(synced->second);
   }
   const __int128_t distance = get_last_value(block) - safe_value;
@@ -392,9 +406,10 @@ bool Client::NeedsHistorySync(catalog::ObjectId sequence_id, const SequenceBlock
 }
 
 // A change of the primary loses the worker's answer, so the request is repeated.
-Task<Status> Client::SyncHistory(LogIndex index, int64_t deadline_us) {
-  LogIndex sync_index = std::numeric_limits<LogIndex>::max();
-  for (int64_t retry_time_us = 0; snapshot_->stored_history_index < sync_index;) {
+Task<Status> Client::SyncHistory(LogIndex index, bool has_new_sync_id, int64_t deadline_us) {
+  LogIndex sync_index = has_new_sync_id ? index : std::numeric_limits<LogIndex>::max();
+  int64_t retry_time_us = has_new_sync_id ? loop_.GetMonotonicTimeUs() + kWorkerRetryIntervalUs : 0;
+  while (snapshot_->stored_history_index < sync_index) {
     const int64_t now_us = loop_.GetMonotonicTimeUs();
     if (now_us >= deadline_us) {
       co_return MakeError(sqlstate::kSerializationFailure,
@@ -418,6 +433,15 @@ Task<Status> Client::SyncHistory(LogIndex index, int64_t deadline_us) {
                       "the reservation of sequence values may have been lost with metadata");
 }
 
+Task<Status> Client::WaitUntilAssignmentStored(LogIndex index) {
+  const int64_t deadline_us = loop_.GetMonotonicTimeUs() +
+                              service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
+  const Status status = co_await SyncHistory(index, /*has_new_sync_id=*/true, deadline_us);
+  if (status.ok()) co_return status;
+  co_return MakeError(sqlstate::kOutcomeUnknown,
+                      "no worker has confirmed the new value of a sequence in time");
+}
+
 Task<Status> Client::SetSequenceValue(catalog::ObjectId sequence_id, int64_t value,
                                       bool is_called) {
   Command command;
@@ -426,6 +450,7 @@ Task<Status> Client::SetSequenceValue(catalog::ObjectId sequence_id, int64_t val
   reset.set_value(value);
   reset.set_is_called(is_called);
   CO_ASSIGN_OR_RETURN(CommandResult result, co_await Propose(std::move(command)));
+  CO_RETURN_IF_ERROR(co_await WaitUntilAssignmentStored(result.index()));
   co_return co_await WaitUntilAppliedEverywhere(result.index());
 }
 

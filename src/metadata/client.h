@@ -58,6 +58,7 @@ struct SequenceBlock {
   int64_t increment = 1;
   uint64_t value_count = 0;
   uint64_t reset_count = 0;  // See SequenceCounter.
+  uint64_t cycle_count = 0;
 };
 
 // The metadata as one SQL loop uses it. All calls are made on that loop. A task may be destroyed at
@@ -159,9 +160,11 @@ class Client {
   void PostReport();
   // Whether `block` ends beyond what a generation would skip. See kSkippedSequenceValueCount.
   bool NeedsHistorySync(catalog::ObjectId sequence_id, const SequenceBlock& block) const;
-  // Waits until a worker has stored the position of a new Command.history_sync_id, which
-  // follows the entry at `index`.
-  Task<Status> SyncHistory(LogIndex index, int64_t deadline_us);
+  // Waits until a worker has stored a position with a sync_id that the entry at `index` has set, if
+  // `has_new_sync_id`, or else a later one.
+  Task<Status> SyncHistory(LogIndex index, bool has_new_sync_id, int64_t deadline_us);
+  // For the entry at `index`, which has set a sequence's value. Fails with 08007.
+  Task<Status> WaitUntilAssignmentStored(LogIndex index);
   Task<Result<LockHandle>> RequestLocks(LockMode mode, std::vector<TableId> table_ids,
                                         int64_t deadline_us, int32_t process_id);
   Task<Result<LockHandle>> RequestLock(LockRequest request, int64_t deadline_us,

@@ -64,15 +64,13 @@ void RequireReset(const catalog::Sequence& sequence, SequenceCounter& counter) {
 }
 
 // Whether the generation has skipped values of `counter`, and no statement has set it since.
-bool DependsOnSkip(const State& state, const catalog::Sequence& sequence,
-                   const SequenceCounter& counter) {
-  return !sequence.is_cyclic() && counter.reset_count == consensus::GetGenerationStart(
-                                                             consensus::GetGeneration(state.index));
+bool DependsOnSkip(const State& state, const SequenceCounter& counter) {
+  return counter.reset_count ==
+         consensus::GetGenerationStart(consensus::GetGeneration(state.index));
 }
 
 // Sets `counter.needs_reset` instead if skipping would take over half of the remaining values.
 void SkipSequenceValues(const catalog::Sequence& sequence, SequenceCounter& counter) {
-  if (sequence.is_cyclic()) return;
   const __int128_t skipped_count = std::max<__int128_t>(
       kSkippedSequenceValueCount, __int128_t{sequence.cache_size()} * kSkippedCacheBlockCount);
   const __int128_t limit = GetLimit(sequence);
@@ -118,7 +116,7 @@ void MarkSyncLost(State& state) {
   state.loss_recovery.set_has_lost_sync(true);
   for (const catalog::Sequence& sequence : state.catalog->data().sequences()) {
     SequenceCounter& counter = state.sequences.Edit(sequence.id());
-    if (DependsOnSkip(state, sequence, counter)) RequireReset(sequence, counter);
+    if (DependsOnSkip(state, counter)) RequireReset(sequence, counter);
   }
 }
 
@@ -131,7 +129,7 @@ Status CheckSequenceAfterLoss(const State& state, const catalog::Sequence& seque
                      sequence.name(), alternative);
   };
   if (counter.needs_reset) return make_error(sqlstate::kObjectNotInPrerequisiteState, "");
-  if (!state.AwaitsWorkerPositions() || !DependsOnSkip(state, sequence, counter)) return {};
+  if (!state.AwaitsWorkerPositions() || !DependsOnSkip(state, counter)) return {};
   for (const NodeId id : state.loss_recovery.unchecked_worker_ids()) {
     if (state.FindNode(id)->is_up) continue;
     return make_error(sqlstate::kObjectNotInPrerequisiteState,

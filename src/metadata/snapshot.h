@@ -182,6 +182,7 @@ struct SequenceCounter {
   // Raised by setval and RESTART. Values reserved under an older count should be dropped.
   uint64_t reset_count = 0;
   bool needs_reset = false;  // Lost entries may have reserved values after last_value.
+  uint64_t cycle_count = 0;  // How often it has wrapped around since the last reset.
 };
 
 // A row of kintsugi.repairs.

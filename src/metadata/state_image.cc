@@ -182,6 +182,7 @@ void Encode(const SequenceCounter& counter, image::SequenceCounter& output) {
   output.set_is_called(counter.is_called);
   output.set_reset_count(counter.reset_count);
   output.set_needs_reset(counter.needs_reset);
+  output.set_cycle_count(counter.cycle_count);
 }
 
 SequenceCounter Decode(const image::SequenceCounter& input) {
@@ -189,7 +190,8 @@ SequenceCounter Decode(const image::SequenceCounter& input) {
           .last_value = input.last_value(),
           .is_called = input.is_called(),
           .reset_count = input.reset_count(),
-          .needs_reset = input.needs_reset()};
+          .needs_reset = input.needs_reset(),
+          .cycle_count = input.cycle_count()};
 }
 
 void EncodeGroup(const State& state, const Group& group, image::Group& output) {

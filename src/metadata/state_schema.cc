@@ -250,6 +250,7 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
   const __int128_t limit = increment > 0 ? sequence->maximum() : sequence->minimum();
   ASSIGN_OR_RETURN(const __int128_t first,
                    catalog::GetNextValue(*sequence, counter.last_value, counter.is_called));
+  if (counter.is_called && first != counter.last_value + increment) ++counter.cycle_count;
   __int128_t count =
       std::clamp<__int128_t>(reservation.value_count(), 1, (limit - first) / increment + 1);
   counter.last_value = static_cast<int64_t>(first + (count - 1) * increment);
@@ -258,6 +259,7 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
   result.set_value_count(static_cast<uint64_t>(count));
   result.set_increment(sequence->increment());
   result.set_reset_count(counter.reset_count);
+  result.set_cycle_count(counter.cycle_count);
   return {};
 }
 

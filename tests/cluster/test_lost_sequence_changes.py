@@ -1,5 +1,7 @@
 """A declared loss of metadata has undone reservations and assignments of sequence values."""
 
+import contextlib
+
 import psycopg
 import pytest
 
@@ -46,11 +48,11 @@ def test_a_sequence_repeats_no_value_of_a_loss_that_no_worker_has_seen(start_clu
     wait_for_workers(cluster)
     for value, lost_values in zip(cluster.query(draw)[0], zip(*rows)):
         assert value > max(lost_values)
-    assert cluster.query_value("SELECT nextval('cyclic')") == 1
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="call setval"):
-        cluster.query("SELECT nextval('short')")
-    cluster.query("SELECT setval('short', 1)")
-    assert cluster.query_value("SELECT nextval('short')") == 2
+    for name in ("short", "cyclic"):
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="call setval"):
+            cluster.query(f"SELECT nextval('{name}')")
+        cluster.query(f"SELECT setval('{name}', 1)")
+        assert cluster.query_value(f"SELECT nextval('{name}')") == 2
 
 
 @pytest.mark.parametrize("change", [f"SELECT setval('numbers', {2**22})",
@@ -62,11 +64,13 @@ def test_a_sequence_repeats_no_value_beyond_those_that_it_skips(start_cluster, c
 
     def draw_without_workers():
         with cluster.connect(options="-c statement_timeout=500") as connection:
+            with contextlib.suppress(psycopg.errors.TransactionResolutionUnknown):
+                connection.execute(change)
             with pytest.raises(psycopg.errors.QueryCanceled):
                 connection.execute(draw)
 
     lose_metadata(cluster, lambda: cluster.kill("worker-1"), lambda: cluster.pause("worker-2"),
-                  change, draw_without_workers, lambda: cluster.resume("worker-2"), draw,
+                  draw_without_workers, lambda: cluster.resume("worker-2"), draw,
                   stopped_names=["worker-2"])
     for name, message in (("worker-1", "remove worker-"), ("worker-2", "lost; call setval")):
         cluster.start_node(name)
@@ -82,3 +86,28 @@ def test_a_sequence_is_refused_after_a_lost_setval_without_a_draw(start_cluster)
                   "CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="call setval"):
         cluster.query("INSERT INTO events DEFAULT VALUES")
+
+
+@pytest.mark.parametrize("assignment", ["SELECT setval('numbers', 9000000)",
+                                        "ALTER SEQUENCE numbers RESTART 9000000"])
+def test_an_assignment_is_not_acknowledged_before_a_worker_has_stored_it(start_cluster, assignment):
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.query("CREATE SEQUENCE numbers")
+    cluster.pause("worker-1")
+    with cluster.connect(options="-c statement_timeout=2000") as connection:
+        with pytest.raises(psycopg.errors.TransactionResolutionUnknown):
+            connection.execute(assignment)
+    cluster.resume("worker-1")
+    cluster.query(assignment)
+
+
+def test_a_cyclic_sequence_repeats_no_value_after_a_declared_loss(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE SEQUENCE tickets AS int CYCLE")
+    draw = "SELECT nextval('tickets')"
+    lost_values = []
+    lose_metadata(cluster, lambda: lost_values.append(cluster.query_value(draw)),
+                  "CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
+    wait_for_workers(cluster)
+    assert cluster.query_value("SELECT to_regclass('lost')") is None
+    assert cluster.query_value(draw) > max(lost_values)

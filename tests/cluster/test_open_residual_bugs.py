@@ -1,29 +1,9 @@
-"""Open cases of partly fixed bugs: lost metadata, sequence calls and pending deferred checks."""
+"""Open cases of partly fixed bugs: sequence calls and pending deferred checks."""
 
 import psycopg
 
-from metadata_loss import lose_metadata, wait_for_workers
 from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
-
-
-@mark_open_bug("metadata-loss-forgets-inserts", is_strict=True)
-def test_a_cyclic_sequence_repeats_no_value_after_a_declared_loss(start_cluster):
-    cluster = start_cluster(workers=2)
-    cluster.query("CREATE SEQUENCE tickets AS int CYCLE")
-    draw = "SELECT nextval('tickets')"
-    lost_values = []
-    # The write to a new table makes the workers store a position that proves the loss.
-    lose_metadata(cluster, lambda: lost_values.append(cluster.query_value(draw)),
-                  "CREATE TABLE lost (id int); INSERT INTO lost VALUES (1)")
-    wait_for_workers(cluster)
-    assert cluster.query_value("SELECT to_regclass('lost')") is None
-    try:
-        value = cluster.query_value(draw)
-    except psycopg.errors.ObjectNotInPrerequisiteState as error:
-        assert "setval" in str(error)
-    else:
-        expect_fixed(value not in lost_values, f"nextval returned {value} twice")
 
 
 @mark_open_bug("nextval-beside-set-returning-call", is_strict=True)
