@@ -1,4 +1,4 @@
-# D43: a lost move emptied shards (open)
+# D43: a lost move emptied shards
 
 Found by a model that followed the other testers' leads independently. The cause and the generation are described in [D45](bug-lost-voter-keeps-other-history.md).
 
@@ -10,7 +10,7 @@ Found by a model that followed the other testers' leads independently. The cause
 
 **Cost.** After a proven loss, one absent worker holds every shard until it is started, even empty, or removed. 
 
-**Workers that no surviving metadata names.** A shard still continued from an older copy if its newer ones were on absent workers that had joined in the lost entries. The history position now counts the workers that have ever joined, and a worker stores it before it copies a shard to one. The difference to the kept count is the number of workers to wait for. `remove_worker` of an unknown name resolves one. Storing names would have needed another file on each worker.
+**Workers that no surviving metadata names.** A shard still continued from an older copy if its newer ones were on absent workers that had joined in the lost entries. The history position now counts the workers that have ever joined, and a worker stores it before it copies a shard to one. The difference to the kept count is the number of workers to wait for.
 
 **Distrusted shards** (found by a model that tested the runbook independently). If both listed workers had new disks, the shard counted as decided by the operator. It did not adopt its newest copies, and absent holders deleted them when they returned. It now waits like any other. It adopts only a log with an epoch from the lost entries, since an empty disk makes a stale copy look newer too.
 
@@ -20,5 +20,7 @@ Found by a model that followed the other testers' leads independently. The cause
 
 For the last three: `test_a_shard_waits_for_an_absent_worker_that_joined_in_the_lost_entries`, `test_a_shard_whose_listed_workers_have_new_disks_continues_from_its_newest_copy` and `test_a_loss_is_not_accepted_for_an_active_placement_that_has_moved_away`.
 
-**What remains.** A model that tried to break the fix called `remove_worker` with a mistyped name, which ends the wait as well. Storing the names would fix that.
-`test_a_mistyped_name_removes_no_worker_that_joined_in_lost_entries` in `test_open_recovery_issues.py` is expected to fail.
+**A mistyped name.** At first `remove_worker` of any unknown name resolved one such worker. A model that tried to break the fix mistyped one, and the older copy served. Each worker now stores a hash of every joined worker's name,
+as the end of an empty log, ahead of the count in the same statement log. A file with the names could have lagged behind that count. Each name resolves only its own join, and only once
+(`test_a_mistyped_or_repeated_name_removes_no_worker_that_joined_in_lost_entries`). A coordinator's heartbeat still has only the count, so the empty name stands for a join that no worker has stored.
+It costs 8 bytes for each worker in each registration and its answer.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "consensus/generation.h"
+#include "storage/base/checksum.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -31,6 +32,27 @@ uint64_t CountJoinedWorkers(const State& state) {
   return count;
 }
 
+uint64_t HashWorkerName(std::string_view name) {
+  return name.empty() ? 0 : storage::ComputeChecksum(name, 0) | 1;
+}
+
+bool MergeLostJoins(const LostPositionReport& report, LossRecovery& recovery) {
+  const auto kept_count = static_cast<int>(recovery.last_kept_position().join_count());
+  bool is_changed = false;
+  for (int i = kept_count; i < static_cast<int>(report.position().join_count()); ++i) {
+    if (i - kept_count == recovery.lost_joins_size()) {
+      recovery.add_lost_joins();
+      is_changed = true;
+    }
+    LostJoin& join = *recovery.mutable_lost_joins(i - kept_count);
+    const uint64_t hash = i < report.worker_name_hashes_size() ? report.worker_name_hashes(i) : 0;
+    if (join.name_hash() != 0 || hash == 0) continue;
+    join.set_name_hash(hash);
+    is_changed = true;
+  }
+  return is_changed;
+}
+
 bool IsPositionLost(const State& state, const rpc::HistoryPosition& position) {
   const HistorySegments& segments = *state.ended_segments;
   if (position.index() == 0 ||
@@ -53,9 +75,10 @@ bool IsReportNew(const State& state, const LostPositionReport& report) {
   }
   if (!recovery.is_confirming_shards() && !state.AwaitsWorkerPositions()) return false;
   const rpc::HistoryPosition& kept = recovery.last_kept_position();
+  LossRecovery merged = recovery;
   return !recovery.has_lost_entries() ||
          (!recovery.has_lost_sync() && report.position().sync_id() != kept.sync_id()) ||
-         report.position().join_count() > kept.join_count() + recovery.lost_join_count();
+         MergeLostJoins(report, merged);
 }
 
 }  // namespace kintsugi::metadata

@@ -12,6 +12,12 @@ void ExtendHistory(uint64_t segment_id, State& state);
 // Includes the removed ones. See rpc::HistoryPosition::join_count.
 uint64_t CountJoinedWorkers(const State& state);
 
+// Zero for the empty name, which no worker has, and which stands for an unknown one.
+uint64_t HashWorkerName(std::string_view name);
+
+// Adds what `report` knows to recovery.lost_joins. Returns whether that changed them.
+bool MergeLostJoins(const LostPositionReport& report, LossRecovery& recovery);
+
 // Conclusive only if `state` has every entry that was committed before `position` was reported.
 bool IsPositionLost(const State& state, const rpc::HistoryPosition& position);
 

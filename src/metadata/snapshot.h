@@ -247,8 +247,7 @@ struct Snapshot {
   bool IsOutdated() const { return !loss_recovery.later_node_name().empty(); }
   // The workers that joined in lost entries, and are neither back nor removed.
   uint64_t CountUnknownWorkers() const {
-    const uint64_t count = loss_recovery.lost_join_count();
-    return count - std::min(count, loss_recovery.resolved_join_count());
+    return std::ranges::count(loss_recovery.lost_joins(), false, &LostJoin::is_resolved);
   }
   // Whether a worker may yet show what this generation has lost.
   bool AwaitsWorkerPositions() const {

@@ -178,9 +178,11 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
       state_.stored_history_index =
           std::max(state_.stored_history_index, command.stored_history_index());
       return {};
-    case Command::kRemovesUnknownWorker:
-      ResolveLostJoin();
-      return {};
+    case Command::kRemovedWorkerName:
+      if (ResolveLostJoin(command.removed_worker_name())) return {};
+      return MakeError(sqlstate::kUndefinedObject,
+                       "worker \"{}\" does not exist, nor is it awaited after lost metadata",
+                       command.removed_worker_name());
     case Command::kLostPosition:
       return ApplyLostPosition(command.lost_position());
     case Command::kShardConfirmations:

@@ -132,7 +132,9 @@ class StateMachine {
   // state_recovery.cc
   Status ApplyLostPosition(const LostPositionReport& report);
   void MarkWorkerChecked(NodeId id);
-  void ResolveLostJoin();
+  void RecordLostJoins(const LostPositionReport& report);
+  // Returns whether the state has awaited a worker of that name.
+  bool ResolveLostJoin(std::string_view name);
   Status ConfirmShards(const ShardConfirmations& confirmations);
   void ConfirmShard(const ShardConfirmation& confirmation);
 

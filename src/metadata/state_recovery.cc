@@ -18,9 +18,7 @@ Status StateMachine::ApplyLostPosition(const LostPositionReport& report) {
     if (!recovery.has_lost_sync() && report.position().sync_id() != kept.sync_id()) {
       MarkSyncLost(state_);
     }
-    if (report.position().join_count() > kept.join_count() + recovery.lost_join_count()) {
-      recovery.set_lost_join_count(report.position().join_count() - kept.join_count());
-    }
+    RecordLostJoins(report);
     return {};
   }
   recovery.set_later_node_name(report.node_name());
@@ -37,9 +35,21 @@ void StateMachine::MarkWorkerChecked(NodeId id) {
   ids.erase(std::remove(ids.begin(), ids.end(), id), ids.end());
 }
 
-void StateMachine::ResolveLostJoin() {
-  if (state_.CountUnknownWorkers() == 0) return;
-  state_.loss_recovery.set_resolved_join_count(state_.loss_recovery.resolved_join_count() + 1);
+void StateMachine::RecordLostJoins(const LostPositionReport& report) {
+  if (!MergeLostJoins(report, state_.loss_recovery)) return;
+  state_.nodes.Visit([&](const Node& node) {
+    if (node.role == NodeRole::kWorker && !node.IsForgotten()) ResolveLostJoin(node.name);
+  });
+}
+
+bool StateMachine::ResolveLostJoin(std::string_view name) {
+  bool was_awaited = false;
+  for (LostJoin& join : *state_.loss_recovery.mutable_lost_joins()) {
+    if (join.is_resolved() || join.name_hash() != HashWorkerName(name)) continue;
+    join.set_is_resolved(true);
+    was_awaited = true;
+  }
+  return was_awaited;
 }
 
 Status StateMachine::ConfirmShards(const ShardConfirmations& confirmations) {

@@ -137,9 +137,9 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
   node.disk_id = registration.disk_id();
   node.process_id = registration.process_id();
   node.durable_position = registration.durable_position();
+  ResolveLostJoin(registration.node_name());
   if (is_new) {
     state_.history_position.set_join_count(CountJoinedWorkers(state_));
-    if (IsPositionLost(state_, registration.history_position())) ResolveLostJoin();
     return {};
   }
 

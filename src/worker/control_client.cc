@@ -67,6 +67,9 @@ void ControlClient::Connect() {
     history_position_.set_sync_id(events.last_epoch);
   }
   *registration.mutable_history_position() = history_position_;
+  for (uint32_t index = 0; index < history_position_.join_count(); ++index) {
+    registration.add_worker_name_hashes(GetWorkerNameHash(index));
+  }
   message.set_durable_position(registration.durable_position());
   channel_->Send(message);
 }
@@ -165,6 +168,7 @@ void ControlClient::HandleMessage(std::string_view message, std::string_view pay
 // in an idle cluster, whose disks should stay idle.
 void ControlClient::RecordHistoryPosition(const rpc::PrimaryMessage& update) {
   if (host_.cluster().own_incarnation == 0) return;
+  RecordWorkerNames(update);
   if (update.history_position().index() > history_position_.index()) {
     history_position_ = update.history_position();
   }
@@ -186,6 +190,21 @@ void ControlClient::RecordHistoryPosition(const rpc::PrimaryMessage& update) {
       log.Reset(kHistoryEventsShardId, history_position_.join_count(), history_position_.sync_id());
   if (has_new_sync)
     pending_history_syncs_.emplace_back(history_sequence_, history_position_.index());
+}
+
+void ControlClient::RecordWorkerNames(const rpc::PrimaryMessage& update) {
+  uint32_t index = update.history_position().join_count() - update.worker_name_hashes_size();
+  for (const uint64_t hash : update.worker_name_hashes()) {
+    if (GetWorkerNameHash(index) != hash) {
+      host_.log().Reset(kFirstWorkerNameShardId + index, /*lsn=*/1, hash);
+    }
+    ++index;
+  }
+}
+
+uint64_t ControlClient::GetWorkerNameHash(uint32_t join_index) const {
+  const auto range = host_.log().GetRange(kFirstWorkerNameShardId + join_index);
+  return range.value_or(storage::LogRange()).last_epoch;
 }
 
 void ControlClient::HandleSync(storage::SyncSequence sequence) {

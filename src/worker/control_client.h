@@ -16,6 +16,8 @@ namespace kintsugi::worker {
 // index and segment_id, and its join_count and sync_id.
 inline constexpr ShardId kHistoryShardId = 0;
 inline constexpr ShardId kHistoryEventsShardId = UINT32_MAX;
+// The last epochs of this log and the following ones are Registration.worker_name_hashes.
+inline constexpr ShardId kFirstWorkerNameShardId = UINT32_MAX - (1 << 24);
 
 // A worker's connection to the primary. It finds the primary, registers, passes on updates, and
 // repeats the worker's proposals until they are obsolete.
@@ -55,6 +57,8 @@ class ControlClient {
   void HandleMessage(std::string_view message, std::string_view payload);
   const CoordinatorAddress& GetCoordinator() const;
   void RecordHistoryPosition(const rpc::PrimaryMessage& update);
+  void RecordWorkerNames(const rpc::PrimaryMessage& update);
+  uint64_t GetWorkerNameHash(uint32_t join_index) const;
   void HandleNotPrimary(const rpc::PrimaryMessage& reply);
   void UpdateCoordinators(const rpc::PrimaryMessage& update);
   void HandleClose(const Status& reason);

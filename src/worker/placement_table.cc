@@ -93,7 +93,7 @@ void PlacementTable::UnlistAllExcept(const std::set<ShardId>& shard_ids) {
   stored_shard_ids.insert(stored_shard_ids.end(), unclaimed_file_shard_ids_.begin(),
                           unclaimed_file_shard_ids_.end());
   for (const ShardId shard_id : stored_shard_ids) {
-    if (shard_id != kHistoryShardId && shard_id != kHistoryEventsShardId) GetSlot(shard_id);
+    if (shard_id != kHistoryShardId && shard_id < kFirstWorkerNameShardId) GetSlot(shard_id);
   }
   for (const auto& [shard_id, slot] : slots_) {
     if (shard_ids.contains(shard_id) || slot->is_removed) continue;

@@ -4,7 +4,6 @@ import contextlib
 from pathlib import Path
 
 import psycopg
-import pytest
 
 from harness import wait_until
 
@@ -50,37 +49,6 @@ def try_query(cluster, sql):
         return cluster.query(sql)
 
 
-def list_active_names(cluster):
-    return [name for name, in cluster.query(
-        "SELECT node_name FROM kintsugi.placements WHERE state = 'active' ORDER BY 1")]
-
-
-def start_plain_shard(start_cluster, workers):
-    """Returns the cluster, and the statements that move both placements of its only shard."""
-    cluster = start_cluster(workers=workers, racks=workers)
-    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
-    cluster.wait_for_redundancy()
-    return cluster, [f"SELECT kintsugi.drain_worker('{name}')"
-                     for name in list_active_names(cluster)]
-
-
-def assert_unavailable(cluster, timeout_ms=4000):
-    """Waits for longer than the primary does for absent workers."""
-    with cluster.connect(options=f"-c statement_timeout={timeout_ms}") as connection:
-        with pytest.raises(psycopg.OperationalError):
-            connection.execute("SELECT id FROM items")
-
-
 def wait_for_workers(cluster):
     wait_until(lambda: cluster.query_value(
         "SELECT bool_and(is_up) FROM kintsugi.nodes WHERE role = 'worker'"))
-
-
-def lose_repair(cluster, target_name, *earlier_steps):
-    """Leaves row 2 only on `target_name`, which is down, and which the metadata does not list."""
-    first, second = list_active_names(cluster)
-    lose_metadata(cluster, *earlier_steps, lambda: cluster.kill(first),
-                  lambda: cluster.wait_for_redundancy(first), "SELECT kintsugi.pause_repairs()",
-                  lambda: cluster.kill(second), "INSERT INTO items VALUES (2)",
-                  stopped_names=[target_name])
-    cluster.start_node(first, second)

@@ -7,8 +7,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from metadata_loss import (assert_unavailable, create_table, list_active_names, lose_metadata,
-                           lose_repair, roll_back_logs, start_plain_shard, try_query)
+from metadata_loss import create_table, lose_metadata, roll_back_logs, try_query
 from process_status import has_exited
 
 
@@ -20,6 +19,37 @@ def test_a_lost_move_leaves_the_remaining_placement_in_charge(start_cluster):
     assert cluster.query_value("SELECT count(*) FROM items") == 100
     cluster.wait_for_redundancy()
     assert cluster.query_value("SELECT count(*) FROM items") == 100
+
+
+def list_active_names(cluster):
+    return [name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE state = 'active' ORDER BY 1")]
+
+
+def start_plain_shard(start_cluster, workers):
+    """Returns the cluster, and the statements that move both placements of its only shard."""
+    cluster = start_cluster(workers=workers, racks=workers)
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    cluster.wait_for_redundancy()
+    return cluster, [f"SELECT kintsugi.drain_worker('{name}')"
+                     for name in list_active_names(cluster)]
+
+
+def assert_unavailable(cluster, timeout_ms=4000):
+    """Waits for longer than the primary does for absent workers."""
+    with cluster.connect(options=f"-c statement_timeout={timeout_ms}") as connection:
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("SELECT id FROM items")
+
+
+def lose_repair(cluster, target_name, *earlier_steps):
+    """Leaves row 2 only on `target_name`, which is down, and which the metadata does not list."""
+    first, second = list_active_names(cluster)
+    lose_metadata(cluster, *earlier_steps, lambda: cluster.kill(first),
+                  lambda: cluster.wait_for_redundancy(first), "SELECT kintsugi.pause_repairs()",
+                  lambda: cluster.kill(second), "INSERT INTO items VALUES (2)",
+                  stopped_names=[target_name])
+    cluster.start_node(first, second)
 
 
 def wait_for_deletion(cluster, names):
@@ -168,3 +198,22 @@ def test_a_loss_is_not_accepted_for_an_active_placement_that_has_moved_away(star
         cluster.query(accept, [first])
     cluster.query(accept, holders[0])
     assert cluster.query_value("SELECT count(*) FROM items") == 2
+
+
+def test_a_mistyped_or_repeated_name_removes_no_worker_that_joined_in_lost_entries(start_cluster):
+    cluster, _ = start_plain_shard(start_cluster, workers=2)
+
+    def add_workers():
+        name = cluster.add_worker("rack-x")
+        wait_until(lambda: cluster.get_metrics(name)["kintsugi_ready"])
+        cluster.kill(name)
+        cluster.add_worker("rack-y")
+
+    lose_repair(cluster, "worker-4", add_workers)
+    for name in ("worker-1", "worker-2"):
+        wait_until(lambda: cluster.get_metrics(name)["kintsugi_ready"])
+    cluster.query("SELECT kintsugi.remove_worker('worker-3')")
+    for name in ("wroker-4", "worker-3", ""):
+        with pytest.raises(psycopg.errors.UndefinedObject):
+            cluster.query("SELECT kintsugi.remove_worker(%s)", [name])
+    assert_shard_waits_for(cluster, "worker-4", is_removed=False)

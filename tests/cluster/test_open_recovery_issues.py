@@ -5,12 +5,10 @@ import contextlib
 import re
 import shutil
 
-import psycopg
 import pytest
 
 from harness import POSTGRES_BINARIES, run_command, wait_until
-from metadata_loss import (assert_unavailable, lose_repair, roll_back_logs, start_plain_shard,
-                           try_query)
+from metadata_loss import roll_back_logs, try_query
 from open_bugs import expect_fixed, mark_open_bug
 from test_backup import create_notes, get_status, start_backup
 
@@ -87,13 +85,3 @@ def test_expiry_of_a_legacy_dump_waits_for_its_last_key(start_cluster, is_interr
             wait_until(lambda: cluster.query("TABLE invoices") == [], 4)
         expect_fixed(cluster.query("TABLE invoices") == [(1,)], "a protected row has expired")
         cluster.query(last_key)
-
-
-@mark_open_bug("lost-move-empties-shards")
-def test_a_mistyped_name_removes_no_worker_that_joined_in_lost_entries(start_cluster):
-    cluster, _ = start_plain_shard(start_cluster, workers=2)
-    lose_repair(cluster, "worker-3", lambda: cluster.add_worker("rack-x"))
-    assert_unavailable(cluster, timeout_ms=2000)
-    with contextlib.suppress(psycopg.errors.UndefinedObject):
-        cluster.query("SELECT kintsugi.remove_worker('wroker-3')")
-        expect_fixed(False, "the name is accepted")

@@ -76,7 +76,7 @@ Task<Result<RowBatch>> SetWorkerMembership(AdminCall call) {
   if (NewMembership == metadata::REMOVED && call.context.snapshot()->CountUnknownWorkers() != 0 &&
       call.context.snapshot()->FindNode(call.arguments[0].bytes()) == nullptr) {
     metadata::Command command;
-    command.set_removes_unknown_worker(true);
+    command.set_removed_worker_name(std::string(call.arguments[0].bytes()));
     CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
     co_return MakeVoidResult();
   }

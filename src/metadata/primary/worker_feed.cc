@@ -1,5 +1,6 @@
 #include "metadata/primary/worker_feed.h"
 
+#include "metadata/history.h"
 #include "metadata/primary/shard_index.h"
 
 namespace kintsugi::metadata {
@@ -106,6 +107,18 @@ void WorkerFeed::MarkComplete(const Snapshot& snapshot, const Node& node, uint64
   message_.set_incarnation(node.incarnation);
 }
 
+// Node ids rise in the order of the joins.
+void WorkerFeed::AddWorkerNames(const Snapshot& snapshot) {
+  const uint64_t join_count = snapshot.history_position.join_count();
+  const uint64_t sent_count = std::exchange(sent_join_count_, join_count);
+  if (sent_count == join_count) return;
+  uint64_t count = 0;
+  snapshot.nodes.Visit([&](const Node& node) {
+    if (node.role != NodeRole::kWorker || ++count <= sent_count) return;
+    message_.add_worker_name_hashes(HashWorkerName(node.name));
+  });
+}
+
 std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_bytes_per_second,
                                     uint64_t stored_position) {
   const rpc::BackupSettings& backup_settings = snapshot.backup_settings;
@@ -114,6 +127,7 @@ std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_by
   }
   message_.set_stored_position(stored_position);
   *message_.mutable_history_position() = snapshot.history_position;
+  AddWorkerNames(snapshot);
   message_.set_is_confirming_shards(snapshot.loss_recovery.is_confirming_shards());
   message_.set_metadata_index(snapshot.index);
   message_.set_reference_version(snapshot.reference_version);

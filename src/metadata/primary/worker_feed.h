@@ -39,11 +39,13 @@ class WorkerFeed {
 
  private:
   void AddNode(const Snapshot& snapshot, NodeId id);
+  void AddWorkerNames(const Snapshot& snapshot);
 
   rpc::PrimaryMessage message_;
   std::set<NodeId> sent_node_ids_;
   std::optional<std::string> sent_health_config_;
   uint64_t sent_backup_id_ = 0;
+  uint64_t sent_join_count_ = 0;
   std::map<ColocationId, uint64_t> sent_schema_versions_;
 };
 

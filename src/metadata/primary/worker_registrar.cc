@@ -161,6 +161,7 @@ void WorkerRegistrar::HandlePositionAnswer(NodeId from, const PositionQuery& ans
 bool WorkerRegistrar::CheckHistory(Candidate& candidate) {
   LostPositionReport report;
   *report.mutable_position() = candidate.registration->history_position();
+  *report.mutable_worker_name_hashes() = candidate.registration->worker_name_hashes();
   report.set_node_name(candidate.registration->node_name());
   if (!std::exchange(candidate.has_reported_position, true)) context_.log.ReportPosition(report);
   if (context_.state().IsOutdated() || IsReportNew(context_.state(), report)) return false;
@@ -231,6 +232,7 @@ void WorkerRegistrar::Advance(uint64_t id) {
     WorkerRegistration& output = *command.mutable_worker_registration();
     *output.mutable_registration() = registration;
     output.mutable_registration()->set_keeps_inactive_placements(true);
+    output.mutable_registration()->clear_worker_name_hashes();
     if (node != nullptr) {
       output.set_seen_position(std::max(candidate.query.position(), get_position_(node->id)));
     }
