@@ -42,6 +42,15 @@ bool IsActivationValid(const Snapshot& state, const Shard& shard,
   return repair->stage == Repair::Stage::kCutoverGranted;
 }
 
+// An unconfirmed shard waits for `node` even if the peer is up, and has shown its disk.
+bool IsFailoverWithheld(const Snapshot& state, const Shard& shard, const Node& node) {
+  if (!shard.is_unconfirmed || shard.GetActiveCount() != 2 || node.is_up) return false;
+  const NodeId peer_id = (shard.leader.node_id == node.id ? shard.follower : shard.leader).node_id;
+  const auto& unchecked_ids = state.loss_recovery.unchecked_worker_ids();
+  return state.FindNode(peer_id)->is_up &&
+         std::find(unchecked_ids.begin(), unchecked_ids.end(), peer_id) == unchecked_ids.end();
+}
+
 Status MakeUndefinedShardError(ShardId id) {
   return MakeError(sqlstate::kUndefinedObject, "shard {} does not exist", id);
 }
@@ -294,9 +303,7 @@ Status StateMachine::ChangeMembership(const MembershipChange& change) {
   if (node->role == NodeRole::kWorker && change.membership() == REMOVED) {
     size_t active_count = 0;
     state_.shards.Visit([&](const Shard& shard) {
-      // An unconfirmed shard waits for the worker instead of failing over.
-      const bool is_waiting = shard.is_unconfirmed && shard.GetActiveCount() == 2 && !node->is_up;
-      active_count += shard.IsActiveOn(node->id) && !is_waiting;
+      active_count += shard.IsActiveOn(node->id) && !IsFailoverWithheld(state_, shard, *node);
     });
     if (active_count > 0) {
       return MakeError(sqlstate::kObjectInUse, "{} still has {} active placements", name,

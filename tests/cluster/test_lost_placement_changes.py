@@ -217,3 +217,15 @@ def test_a_mistyped_or_repeated_name_removes_no_worker_that_joined_in_lost_entri
         with pytest.raises(psycopg.errors.UndefinedObject):
             cluster.query("SELECT kintsugi.remove_worker(%s)", [name])
     assert_shard_waits_for(cluster, "worker-4", is_removed=False)
+
+
+def test_a_worker_is_not_removed_while_its_peer_is_down_too(start_cluster):
+    cluster, _ = start_plain_shard(start_cluster, workers=2)
+    lose_metadata(cluster, stopped_names=["worker-1", "worker-2"])
+    wait_until(lambda: not cluster.query_value(
+        "SELECT bool_or(is_up) FROM kintsugi.nodes WHERE role = 'worker'"))
+    with pytest.raises(psycopg.errors.ObjectInUse):
+        cluster.query("SELECT kintsugi.remove_worker('worker-1')")
+    shutil.rmtree(cluster.get_node("worker-2")["data_directory"])
+    cluster.start_node("worker-1", "worker-2")
+    assert wait_until(lambda: try_query(cluster, "SELECT count(*) FROM items")) == [(1,)]
