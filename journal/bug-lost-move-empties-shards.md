@@ -24,3 +24,7 @@ For the last three: `test_a_shard_waits_for_an_absent_worker_that_joined_in_the_
 as the end of an empty log, ahead of the count in the same statement log. A file with the names could have lagged behind that count. Each name resolves only its own join, and only once
 (`test_a_mistyped_or_repeated_name_removes_no_worker_that_joined_in_lost_entries`). A coordinator's heartbeat still has only the count, so the empty name stands for a join that no worker has stored.
 It costs 8 bytes for each worker in each registration and its answer.
+
+**One deleted placement** (found by a model that tested the runbook independently). If the lost entries had moved only one placement, both listed ones looked alike, and `accept_data_loss` took the deleted one:
+only unlisted workers counted as holders of the newest copy. A listed one now does too (`test_a_loss_is_not_accepted_for_a_deleted_placement_whose_peer_is_complete`). By reading, that record also outlived its
+holder's disk, and then recommended an empty worker (`GenerationTest.WaitingShardForgetsNewestCopyThatIsGone`).

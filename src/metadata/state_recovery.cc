@@ -77,7 +77,8 @@ void StateMachine::ConfirmShard(const ShardConfirmation& confirmation) {
     follower = {};
     EditShard(id).is_distrusted = false;
   }
-  const bool has_newer_copy = confirmation.outcome() == ShardConfirmation::WAIT;
+  const bool has_newer_copy =
+      confirmation.outcome() == ShardConfirmation::WAIT && !confirmation.holder_node_ids().empty();
   EditShard(id).newest_copy_node_id = has_newer_copy ? confirmation.holder_node_ids(0) : 0;
   if (confirmation.outcome() != ShardConfirmation::WAIT) {
     // The epoch of a restore identifies its order.

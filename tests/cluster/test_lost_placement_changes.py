@@ -229,3 +229,17 @@ def test_a_worker_is_not_removed_while_its_peer_is_down_too(start_cluster):
     shutil.rmtree(cluster.get_node("worker-2")["data_directory"])
     cluster.start_node("worker-1", "worker-2")
     assert wait_until(lambda: try_query(cluster, "SELECT count(*) FROM items")) == [(1,)]
+
+
+def test_a_loss_is_not_accepted_for_a_deleted_placement_whose_peer_is_complete(start_cluster):
+    cluster, moves = start_plain_shard(start_cluster, workers=3)
+    first, second = list_active_names(cluster)
+    [third] = set(cluster.get_node_names("worker")) - {first, second}
+    lose_metadata(cluster, moves[0], lambda: wait_for_deletion(cluster, [first]),
+                  "INSERT INTO items VALUES (2)", stopped_names=[third])
+    accept = "SELECT kintsugi.accept_data_loss(1, %s, confirm => %s)"
+    wait_until(lambda: "a worker that is down" in cluster.query_value(accept, [second, False]))
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=f"{second} is up"):
+        cluster.query(accept, [first, True])
+    cluster.query(accept, [second, True])
+    assert cluster.query_value("SELECT count(*) FROM items") == 2

@@ -192,7 +192,8 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
   const std::vector<NodeId> inactive_ids = snapshot.ListInactiveNodeIds(shard);
   const Node* newest =
       shard.is_unconfirmed ? snapshot.FindNode(shard.newest_copy_node_id) : nullptr;
-  if (newest != nullptr && newest->is_up && std::ranges::count(inactive_ids, node.id) == 0) {
+  if (newest != nullptr && newest->is_up && newest->id != node.id &&
+      (shard.IsActiveOn(newest->id) || std::ranges::count(inactive_ids, node.id) == 0)) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                      "{} is up and has a newer copy of shard {} than {}; name that worker instead",
                      newest->name, shard.id, node.name);

@@ -22,6 +22,7 @@ std::optional<LogEnd> FindLogEnd(const Inventories::Inventory& inventory, ShardI
 // What the workers of a shard's active placements have reported.
 struct ActiveReports {
   std::optional<LogEnd> newest_end;
+  NodeId newer_node_id = 0;  // Of the placement whose log ends after its peer's.
   bool is_any_absent = false;
   bool is_any_deleted = false;
 };
@@ -36,6 +37,10 @@ ActiveReports SummarizeActiveReports(const Shard& shard, const Inventories& inve
       continue;
     }
     const std::optional<LogEnd> end = FindLogEnd(found->second, shard.id);
+    if (placement.node_id == shard.follower.node_id && !reports.is_any_absent &&
+        end != reports.newest_end) {
+      reports.newer_node_id = (end > reports.newest_end ? shard.follower : shard.leader).node_id;
+    }
     reports.newest_end = std::max(reports.newest_end, end);
     reports.is_any_deleted |= !end;
   }
@@ -62,6 +67,14 @@ std::vector<NodeId> ListNewerHolders(ShardId shard_id, const std::optional<LogEn
   node_ids.reserve(holders.size());
   for (const auto& [end, node_id] : holders) node_ids.push_back(node_id);
   return node_ids;
+}
+
+bool AreHoldersRecorded(const Shard& shard, const ShardConfirmation& confirmation) {
+  const auto& ids = confirmation.holder_node_ids();
+  return shard.newest_copy_node_id == (ids.empty() ? 0 : ids[0]) &&
+         std::all_of(ids.begin(), ids.end(), [&](NodeId id) {
+           return shard.IsActiveOn(id) || std::ranges::count(shard.former_node_ids, id) != 0;
+         });
 }
 
 }  // namespace
@@ -94,13 +107,10 @@ std::optional<ShardConfirmation> DecideConfirmation(const Snapshot& state, const
   if (is_chosen_by_operator) {
     confirmation.set_outcome(ShardConfirmation::KEEP);
   } else if (must_wait) {
-    const auto is_listed = [&](NodeId id) {
-      return std::ranges::count(shard.former_node_ids, id) != 0;
-    };
-    if (holder_ids.empty() || (holder_ids[0] == shard.newest_copy_node_id &&
-                               std::ranges::all_of(holder_ids, is_listed))) {
-      return std::nullopt;
+    if (holder_ids.empty() && active.newer_node_id != 0) {
+      confirmation.add_holder_node_ids(active.newer_node_id);
     }
+    if (AreHoldersRecorded(shard, confirmation)) return std::nullopt;
     confirmation.set_outcome(ShardConfirmation::WAIT);
   } else if (may_adopt) {
     confirmation.set_outcome(ShardConfirmation::ADOPT);

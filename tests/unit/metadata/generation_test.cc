@@ -172,6 +172,19 @@ TEST_F(GenerationTest, WaitingShardListsNewerCopies) {
   EXPECT_EQ(state().ListInactiveNodeIds(GetShard(kShardId)), std::vector<NodeId>{spare_id_});
 }
 
+TEST_F(GenerationTest, WaitingShardForgetsNewestCopyThatIsGone) {
+  const rpc::HistoryPosition lost_position = MakeLostPosition();
+  AddInventory(GetShard(kShardId).leader.node_id, 5);
+  AddInventory(spare_id_, 6);
+  StartGeneration();
+  ReportPosition(lost_position);
+  ConfirmShard();
+  ASSERT_EQ(GetShard(kShardId).newest_copy_node_id, spare_id_);
+  inventories_.by_node_id[spare_id_].log_ends.clear();
+  ConfirmShard();
+  EXPECT_EQ(GetShard(kShardId).newest_copy_node_id, 0);
+}
+
 TEST_F(GenerationTest, PeerOfReplacedDiskIsNotSalvaged) {
   const Shard shard = GetShard(kShardId);
   AddInventory(shard.leader.node_id, 5);
