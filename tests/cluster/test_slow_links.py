@@ -170,5 +170,5 @@ def test_the_last_follower_receives_an_image_on_a_slow_link(start_cluster):
         rates[primary] = BYTES_PER_SECOND
         cluster.start_node(lagging)
         wait_until(lambda: try_query(cluster, "SELECT pg_try_advisory_lock(2)"),
-                   timeout=120, description="a majority")
+                   description="a majority")
         assert cluster.query_value("SELECT count(*) FROM notes") == 5 * (ROW_COUNT + 1)

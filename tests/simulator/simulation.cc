@@ -338,6 +338,7 @@ std::string Simulation::DiagnoseCluster() {
   // ReplayMonitor cannot tell the shards apart, so this replaces its check after an accepted loss.
   const QueryResult failed = operator_session_.QueryBlocking(
       "SELECT shard_id FROM kintsugi.shards WHERE unavailable_reason LIKE '%cannot apply%'");
+  if (!failed.ok()) return "cannot list the failed migrations: " + failed.message;
   for (const std::vector<std::string>& row : failed.rows) {
     if (!workload_.HasAcceptedLoss(row[0])) return "a migration fails on shard " + row[0];
   }
