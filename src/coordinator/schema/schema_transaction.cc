@@ -56,6 +56,7 @@ SchemaTransaction::Implementation::Implementation(SchemaTransaction& owner)
       owner_(owner),
       service_(owner.service_),
       locks_(service_, *owner.shards_),
+      load_lock_(service_, *owner.shards_),
       stage_(service_, locks_, *owner.shards_, interruption),
       idle_timer_(service_.loop()) {}
 
@@ -185,12 +186,13 @@ SchemaCommitRequest SchemaTransaction::Implementation::MakeCommitRequest() {
 }
 
 void SchemaTransaction::Implementation::StartIdleTimer(int64_t delay_us) {
-  if (locks_.table_ids().empty()) return;
+  if (locks_.table_ids().empty() && load_lock_.table_ids().empty()) return;
   idle_timer_.Start(delay_us, [this] {
     if (const std::optional<int64_t> idle_us = owner_.shards_->GetStatementIdleUs();
         idle_us.has_value() && *idle_us < kIdleLockTimeoutUs) {
       return StartIdleTimer(kIdleLockTimeoutUs - *idle_us);
     }
+    if (load_lock_.HasWaiter()) load_lock_.Release();
     if (!locks_.HasWaiter()) return StartIdleTimer(kMicrosecondsPerSecond);
     locks_.Release();
     has_lost_locks_ = true;

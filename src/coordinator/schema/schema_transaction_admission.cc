@@ -29,6 +29,13 @@ std::set<TableId> ListWrittenTables(const sql::Plan& plan, bool on_shards) {
   return table_ids;
 }
 
+bool IsCopy(const sql::Plan& plan) {
+  return std::ranges::any_of(plan.steps, [](const sql::Step& step) {
+    return std::ranges::count(step.inputs, sql::RowSource::Kind::kCopyRows,
+                              &sql::RowSource::kind) != 0;
+  });
+}
+
 bool HasUniquenessTrigger(const catalog::Catalog& catalog, TableId table_id) {
   for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
     const auto table = std::ranges::find(operation.staged_tables(), table_id, &catalog::Table::id);
@@ -52,6 +59,8 @@ Task<Result<SchemaTransaction::Admission>> SchemaTransaction::Implementation::Ad
   Admission admission{.needs_recompilation = true};
   if (is_stale()) co_return admission;
   if (catalog_version.has_value() && GetState().edited_catalog != nullptr) {
+    CO_RETURN_IF_ERROR(co_await AcquireLoadLock(plan));
+    if (is_stale()) co_return admission;
     CO_RETURN_IF_ERROR(co_await ExcludeWriters(FindTablesToLock(plan)));
     if (!is_stale() && UsesTruncatedTable(plan)) {
       CO_RETURN_IF_ERROR(co_await RecreateTruncatedTables());
@@ -99,6 +108,26 @@ Task<Result<SchemaTransaction::Admission>> SchemaTransaction::Implementation::Ad
   }
   admission.needs_recompilation = false;
   co_return admission;
+}
+
+Task<Status> SchemaTransaction::Implementation::AcquireLoadLock(const sql::Plan& plan) {
+  // A transaction that holds no table or row lock closes no cycle of those by waiting.
+  if (!load_lock_.table_ids().empty() || !locks_.table_ids().empty() || stage_.HasParticipants() ||
+      !owner_.shards_->ListLockedTables().empty() || IsCopy(plan)) {
+    co_return Status();
+  }
+  std::set<TableId> pseudo_table_ids;
+  for (const TableId id : ListWrittenTables(plan, /*on_shards=*/true)) {
+    const catalog::Table* table = GetPublishedCatalog()->FindTable(id);
+    if (table != nullptr && table->is_unwritten() &&
+        GetState().edited_catalog->draft.truncated_table_ids.contains(id)) {
+      pseudo_table_ids.insert(kPseudoTableIdBit | table->colocation_id());
+    }
+  }
+  if (pseudo_table_ids.empty()) co_return Status();
+  load_lock_.set_timeout_us(locks_.timeout_us());
+  CO_RETURN_IF_ERROR(co_await interruption.Run(load_lock_.Acquire(std::move(pseudo_table_ids))));
+  co_return Rebase();
 }
 
 std::set<TableId> SchemaTransaction::Implementation::FindTablesToLock(const sql::Plan& plan) const {

@@ -98,6 +98,10 @@ class SchemaTransaction::Implementation {
   // depends on.
   std::set<TableId> FindTablesToLock(const sql::Plan& plan) const;
   bool UsesTruncatedTable(const sql::Plan& plan) const;
+  // A load is a transaction that starts by truncating a table that was never written, and then
+  // writes it, as each job of pg_restore does. Loads of co-located tables share their key locks and
+  // would deadlock, so they run one at a time. COPY needs no such lock: it is one statement.
+  Task<Status> AcquireLoadLock(const sql::Plan& plan);
   std::vector<sql::Plan> ReplaceTruncations();
   // Validates the new CHECK constraints of the locked tables that the plan writes, in place of the
   // commit. Their triggers check later rows, each in the context of its own statement.
@@ -167,6 +171,8 @@ class SchemaTransaction::Implementation {
   SchemaTransaction& owner_;
   SchemaService& service_;
   SchemaLocks locks_;
+  // See AcquireLoadLock. It protects no data, so an idle transaction loses it without failing.
+  SchemaLocks load_lock_;
   TransactionStage stage_;
   EditMemory edit_memory_;
   // Those beyond State::effect_count were rolled back.
