@@ -33,18 +33,21 @@ The other changes were read and kept. The wait for a confirmation is the documen
 timeouts, and "read outlives its statement" still requires that every read ends.
 
 **Still open.** Neither original observation was reproduced. The first rule above concerns `STALL`, not the network delay of the five machines, and a
-worker that gets no core for 100 ms at the start of an overload is still suspected. Nothing was changed for the flapping worker. Watching a thread of
-normal priority might end that, but would also remove a worker whose requests are served on time, and its effect on false suspicions needs separate, quiet machines to measure.
+worker that gets no core for 100 ms at the start of an overload is still suspected. The starved worker's short suspicions cause no suspension. Watching a thread of
+normal priority might remove it for good, but would also remove a worker whose requests are served on time, and its effect on false suspicions needs separate, quiet machines to measure.
 
 **Why those two have no test.** Both are timings of separate, overloaded machines. On one machine, workers with a loopback address take no real-time priority, and
 nodes that share an overloaded machine [detect only silence](../docs/failure-detection.md#limits).
 
 **Flapping on one machine.** One of six workers was paused for 1 s in every 2.4 s, under writes (one run). It was suspended, as designed. That run and the code show two weak rules:
 
-- The suspension ends by time alone. After 30 s the still failing worker got four placements back, and lost them all again.
-- Only a sixth of the workers can be suspended, so none in a cluster of under six. `tests/cluster/test_flapping_workers.py` shows that, and is expected to fail.
+| wrong rule | fix | test |
+|---|---|---|
+| Only a sixth of the workers could be suspended, so none in a cluster of under six. | One can always be, if the others can hold both copies without giving up a rack. A shard that finds no target ends all suspensions. | `tests/cluster/test_flapping_workers.py` |
+| The suspension ended by time alone. After 30 s the still failing worker got four placements back, and lost them all again. | It lasts until 30 s after the worker's last missed heartbeat or lasting suspicion. | `FlapDetectorTest.SuspensionLastsWhileTheWorkerKeepsFailing` |
 
-Neither was changed. A suspension in a small cluster can take the only target of a repair, which needs a rule of its own.
+**Cost.** In a small cluster too, the suspended worker's shards have one copy until they are rebuilt.
 
-**Review.** A model that had not made the change compared `detect_slow_worker` with that of 0.4. Its checks and limits are the same, and one write and a slow leader
-make it stricter. A leader's slow disk is in neither version.
+**What no rule can fix.** If the second copy or the second rack needs that worker, as with two workers, each write either waits for it or is acknowledged
+without it. Suspending it would only keep the shards on one copy for longer, so it still rejoins. And no detector can tell a pause from a failure
+before the pause ends.

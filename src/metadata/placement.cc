@@ -172,6 +172,19 @@ bool PlacementPolicy::CanShareShard(const Snapshot& snapshot, NodeId left, NodeI
   return left != right && (has_one_machine_ || !AreOnSameMachine(snapshot, left, right));
 }
 
+bool PlacementPolicy::IsRequiredForRedundancy(const Snapshot& snapshot, NodeId node_id) const {
+  NodeId first_id = 0;
+  for (const NodeId id : ring_) {
+    if (id == node_id || !CanReceive(snapshot, id, 0)) continue;
+    if (first_id == 0) first_id = id;
+    if (CanShareShard(snapshot, id, first_id) &&
+        (!AreInSameRack(snapshot, id, first_id) || AreInSameRack(snapshot, id, node_id))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 Result<GroupPlacement> PlacementPolicy::PlaceGroup(const Snapshot& snapshot, ColocationId id,
                                                    uint32_t shard_count) const {
   std::vector<NodeId> usable_ids = ring_;

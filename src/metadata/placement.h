@@ -57,6 +57,10 @@ class PlacementPolicy {
   // are on one machine and may not, unless the cluster has no other machine.
   bool CanShareShard(const Snapshot& snapshot, NodeId left, NodeId right) const;
 
+  // Whether the other workers cannot hold two placements of a shard, or only in one rack while
+  // this worker is in another.
+  bool IsRequiredForRedundancy(const Snapshot& snapshot, NodeId node_id) const;
+
   // Spreads the leaders, the placements and the RackSharing of a new group evenly. Fails with 53000
   // if no worker can receive a placement.
   Result<GroupPlacement> PlaceGroup(const Snapshot& snapshot, ColocationId id,

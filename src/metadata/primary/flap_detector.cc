@@ -23,7 +23,8 @@ void FlapDetector::RecordActivation(NodeId node_id) {
   }
 }
 
-int64_t FlapDetector::RecordDeactivation(NodeId node_id, int64_t now_us, size_t worker_count) {
+int64_t FlapDetector::RecordDeactivation(NodeId node_id, int64_t now_us, size_t worker_count,
+                                         bool is_required) {
   History& history = histories_[node_id];
   const int64_t served_us = now_us - history.resumes_at_us;
   if (!history.has_recovered || served_us < kMinFailureIntervalUs) return 0;
@@ -31,11 +32,21 @@ int64_t FlapDetector::RecordDeactivation(NodeId node_id, int64_t now_us, size_t 
              .resumes_at_us = now_us,
              .has_recovered = false};
   const int doublings = history.failure_count - kSuspensionFailureCount;
-  if (doublings < 0 || suspended_ids_.size() >= worker_count / 6) return 0;
+  const size_t max_suspended_count = std::max<size_t>(worker_count / 6, 1);
+  if (doublings < 0 || is_required || suspended_ids_.size() >= max_suspended_count) return 0;
   const int64_t duration_us = kFirstSuspensionUs << std::min(doublings, kMaxSuspensionDoublings);
   history.resumes_at_us += duration_us;
   suspended_ids_.insert(node_id);
   return duration_us;
+}
+
+void FlapDetector::ExtendSuspension(NodeId node_id, int64_t now_us) {
+  int64_t& resumes_at_us = histories_.at(node_id).resumes_at_us;
+  resumes_at_us = std::max(resumes_at_us, now_us + kFirstSuspensionUs);
+}
+
+void FlapDetector::EndSuspensions(int64_t now_us) {
+  for (NodeId id : suspended_ids_) histories_.at(id).resumes_at_us = now_us;
 }
 
 void FlapDetector::RecordRestart(NodeId node_id) {

@@ -17,8 +17,14 @@ class FlapDetector {
  public:
   void RecordActivation(NodeId node_id);
   // Returns the duration of the suspension that this starts, or 0. At most a sixth of
-  // `worker_count` workers are suspended at once, so that repairs find other targets.
-  int64_t RecordDeactivation(NodeId node_id, int64_t now_us, size_t worker_count);
+  // `worker_count` workers, or else one, are suspended at once, so that repairs find other targets.
+  // A worker that `is_required` for a second placement is not suspended.
+  int64_t RecordDeactivation(NodeId node_id, int64_t now_us, size_t worker_count, bool is_required);
+  // The suspended worker has failed again. It stays suspended until it has had no failure for the
+  // duration of a first suspension.
+  void ExtendSuspension(NodeId node_id, int64_t now_us);
+  // Makes all suspensions expire at `now_us`.
+  void EndSuspensions(int64_t now_us);
   // Forgets the worker's failures, and ends its suspension.
   void RecordRestart(NodeId node_id);
   // Returns the workers whose suspension has ended.

@@ -108,8 +108,13 @@ void RepairPlanner::RecordDeactivation(NodeId node_id) {
 }
 
 void RepairPlanner::RecordFlap(NodeId node_id) {
-  const int64_t duration_us = context_.flaps.RecordDeactivation(
-      node_id, context_.GetTimeUs(), context_.GetPolicy().worker_ids().size());
+  if (context_.flaps.suspended_ids().contains(node_id)) {
+    return context_.flaps.ExtendSuspension(node_id, context_.GetTimeUs());
+  }
+  const PlacementPolicy& policy = context_.GetPolicy();
+  const int64_t duration_us =
+      context_.flaps.RecordDeactivation(node_id, context_.GetTimeUs(), policy.worker_ids().size(),
+                                        policy.IsRequiredForRedundancy(context_.state(), node_id));
   if (duration_us == 0) return;
   KINTSUGI_PROBE("metadata.worker_suspended");
   LOG_WARNING("suspending a flapping worker", "worker", context_.state().GetNodeName(node_id),
@@ -180,6 +185,8 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
         {.shard = shard, .source_id = source.id, .excluded_id = excluded_id});
   }
   if (target_id == 0) {
+    // A second placement on a flapping worker is better than none.
+    context_.flaps.EndSuspensions(now_us);
     parked_shard_ids_.insert(shard.id);
     return;
   }
@@ -207,8 +214,14 @@ void RepairPlanner::Tick() {
     if (is_confirmed) RecordFlap(entry.first);
     return is_confirmed;
   });
+  // A suspended worker has no placements to lose, so its failures show only as suspicions, or as
+  // missing heartbeats.
+  for (NodeId id : context_.flaps.suspended_ids()) {
+    if (context_.suspected_ids.contains(id)) unconfirmed_flap_times_us_.try_emplace(id, now_us);
+  }
   for (NodeId id : context_.flaps.ExpireSuspensions(now_us)) {
     context_.policy.reset();
+    unparked_at_us_ = -kUnparkIntervalUs;
     CancelCopiesFor(id);
   }
   if (now_us - unparked_at_us_ > kUnparkIntervalUs) Unpark();
@@ -258,6 +271,7 @@ void RepairPlanner::OnApplied(const Snapshot& previous, const Changes& changes) 
   for (ShardId id : changes.shard_ids) UpdateNeed(id, previous.FindShard(id));
   for (NodeId id : changes.node_ids) {
     const Node& node = *state.FindNode(id);
+    if (!node.is_up && context_.flaps.suspended_ids().contains(id)) RecordFlap(id);
     if (node.role != NodeRole::kWorker || !node.is_up) continue;
     const Node* previous_node = previous.FindNode(id);
     if (previous_node != nullptr && previous_node->incarnation != node.incarnation) {

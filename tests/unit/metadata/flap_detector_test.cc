@@ -15,7 +15,8 @@ class FlapDetectorTest : public testing::Test {
   int64_t ServeAndFail(int64_t served_seconds, NodeId node_id = kWorkerId) {
     detector_.RecordActivation(node_id);
     now_us_ += served_seconds * kMicrosecondsPerSecond;
-    return detector_.RecordDeactivation(node_id, now_us_, 6) / kMicrosecondsPerSecond;
+    return detector_.RecordDeactivation(node_id, now_us_, worker_count_, is_required_) /
+           kMicrosecondsPerSecond;
   }
   size_t CountExpiriesAfter(int64_t seconds) {
     return detector_.ExpireSuspensions(now_us_ += seconds * kMicrosecondsPerSecond).size();
@@ -26,6 +27,8 @@ class FlapDetectorTest : public testing::Test {
 
   FlapDetector detector_;
   int64_t now_us_ = 0;
+  size_t worker_count_ = 6;
+  bool is_required_ = false;
 };
 
 TEST_F(FlapDetectorTest, SuspensionDoublesUntilTheWorkerIsStable) {
@@ -41,7 +44,8 @@ TEST_F(FlapDetectorTest, SuspensionDoublesUntilTheWorkerIsStable) {
 
 TEST_F(FlapDetectorTest, DeactivationsOfOneOutageAreOneFailure) {
   for (int second = 1; second < 10; ++second) {
-    EXPECT_EQ(detector_.RecordDeactivation(kWorkerId, second * kMicrosecondsPerSecond, 6), 0);
+    EXPECT_EQ(detector_.RecordDeactivation(kWorkerId, second * kMicrosecondsPerSecond, 6, false),
+              0);
   }
 }
 
@@ -55,6 +59,26 @@ TEST_F(FlapDetectorTest, RestartEndsTheSuspension) {
 TEST_F(FlapDetectorTest, SuspendsAtMostASixthOfTheWorkers) {
   SuspendWorker();
   for (int i = 0; i < 5; ++i) EXPECT_EQ(ServeAndFail(2, kWorkerId + 1), 0);
+}
+
+TEST_F(FlapDetectorTest, SuspendsOneWorkerOfASmallCluster) {
+  worker_count_ = 3;
+  SuspendWorker();
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(ServeAndFail(2, kWorkerId + 1), 0);
+}
+
+TEST_F(FlapDetectorTest, DoesNotSuspendARequiredWorker) {
+  is_required_ = true;
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(ServeAndFail(2), 0);
+}
+
+TEST_F(FlapDetectorTest, SuspensionLastsWhileTheWorkerKeepsFailing) {
+  SuspendWorker();
+  for (int i = 0; i < 5; ++i) {
+    EXPECT_EQ(CountExpiriesAfter(29), 0);
+    detector_.ExtendSuspension(kWorkerId, now_us_);
+  }
+  EXPECT_EQ(CountExpiriesAfter(30), 1);
 }
 
 }  // namespace
