@@ -21,7 +21,7 @@ joins. The number in flight doubles in each round trip until that grows by 100 m
 the primary stayed, and the other coordinators' longest gap was 0.5 s (one run).
 
 **Cost.** A large command takes several commits. The same coordinator's later commands, such as a sequence reservation, wait behind it. A transfer that outlasts
-`request_timeout_ms` gets `08007`, as that one did. The pace is that of the majority, so a slower coordinator can still lose its lease.
+`request_timeout_ms` gets `08007`, as that one did. The pace was that of the majority, so [a slower coordinator still lost its lease](bug-slow-coordinator-loses-lease.md).
 
 **Test.** `tests/cluster/test_slow_links.py`, and `RaftTest.PartlyReceivedMessageDoesNotDeposeLeader`. A slow link to a worker is [another bug](bug-reference-transfer-deactivates-followers.md).
 

@@ -1,4 +1,4 @@
-# A large reference write ends the lease of one slow coordinator (open)
+# A large reference write ends the lease of one slow coordinator
 
 **Found by:** a model that tested [the fragments of large commands](bug-large-reference-write-deposes-primary.md) independently.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Fragments are sent at the pace of the majority. The slow coordinator applies its own renewals only after the fragments that precede them.
 
-**Status.** No fix was tried. Pacing by the index that all coordinators have applied should help, and would make every large write as slow as the slowest link.
+**Fix.** A fragment stays in its sender's window until the control loop of every coordinator with a session has applied it. The primary's report carries
+that index. The SQL loops' index was not used, since one busy loop would then hold all later commands of the sender.
 
-**Test.** `tests/cluster/test_slow_coordinator.py` is expected to fail.
+**Cost.** A command of 128 KiB or more is as slow as the slowest coordinator's link, and waits up to `session_lease_ms` for a silent one. Its sender's later
+commands wait behind it.
+
+**Test.** `tests/cluster/test_slow_coordinator.py`.

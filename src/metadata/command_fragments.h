@@ -7,14 +7,15 @@
 #include "metadata/command.pb.h"
 
 // Session renewals are log entries too, so they would wait for the whole transfer of a large one.
-// A session therefore sends a large command in fragments, no faster than the log commits them.
+// A session therefore sends a large command in fragments, no faster than every coordinator with a
+// session applies them.
 namespace kintsugi::metadata {
 
 // Returns `command` itself if it is small, and else its CommandFragments. They have no sequences.
 std::vector<Command> SplitCommand(Command command);
 
-// The number of a session's fragments that may be sent and not yet applied. It doubles in each
-// round trip, until fragments queue on a link.
+// The number of a session's fragments that may be sent and not yet applied everywhere. It doubles
+// in each round trip, until fragments queue on a link.
 class FragmentWindow {
  public:
   size_t size() const { return size_; }

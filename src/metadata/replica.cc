@@ -163,6 +163,7 @@ void Replica::HandleMessage(const std::string& from, CoordinatorMessage& message
         primary_->HandleAppliedReport(FindCoordinatorId(from), message.applied_report());
       return;
     case CoordinatorMessage::kClusterReport:
+      session_->OnAppliedEverywhere(message.cluster_report().control_applied_index());
       if (message.cluster_report().applied_index() >= cluster_report_.applied_index()) {
         cluster_report_ = message.cluster_report();
         Publish();

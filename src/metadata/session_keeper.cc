@@ -72,7 +72,7 @@ void SessionKeeper::SendCommands() {
   for (; sent_count_ < pending_commands_.size(); ++sent_count_) {
     PendingCommand& pending = pending_commands_[sent_count_];
     if (pending.command.has_fragment()) {
-      if (sent_fragment_count_ >= fragment_window_.size()) break;
+      if (sent_fragment_count_ + applied_fragments_.size() >= fragment_window_.size()) break;
       ++sent_fragment_count_;
     }
     pending.sent_at_us = loop_.GetMonotonicTimeUs();
@@ -181,7 +181,7 @@ void SessionKeeper::FinishOldestCommand(Result<CommandResult> result) {
     --sent_count_;
     if (pending.command.has_fragment()) {
       --sent_fragment_count_;
-      fragment_window_.RecordRoundTrip(pending.sent_at_us, progress_at_us_);
+      applied_fragments_.push_back({state_.index, pending.sent_at_us});
     }
   }
   if (pending.on_result) pending.on_result(std::move(result));
@@ -221,6 +221,7 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
     while (!pending_commands_.empty()) {
       FinishOldestCommand(was_restored ? MakeUnknownOutcomeError() : MakeSessionEndedError());
     }
+    applied_fragments_.clear();
     session_id_ = 0;
     lease_expiry_us_ = 0;
     last_sequence_ = 0;
@@ -229,6 +230,15 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
   const Node* node = state_.FindNode(config_.name);
   node_id_ = node != nullptr && node->IsCurrentCoordinator() ? node->id : NodeId();
   if (node_id_ != 0 && node->incarnation != replaced_session_id_) SendRenewal();
+}
+
+void SessionKeeper::OnAppliedEverywhere(LogIndex index) {
+  for (; !applied_fragments_.empty() && applied_fragments_.front().index <= index;
+       applied_fragments_.pop_front()) {
+    progress_at_us_ = loop_.GetMonotonicTimeUs();
+    fragment_window_.RecordRoundTrip(applied_fragments_.front().sent_at_us, progress_at_us_);
+  }
+  SendCommands();
 }
 
 void SessionKeeper::Close() {

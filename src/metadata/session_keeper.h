@@ -41,6 +41,8 @@ class SessionKeeper {
   void Resend();
   // Call it after entries were applied. It runs the handlers of finished commands.
   void OnApplied(const Changes& changes, bool was_restored);
+  // Every coordinator with a session has applied the entries up to `index`.
+  void OnAppliedEverywhere(LogIndex index);
   // Gives up the lease at once and ends the session. No new one is opened.
   void Close();
 
@@ -49,6 +51,11 @@ class SessionKeeper {
     Command command;
     size_t size_bytes = 0;
     ResultHandler on_result;
+    int64_t sent_at_us = 0;
+  };
+
+  struct AppliedFragment {
+    LogIndex index = 0;  // At or after its entry.
     int64_t sent_at_us = 0;
   };
 
@@ -77,6 +84,9 @@ class SessionKeeper {
   size_t pending_bytes_ = 0;
   size_t sent_count_ = 0;           // A prefix of pending_commands_.
   size_t sent_fragment_count_ = 0;  // In that prefix.
+  // Those that another coordinator may still lack. Its renewals wait behind them, so they stay in
+  // the window.
+  std::deque<AppliedFragment> applied_fragments_;
   FragmentWindow fragment_window_;
   int64_t progress_at_us_ = 0;
 };

@@ -4,11 +4,9 @@ import contextlib
 
 from background_session import open_sessions
 from node_proxy import NodeProxy
-from open_bugs import expect_fixed, mark_open_bug
 from slow_calls import get_listen_address
 
 
-@mark_open_bug("slow-coordinator-loses-lease")
 def test_a_coordinator_that_is_slower_than_the_majority_keeps_its_lease(start_cluster):
     cluster = start_cluster(coordinators=3, workers=2, racks=2)
     cluster.query("CREATE TABLE notes (body text); SELECT create_reference_table('notes')")
@@ -26,4 +24,4 @@ def test_a_coordinator_that_is_slower_than_the_majority_keeps_its_lease(start_cl
         with open_sessions(cluster, 1, slow_name) as [holder]:
             holder.execute("SELECT pg_advisory_lock(1)")
             cluster.query("INSERT INTO notes SELECT repeat('x', 2000000)")
-            expect_fixed(holder.execute("SELECT 1") == [(1,)], "the lock holder lost its session")
+            assert holder.execute("SELECT pg_advisory_unlock(1)") == [(True,)]

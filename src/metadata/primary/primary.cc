@@ -288,10 +288,13 @@ void Primary::UpdateClusterReport(bool is_forced) {
   AppliedReport report;
   report.set_applied_index(snapshot_->index);
   std::set<LockId> undrained_ids;
+  LogIndex control_applied_index = snapshot_->index;
   for (const Session& session : snapshot_->sessions) {
     const AppliedReport& member = applied_reports_[session.node_id];
     if (member.session_id() != session.id) return;
     report.set_applied_index(std::min(report.applied_index(), member.applied_index()));
+    control_applied_index =
+        std::min<LogIndex>(control_applied_index, member.control_applied_index());
     undrained_ids.insert(member.undrained_lock_ids().begin(), member.undrained_lock_ids().end());
   }
   report.mutable_undrained_lock_ids()->Add(undrained_ids.begin(), undrained_ids.end());
@@ -301,6 +304,7 @@ void Primary::UpdateClusterReport(bool is_forced) {
   if (!is_forced && report.SerializeAsString() == cluster_report_.SerializeAsString()) return;
   CoordinatorMessage message;
   *message.mutable_cluster_report() = cluster_report_ = report;
+  message.mutable_cluster_report()->set_control_applied_index(control_applied_index);
   SendToCoordinators(message);
 }
 
