@@ -1,15 +1,28 @@
-# Constraints and old snapshots still abort nodes (open)
+# Constraints and old snapshots aborted nodes
 
-**Found by:** a model that tested the [limits on multiplied memory](bug-multiplied-memory.md), as an unprivileged role, with
-`max_node_memory_bytes` of 256 MiB and `RLIMIT_DATA` 1,500 MiB above a node's initial use.
+**Found by:** a model that tested the [limits on multiplied memory](bug-multiplied-memory.md) (1), as an unprivileged role, with
+`max_node_memory_bytes` of 256 MiB and `RLIMIT_DATA` 1,500 MiB above a node's initial use; and the model that fixed those finds (2).
 
-| trigger | effect | cause, by reading |
+| how it showed | cause | fix |
 |---|---|---|
-| 150 tables with 30 foreign keys or `IN` checks each, then one `INSERT` | Both workers abort, in 4 of 4 runs. | `schema_size.cc` charges 2 kB for a constraint that takes about 16 kB. |
-| About 55 open snapshots, while another coordinator rewrites a reference table of 20 MB | Their coordinator aborts, in 2 of 8 runs. | Perhaps Raft's buffers exceed the margin below the process's limit. |
-| A schema change near the process's limit | `ROLLBACK` and `SELECT 1` get `53200` until memory is freed. | `AdmitNewCatalog` exempts no statement. |
-| A refused first write to a large schema, on a disk of 150 MiB | `SELECT` and `DELETE` get `53100`. | Perhaps the check of a shard's first write. |
+| (1) 150 tables with 30 foreign keys or `IN` checks each aborted both workers. | A constraint was charged 2 kB, and took about 16 kB. | The coordinator creates each table in an empty database, and asks SQLite for its size. The check is repeated after concurrent changes. |
+| (2) 30 unread scans of a shard with a large schema grew a worker by over 500 MiB. | Each long read parses the schema on its own connection. | That is charged to the node. |
+| (1) About 55 snapshots of a rewritten reference table of 20 MB aborted their coordinator, in 2 of 8 runs. | Old versions could grow up to the process's margin, which Raft's buffers then exceeded. | The process counts all catalogs and chunks of rows. Above the limit, old snapshots expire, then old statements are cancelled, and then the remaining holders are terminated. |
+| (1) `ROLLBACK` and `SELECT 1` got `53200` after a schema change. | Near the process's limit, no session could take a new catalog, because idle sessions kept theirs. | Idle sessions release them, and the refusal is gone. |
+| (2) Updates of scattered rows beside a snapshot. | A worker counted the change, and retained each chunk that it replaced. | It counts those chunks. |
 
-The last two probably came with the fixes, which replaced aborts and faulty placements with these errors.
+With a limit of 64 MiB, which admits schemas of 128 MiB, ten kinds of table that were added until `54000` grew a worker by 78 to 125 MiB.
+In the tester's case, the coordinator with 120 snapshots now peaks at 541 MiB, and refuses nobody.
 
-**Status.** No fix has been tried. `test_admitted_checks_stay_near_the_limit_on_shard_schemas` is expected to fail. The other three have no test yet.
+**Rejected.** Refusing new snapshots would fail every multi-shard statement because of a few idle sessions. Expiry by age alone would end a single long
+report, which retains only one version.
+
+**Cost.** Fewer constraints fit, and a large schema that fitted can no longer grow. Many old snapshots get `72000` on a coordinator. Each new definition
+is parsed once more, which was not timed.
+
+**What remains,** by reading. The estimate assumes that shards are spread evenly over all workers. A session that is more than three versions behind is
+treated as a holder even if others retain most of the memory. The first SQL thread to notice the excess takes its own sessions' versions, so the oldest session
+may be spared; the first tests assumed otherwise, and failed in 4 of 10 runs.
+
+**Tests.** `tests/cluster/test_multiplied_memory.py`. Two of its tests expected `53200` where idle sessions and snapshots retained old metadata; they now
+bound the growth. The tester's fourth find is [another bug](bug-unwritten-shards-need-space.md).

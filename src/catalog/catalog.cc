@@ -111,7 +111,32 @@ bool IsMemberOfRole(const CatalogData& data, RoleId role_id, RoleId group_role_i
   return false;
 }
 
-Catalog::Catalog(CatalogData data) : data_(std::move(data)) {
+namespace {
+
+// SpaceUsedLong() would visit each field by reflection.
+size_t EstimateMemoryBytes(const CatalogData& data) {
+  // The strings, submessages and hash table entries of one definition.
+  constexpr size_t kOverheadBytes = 128;
+  size_t size_bytes = data.ByteSizeLong();
+  const auto add_definitions = [&](const auto& definitions) {
+    size_bytes += definitions.size() * (sizeof(definitions[0]) + kOverheadBytes);
+  };
+  add_definitions(data.sequences());
+  add_definitions(data.roles());
+  for (const auto* tables : {&data.tables(), &data.views()}) {
+    add_definitions(*tables);
+    for (const Table& table : *tables) {
+      add_definitions(table.columns());
+      add_definitions(table.indexes());
+      add_definitions(table.constraints());
+    }
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
+Catalog::Catalog(CatalogData data) : data_(std::move(data)), memory_(EstimateMemoryBytes(data_)) {
   for (const Table& table : data_.tables()) tables_[table.id()] = &table;
   for (const Table& table : data_.tables()) IndexTable(table);
   for (const Sequence& sequence : data_.sequences()) relation_ids_[sequence.name()] = sequence.id();

@@ -10,6 +10,7 @@
 
 #include "catalog/catalog.pb.h"
 #include "common/ids.h"
+#include "common/memory_account.h"
 
 namespace kintsugi::catalog {
 
@@ -74,6 +75,7 @@ class Catalog {
 
   const CatalogData& data() const { return data_; }
   uint64_t version() const { return data_.version(); }
+  int64_t memory_bytes() const { return memory_.size_bytes(); }
 
   const Table* FindTable(TableId id) const;
   const Table* FindTable(std::string_view name) const;
@@ -108,6 +110,7 @@ class Catalog {
   void IndexTable(const Table& table);
 
   const CatalogData data_;
+  const MetadataMemoryCharge memory_;
   // Tables, views, indexes and sequences share one name space.
   std::unordered_map<std::string_view, ObjectId> relation_ids_;
   std::unordered_map<std::string_view, const Role*> roles_by_name_;

@@ -35,6 +35,7 @@ struct ThreadState {
 constinit MemoryLimits process_limits;
 constinit std::atomic<int64_t> total_reserved_bytes = 0;
 constinit std::atomic<int64_t> total_cache_bytes = 0;
+constinit std::atomic<int64_t> total_metadata_bytes = 0;
 constinit thread_local ThreadState thread_state;
 
 // With `leaves_share`, the last share of the node's limit stays free for small statements.
@@ -162,6 +163,15 @@ void CacheMemoryCharge::Resize(size_t size_bytes) {
   total_cache_bytes += static_cast<int64_t>(size_bytes) - static_cast<int64_t>(size_bytes_);
   size_bytes_ = size_bytes;
 }
+
+MetadataMemoryCharge::MetadataMemoryCharge(size_t size_bytes)
+    : size_bytes_(static_cast<int64_t>(size_bytes)) {
+  total_metadata_bytes += size_bytes_;
+}
+
+MetadataMemoryCharge::~MetadataMemoryCharge() { total_metadata_bytes -= size_bytes_; }
+
+int64_t MetadataMemoryCharge::GetTotalBytes() { return total_metadata_bytes; }
 
 ThrowingAllocationScope::ThrowingAllocationScope(bool may_throw)
     : outer_threshold_bytes_(thread_state.throw_threshold_bytes) {

@@ -118,6 +118,23 @@ class CacheMemoryCharge {
   size_t size_bytes_ = 0;
 };
 
+// The size of an immutable part of the metadata: a catalog, or a chunk of reference rows. Sessions
+// share these, so the process counts them while they exist.
+class MetadataMemoryCharge {
+ public:
+  explicit MetadataMemoryCharge(size_t size_bytes);
+  MetadataMemoryCharge(const MetadataMemoryCharge&) = delete;
+  MetadataMemoryCharge& operator=(const MetadataMemoryCharge&) = delete;
+  ~MetadataMemoryCharge();
+
+  static int64_t GetTotalBytes();
+
+  int64_t size_bytes() const { return size_bytes_; }
+
+ private:
+  const int64_t size_bytes_;
+};
+
 // Thrown by operator new inside a ThrowingAllocationScope.
 struct MemoryLimitError : std::bad_alloc {
   explicit MemoryLimitError(Status failure) : status(std::move(failure)) {}

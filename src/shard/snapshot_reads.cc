@@ -1,5 +1,6 @@
 #include "shard/snapshot_reads.h"
 
+#include "common/memory_account.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
@@ -32,6 +33,7 @@ struct SnapshotReads::Read {
       has_damaged_log = records.status().HasCode(sqlstate::kDataCorrupted);
       view_status = records.ok() ? AdmitWork(0) : records.status();
       if (view_status.ok()) view_status = view->Advance(*records);
+      if (view->is_complete() && !ChargeSchema()) return;
       // A long scan must not pin the log, which only the event loop can release.
       if (!view->is_complete() || is_long) return;
     }
@@ -54,6 +56,17 @@ struct SnapshotReads::Read {
     }
     has_part = true;
   }
+  // Each view parses the whole schema. A refusal becomes the read's last part.
+  bool ChargeSchema() {
+    Status status = schema_memory.Resize(view->database().MeasureSchemaBytes());
+    if (status.ok()) return true;
+    view->Reset();
+    part = {};
+    part.outcome = storage::ExecuteOutcome::kUserError;
+    part.status = std::move(status);
+    has_part = true;
+    return false;
+  }
 
   RequestPointer request;
   PinnedCommitPointer commit;  // Until the view is complete. Release it only on the event loop.
@@ -65,6 +78,7 @@ struct SnapshotReads::Read {
 
   std::shared_ptr<const storage::ReferenceSnapshot> references;
   std::optional<PrivateView> view;
+  NodeMemoryCharge schema_memory;
   Status view_status;
   bool has_damaged_log = false;
   bool is_long = false;  // Otherwise it runs with a budget, ahead of long work.

@@ -84,12 +84,14 @@ void ClusterMetadata::ApplyReferenceChanges() {
 void ClusterMetadata::PublishNextVersion(const AppliedChange& applied, size_t change_bytes) {
   // About what a version copies besides its changed rows.
   constexpr uint64_t kVersionOverheadBytes = 32 << 10;
+  // A change of scattered rows replaces many more bytes than it has.
+  const uint64_t size_bytes = std::max<uint64_t>(
+      kVersionOverheadBytes + change_bytes, references->MeasureUnsharedBytes(*applied.references));
   references = applied.references;
   reference_version = pending_versions_.front().number;
   if (applied.is_schema_change) reference_schema_version = reference_version;
   pending_versions_.pop_front();
-  snapshots_.AddReferenceVersion(reference_version, references,
-                                 kVersionOverheadBytes + change_bytes);
+  snapshots_.AddReferenceVersion(reference_version, references, size_bytes);
 }
 
 rpc::NodeState ClusterMetadata::ReplaceNode(const rpc::NodeState& node) {

@@ -13,11 +13,12 @@ from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB, create_table
-from open_bugs import expect_fixed, mark_open_bug
 from process_status import read_peak_memory_bytes
 
 NODE_LIMIT_BYTES = 64 * MIB
 LARGE_CONSTANT = "repeat('x', 900000)"
+BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+READ_DEPOTS = "SELECT max(content::int) FROM depots"
 
 
 @pytest.fixture
@@ -65,6 +66,12 @@ def try_execute(connection, sql):
         return False
 
 
+def wait_for_response(client):
+    with socket.socket(fileno=os.dup(client.socket)) as client_socket:
+        client_socket.settimeout(30)
+        client_socket.recv(1, socket.MSG_PEEK)
+
+
 def create_reference_table(cluster, name):
     cluster.query(f"CREATE TABLE {name} (content text)")
     cluster.query(f"SELECT create_reference_table('{name}')")
@@ -97,14 +104,16 @@ def test_unfinished_messages_are_charged(cluster, connect):
 def test_unread_results_are_charged(cluster, connect, session_count, size_bytes):
     create_table(cluster, "items")
     cluster.query("INSERT INTO items VALUES (1, 'x')")
+    sql = f"SELECT repeat(content, {size_bytes}) FROM items WHERE id = 1"
+    clients = [connect().pgconn for _ in range(session_count)]
     with assert_growth_below(cluster, "coordinator-1", 200 * MIB):
-        for _ in range(session_count):
-            connection = connect()
-            connection.pgconn.send_query(
-                b"SELECT repeat(content, %d) FROM items WHERE id = 1" % size_bytes)
-            with socket.socket(fileno=os.dup(connection.pgconn.socket)) as client:
-                client.settimeout(30)
-                client.recv(1)
+        for client in clients:
+            client.send_query(sql.encode())
+            wait_for_response(client)
+        messages = [client.get_result().error_message for client in reversed(clients)]
+    assert any(b"max_node_memory_bytes" in message for message in messages)
+    connection = connect()
+    wait_until(lambda: try_execute(connection, sql), 30)
 
 
 def test_the_catalogs_of_open_transactions_are_charged(cluster, connect):
@@ -236,19 +245,22 @@ def test_reference_rows_are_limited_by_the_memory_of_the_node(cluster, connect):
     cluster.query(insert.format(names[1]))
 
 
-def test_a_node_near_its_resource_limit_refuses_to_grow(cluster, connect):
-    for index in range(20):
-        create_large_view(cluster, index)
-    limit_growth(cluster, "coordinator-1", 500 * MIB)
-    # Each idle session keeps the catalog of its last statement, for which nothing is charged.
-    connections = [connect() for _ in range(250)]
-    with assert_refused(errors.OutOfMemory, "RLIMIT_DATA"):
-        for index, connection in enumerate(connections):
-            connection.execute(f"CREATE SEQUENCE numbers{index}")
-    for connection in connections:
-        connection.close()
-    connection = connect()
-    wait_until(lambda: try_execute(connection, "CREATE SEQUENCE numbers"), 30)
+def test_a_node_near_its_resource_limit_refuses_to_grow(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, failure_timeout_ms=10_000,
+                            max_node_memory_bytes=4096 * MIB)
+    cluster.query("CREATE ROLE guest LOGIN PASSWORD 'secret'")
+    with contextlib.closing(cluster.connect(user="guest", password="secret")) as guest:
+        guest.execute("BEGIN; SELECT 1")
+        cluster.query("CREATE SEQUENCE numbers")
+        limit_growth(cluster, "coordinator-1", 500 * MIB)
+        with contextlib.ExitStack() as stack:
+            with assert_refused(errors.OutOfMemory, "RLIMIT_DATA"):
+                for connection in [stack.enter_context(cluster.connect()) for _ in range(12)]:
+                    for index in range(900):
+                        connection.execute(f"SET test.value{index} = '{'x' * 60_000}'")
+            guest.execute("ROLLBACK")
+            guest.execute("SELECT 1")
+        wait_until(lambda: try_execute(guest, "SELECT length(repeat('x', 5000000))"), 30)
 
 
 def test_wide_rows_of_many_shards_arrive_a_few_at_a_time(cluster):
@@ -262,25 +274,92 @@ def test_wide_rows_of_many_shards_arrive_a_few_at_a_time(cluster):
 
 @pytest.mark.parametrize("write, read", [
     ("CREATE SEQUENCE numbers{}", "SELECT 1"),
-    ("UPDATE depots SET content = lpad('{}', 100000)",
-     "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM depots"),
-])
+    ("UPDATE depots SET content = lpad('{}', 100000)", f"{BEGIN_SNAPSHOT}; {READ_DEPOTS}"),
+], ids=["catalogs", "reference_rows"])
 def test_old_metadata_does_not_exhaust_another_coordinator(start_cluster, write, read):
     cluster = start_cluster(coordinators=3, workers=1, racks=1, failure_timeout_ms=10_000,
                             max_node_memory_bytes=NODE_LIMIT_BYTES)
     create_reference_table(cluster, "depots")
-    cluster.query("INSERT INTO depots SELECT 'x' FROM generate_series(1, 70)")
+    cluster.query("INSERT INTO depots SELECT '0' FROM generate_series(1, 70)")
     cluster.query("CREATE ROLE guest LOGIN PASSWORD 'secret'; GRANT SELECT ON depots TO guest")
     for index in range(7 if write.startswith("CREATE") else 0):
         cluster.query(f"CREATE TABLE defaults{index} (body text DEFAULT {LARGE_CONSTANT})")
     with contextlib.ExitStack() as stack, assert_growth_below(cluster, "worker-1", 250 * MIB):
         readers = [stack.enter_context(contextlib.closing(
-            cluster.connect(1, user="guest", password="secret"))) for _ in range(120)]
-        limit_growth(cluster, "coordinator-2", 500 * MIB)
-        with assert_refused(errors.OutOfMemory, "RLIMIT_DATA"):
+            cluster.connect(1, user="guest", password="secret"))) for _ in range(80)]
+        with assert_growth_below(cluster, "coordinator-2", 400 * MIB):
             for index, reader in enumerate(readers):
                 cluster.query(write.format(index))
                 reader.execute(read)
+
+
+def retain_reference_versions(cluster, connections, retain):
+    """Calls retain(index, connection) after writing version `index` of 4 MB of reference rows."""
+    create_reference_table(cluster, "depots")
+    cluster.query("INSERT INTO depots SELECT '0' FROM generate_series(1, 40)")
+    for index, connection in enumerate(connections):
+        cluster.query(f"UPDATE depots SET content = lpad('{index}', 100000)")
+        retain(index, connection)
+
+
+def test_old_snapshots_expire_on_their_coordinator(cluster, connect):
+    readers = [connect() for _ in range(24)]
+    retain_reference_versions(cluster, readers, lambda _, reader: reader.execute(
+        f"{BEGIN_SNAPSHOT}; SELECT 1; SAVEPOINT opened"))
+    expired_indexes = []
+    for index, reader in enumerate(readers):
+        try:
+            assert reader.execute(READ_DEPOTS).fetchone() == (index,)
+        except errors.SnapshotTooOld:
+            expired_indexes.append(index)
+    assert expired_indexes and expired_indexes[-1] < 22
+    reader = readers[expired_indexes[0]]
+    with assert_refused(errors.SnapshotTooOld):
+        reader.execute(f"ROLLBACK TO opened; {READ_DEPOTS}")
+    reader.execute(f"ROLLBACK; {BEGIN_SNAPSHOT}")
+    assert reader.execute(READ_DEPOTS).fetchone() == (23,)
+
+
+def test_one_old_snapshot_does_not_expire_on_its_coordinator(cluster, connect):
+    reader = connect()
+    reader.execute(BEGIN_SNAPSHOT)
+    retain_reference_versions(cluster, [reader] * 24, lambda *_: reader.execute("SELECT 1"))
+    assert reader.execute(READ_DEPOTS).fetchone() == (0,)
+
+
+def test_statements_that_retain_old_reference_rows_are_cancelled(cluster, connect):
+    def start_unread_query(_, client):
+        client.send_query(b"SELECT content FROM depots, generate_series(1, 20)")
+        wait_for_response(client)
+
+    clients = [connect().pgconn for _ in range(26)]
+    retain_reference_versions(cluster, clients, start_unread_query)
+    assert any(b"snapshot too old" in client.get_result().error_message for client in clients)
+
+
+def test_idle_writers_that_retain_old_reference_rows_are_terminated(cluster, connect):
+    writers = [connect() for _ in range(36)]
+    for index in range(len(writers)):
+        create_reference_table(cluster, f"notes{index}")
+    retain_reference_versions(cluster, writers, lambda index, writer: writer.execute(
+        f"BEGIN; INSERT INTO notes{index} VALUES ('a')"))
+    for index, writer in enumerate(writers):
+        with contextlib.suppress(errors.SnapshotTooOld, errors.OperationalError):
+            writer.execute("COMMIT")
+        assert cluster.query(f"TABLE notes{index}") == ([] if writer.broken else [("a",)])
+    assert any(writer.broken for writer in writers) and not writers[-1].broken
+
+
+def test_a_worker_counts_the_chunks_that_scattered_updates_replace(cluster, connect):
+    cluster.query("CREATE TABLE depots (id int, content text);"
+                  "SELECT create_reference_table('depots')")
+    cluster.query("INSERT INTO depots SELECT generate_series(1, 20000), repeat('x', 200)")
+    cluster.query("CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)")
+    connect().execute(f"{BEGIN_SNAPSHOT}; TABLE notes")
+    writer = connect()
+    with assert_growth_below(cluster, "worker-1", 250 * MIB):
+        for index in range(100):
+            writer.execute(f"UPDATE depots SET content = '{index}' WHERE id % 100 = 0")
 
 
 def test_a_large_insert_into_one_shard_fits_a_small_node_limit(cluster):
@@ -292,16 +371,33 @@ def test_a_large_insert_into_one_shard_fits_a_small_node_limit(cluster):
     assert cluster.query_value("SELECT count(*) FROM items") == 14001
 
 
-@mark_open_bug("remaining-memory-aborts")
-def test_admitted_checks_stay_near_the_limit_on_shard_schemas(cluster):
-    columns = ", ".join(f"value{index} int CHECK (value{index} IN {tuple(range(30))})"
+def fill_shard_schemas(cluster, definition, shard_count=32):
+    cluster.query("CREATE TABLE depots (id int PRIMARY KEY);"
+                  "SELECT create_reference_table('depots')")
+    create_table(cluster, "items", shard_count=shard_count)
+    columns = ", ".join(f"value{index} int {definition.format(f'value{index}')}"
                         for index in range(30))
-    pid = cluster.get_node("worker-1")["pid"]
-    initial_bytes = read_peak_memory_bytes(pid)
-    with contextlib.suppress(errors.ProgramLimitExceeded):
-        for index in range(30):
-            cluster.query(f"CREATE TABLE wide{index} (id int, {columns}); "
-                          f"SELECT create_distributed_table('wide{index}', 'id')")
-    cluster.query("INSERT INTO wide0 SELECT generate_series(1, 500)")
-    growth_bytes = read_peak_memory_bytes(pid) - initial_bytes
-    expect_fixed(growth_bytes < 4 * NODE_LIMIT_BYTES, f"the worker grew by {growth_bytes} bytes")
+    with assert_refused(errors.ProgramLimitExceeded, "schemas of one worker's shards"):
+        for index in range(100):
+            cluster.query(
+                f"CREATE TABLE wide{index} (id int PRIMARY KEY, {columns}); "
+                f"SELECT create_distributed_table('wide{index}', 'id', colocate_with => 'items')")
+
+
+@pytest.mark.parametrize("definition", [
+    f"CHECK ({{0}} IN {tuple(range(30))})", "REFERENCES depots DEFERRABLE", ", UNIQUE (id, {0})"
+], ids=["checks", "foreign_keys", "indexes"])
+def test_admitted_checks_stay_near_the_limit_on_shard_schemas(cluster, definition):
+    with assert_growth_below(cluster, "worker-1", 4 * NODE_LIMIT_BYTES):
+        fill_shard_schemas(cluster, definition)
+        cluster.query("INSERT INTO wide0 SELECT generate_series(1, 500)")
+
+
+def test_the_schemas_of_unfinished_reads_are_charged(cluster, connect):
+    fill_shard_schemas(cluster, f"CHECK ({{0}} IN {tuple(range(30))})", shard_count=4)
+    cluster.query("INSERT INTO items VALUES (1, repeat('x', 1000))")
+    with assert_growth_below(cluster, "worker-1", 4 * NODE_LIMIT_BYTES):
+        for _ in range(30):
+            client = connect().pgconn
+            client.send_query(b"SELECT content FROM items, generate_series(1, 99999) WHERE id = 1")
+            wait_for_response(client)

@@ -182,6 +182,24 @@ const catalog::Catalog* Executor::GetSnapshotCatalog() const {
   return snapshot == nullptr ? nullptr : snapshot->metadata().catalog.get();
 }
 
+bool Executor::RetainsMetadata() const {
+  const SessionState& session = implementation_->session;
+  return session.transaction_snapshot != nullptr || session.schema_transaction.is_active();
+}
+
+void Executor::ReleaseStatementCatalog() {
+  SessionState& session = implementation_->session;
+  if (session.statement.is_running()) return;
+  session.statement.set_published_catalog(session.context.snapshot()->catalog);
+}
+
+void Executor::ExpireSnapshot(const Status& reason) {
+  SessionState& session = implementation_->session;
+  if (session.statement.is_running() || session.transaction_snapshot == nullptr) return;
+  session.transaction_snapshot.reset();
+  session.snapshot_expiry = reason;
+}
+
 uint64_t Executor::GetCatalogVersion() const {
   return implementation_->control.GetCatalogVersion();
 }

@@ -67,8 +67,14 @@ class Executor {
   catalog::CatalogPtr GetCatalog() const;
   // GetCatalog()->version(), without touching a reference count.
   uint64_t GetCatalogVersion() const;
-  // The catalog of a REPEATABLE READ transaction's snapshot, or null. Valid until it ends.
+  // The catalog of a REPEATABLE READ transaction's snapshot, or null. Valid for one statement.
   const catalog::Catalog* GetSnapshotCatalog() const;
+  // Whether the transaction keeps a version of the metadata between its statements.
+  bool RetainsMetadata() const;
+  // These have no effect while a statement runs. The first releases the catalog of the last one.
+  // The second releases the transaction's snapshot, whose later queries fail with `reason`.
+  void ReleaseStatementCatalog();
+  void ExpireSnapshot(const Status& reason);
 
   // Runs `plan`, compiled against the catalog whose version is `catalog_version`, and returns the
   // count for the command tag. Outside a transaction the statement commits by itself, which for a

@@ -182,6 +182,7 @@ Task<Status> PlanRun::PrepareRestart() {
 }
 
 Task<Status> PlanRun::UseTransactionSnapshot() {
+  CO_RETURN_IF_ERROR(session_.snapshot_expiry);
   // Only such a plan is admitted without a lease.
   if (plan_.tables.empty() && !session_.context.is_serving()) co_return Status();
   if (session_.transaction_snapshot == nullptr) {

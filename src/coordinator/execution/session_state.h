@@ -46,6 +46,8 @@ struct SessionState {
   QueuedChecks queued_checks;
   // Of a REPEATABLE READ transaction, from its first query on.
   std::unique_ptr<ClusterSnapshot> transaction_snapshot;
+  // Why that snapshot was released before the transaction's end, if it was.
+  Status snapshot_expiry;
   // The metadata session under which the transaction took its table locks.
   metadata::SessionId lock_session_id = 0;
 

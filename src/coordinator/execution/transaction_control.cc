@@ -149,6 +149,7 @@ void TransactionControl::EndTransaction() {
   session_.is_in_transaction = false;
   session_.shard_transaction.reset();
   session_.transaction_snapshot.reset();
+  session_.snapshot_expiry = Status();
   session_.schema_transaction.Reset();
   session_.constraint_modes = nullptr;
   session_.queued_checks = {};

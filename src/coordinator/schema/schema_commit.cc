@@ -14,6 +14,7 @@
 #include "coordinator/schema/migration_space.h"
 #include "coordinator/schema/pending_commit.h"
 #include "coordinator/schema/reference_commit.h"
+#include "coordinator/schema/schema_size.h"
 #include "coordinator/schema/table_move.h"
 #include "io/future.h"
 #include "io/long_work.h"
@@ -118,6 +119,12 @@ class SchemaCommit {
     // The staged objects change if a table that was unwritten is written.
     if (operation_id_ == 0 && dry_run_object_count_ != plan_.operation.objects_size()) {
       co_return co_await DryRun();
+    }
+    // Concurrent changes may each fit, and together exceed the limit.
+    if (snapshot_->catalog->version() != dry_run_catalog_version_) {
+      CO_RETURN_IF_ERROR(CheckShardSchemaGrowth(
+          *snapshot_, *ddl::GetStoredCatalog(snapshot_->catalog),
+          *ddl::GetStoredCatalog(new_catalog_), {}, service_.config().max_open_shard_count));
     }
     if (operation_id_ == 0 && checked_staging_estimates_ != plan_.staging_size_estimates) {
       co_return co_await CheckStagingSpace();
@@ -252,6 +259,7 @@ class SchemaCommit {
     Task<Status> migration =
         DryRunMigration(service_, catalog, new_catalog_, MakeMigrationOptions());
     CO_RETURN_IF_ERROR(co_await migration);
+    dry_run_catalog_version_ = snapshot_->catalog->version();
     dry_run_object_count_ = plan_.operation.objects_size();
     co_return Status();
   }
@@ -499,6 +507,7 @@ class SchemaCommit {
 
   // The latest replay.
   metadata::SnapshotPtr snapshot_;
+  uint64_t dry_run_catalog_version_ = 0;
   ddl::Draft draft_;
   catalog::CatalogPtr new_catalog_;
   ddl::LockSet lock_set_;

@@ -1,9 +1,14 @@
 #include "coordinator/schema/schema_size.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/hash/hash.h>
+
 #include <algorithm>
+#include <mutex>
 
 #include "common/memory_account.h"
 #include "metadata/schema_history.h"
+#include "storage/execution/database.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -13,58 +18,90 @@ constexpr int64_t kMetadataDivisor = 8;
 // The Raft image holds the history and the reference rows in one message of at most 2 GiB.
 constexpr int64_t kMaxHistoryBytes = 512 << 20;
 
-// What an ordinary definition takes on one shard, at the peak of its creation.
-constexpr int64_t kColumnBytes = 1400;
-constexpr int64_t kNotNullBytes = 3000;
-constexpr int64_t kIndexBytes = 256;
-constexpr int64_t kConstraintBytes = 2048;
-// What a definition has beyond this size is taken for expressions. Their text is in two triggers,
-// and those are in a log entry, in pages and in each connection. Each operand is also a tree node.
-constexpr int64_t kOrdinaryDefinitionBytes = 512;
-constexpr int64_t kTextCopyCount = 12;
+// A shard parses its schema for its writer and for its reader. At the peak of a migration, the text
+// is in the steps, the log entry, the log's buffer and the pages.
+constexpr int64_t kParsedCopyCount = 2;
+constexpr int64_t kTextCopyCount = 5;
+// A conversion is compiled and not stored, so its tree is estimated from its text.
+constexpr int64_t kConversionCopyCount = 12;
 constexpr int64_t kOperandBytes = 256;
+// All shards may migrate at once, but few stay open. Only text beyond this size for each column,
+// index and constraint counts for the others.
+constexpr int64_t kOrdinaryDefinitionBytes = 2048;
+constexpr size_t kMaxCachedTableCount = 1 << 18;
 
-// The estimated memory of one shard's schema.
-struct ShardSchemaSize {
-  void AddDefinitions(const auto& definitions, int64_t bytes_per_definition) {
-    for (const auto& definition : definitions) {
-      ordinary_bytes += bytes_per_definition;
-      if (std::cmp_less_equal(definition.ByteSizeLong(), kOrdinaryDefinitionBytes)) continue;
-      AddExpression(definition.SerializeAsString());
-    }
-  }
-
-  void AddExpression(std::string_view text) {
-    text.remove_prefix(std::min<size_t>(text.size(), kOrdinaryDefinitionBytes));
-    const int64_t operand_count = std::ranges::count(text, ',') + std::ranges::count(text, '(');
-    expression_bytes += kTextCopyCount * std::ssize(text) + kOperandBytes * operand_count;
-  }
-
-  int64_t ordinary_bytes = 0;
-  int64_t expression_bytes = 0;
+// The memory of a table's definition on one shard.
+struct TableSize {
+  int64_t open_bytes = 0;
+  int64_t closed_bytes = 0;
 };
+
+TableSize MeasureTable(const catalog::Catalog& catalog, const catalog::Table& table) {
+  std::string script =
+      sql::ddl::RenderCreateTable(table, catalog::GetPhysicalTableName(table.id()));
+  for (const auto& index : sql::ddl::GenerateIndexes(table)) script += ";" + index.create_sql;
+  for (const auto& trigger : sql::ddl::GenerateTriggers(catalog, table))
+    script += ";" + trigger.create_sql;
+  // The dry run reports a script that SQLite refuses.
+  const auto database = storage::Database::OpenLocal();
+  const int64_t parsed_bytes = database.ok() && (*database)->ExecuteScript(script).ok()
+                                   ? (*database)->MeasureSchemaBytes()
+                                   : 0;
+  const int64_t ordinary_bytes =
+      kOrdinaryDefinitionBytes *
+      (table.columns_size() + table.indexes_size() + table.constraints_size() +
+       std::ssize(catalog.GetReferencingConstraints(table.id())));
+  return {
+      .open_bytes = kParsedCopyCount * parsed_bytes + kTextCopyCount * std::ssize(script),
+      .closed_bytes = kTextCopyCount * std::max<int64_t>(std::ssize(script) - ordinary_bytes, 0)};
+}
+
+// MeasureTable, with a cache by the hash of the definitions. Thread-safe.
+TableSize GetTableSize(const catalog::Catalog& catalog, const catalog::Table& table) {
+  struct Cache {
+    std::mutex mutex;
+    absl::flat_hash_map<size_t, TableSize> sizes;
+  };
+  static Cache& cache = *new Cache();
+  size_t hash = absl::HashOf(table.SerializeAsString());
+  for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id()))
+    hash = absl::HashOf(hash, entry.table->colocation_id(), entry.constraint->SerializeAsString());
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    if (const catalog::Table* parent = catalog.FindTable(constraint.referenced_table_id()))
+      hash = absl::HashOf(hash, parent->colocation_id());
+  }
+  std::unique_lock lock(cache.mutex);
+  if (const auto found = cache.sizes.find(hash); found != cache.sizes.end()) return found->second;
+  lock.unlock();
+  const TableSize size = MeasureTable(catalog, table);
+  lock.lock();
+  if (cache.sizes.size() >= kMaxCachedTableCount) cache.sizes.clear();
+  return cache.sizes[hash] = size;
+}
+
+int64_t EstimateConversionBytes(std::string_view text) {
+  text.remove_prefix(std::min<size_t>(text.size(), kOrdinaryDefinitionBytes));
+  const int64_t operand_count = std::ranges::count(text, ',') + std::ranges::count(text, '(');
+  return kConversionCopyCount * std::ssize(text) + kOperandBytes * operand_count;
+}
 
 int64_t EstimateWorkerBytes(const catalog::Catalog& catalog,
                             const sql::ddl::Conversions& conversions, int64_t worker_count,
                             int64_t max_open_shard_count) {
   int64_t total_bytes = 0;
   for (const catalog::ColocationGroup& group : catalog.data().groups()) {
-    ShardSchemaSize size;
-    for (const catalog::Table* table : catalog.GetGroupTables(group.id())) {
-      size.AddDefinitions(table->columns(), kColumnBytes);
-      size.ordinary_bytes +=
-          kNotNullBytes * std::ranges::count_if(table->columns(), &catalog::Column::is_not_null);
-      size.AddDefinitions(table->indexes(), kIndexBytes);
-      size.AddDefinitions(table->constraints(), kConstraintBytes);
-      if (!conversions.contains(table->id())) continue;
-      for (const auto& entry : conversions.at(table->id())) size.AddExpression(entry.second);
-    }
     const int64_t shard_count = group.shard_count();
     const int64_t placement_count =
         std::min(shard_count, (2 * shard_count + worker_count - 1) / worker_count);
-    // All shards may migrate at once, but few stay open.
-    total_bytes += size.expression_bytes * placement_count +
-                   size.ordinary_bytes * std::min(placement_count, max_open_shard_count);
+    const int64_t open_count = std::min(placement_count, max_open_shard_count);
+    for (const catalog::Table* table : catalog.GetGroupTables(group.id())) {
+      const TableSize size = GetTableSize(catalog, *table);
+      total_bytes +=
+          size.open_bytes * open_count + size.closed_bytes * (placement_count - open_count);
+      if (!conversions.contains(table->id())) continue;
+      for (const auto& entry : conversions.at(table->id()))
+        total_bytes += EstimateConversionBytes(entry.second) * placement_count;
+    }
   }
   return total_bytes;
 }
@@ -98,6 +135,26 @@ Status CheckSize(std::string_view subject, int64_t size_bytes, int64_t max_bytes
 
 }  // namespace
 
+Status CheckShardSchemaGrowth(const metadata::Snapshot& snapshot,
+                              const catalog::Catalog& old_catalog,
+                              const catalog::Catalog& new_catalog,
+                              const sql::ddl::Conversions& conversions,
+                              int64_t max_open_shard_count) {
+  int64_t worker_count = 0;
+  snapshot.nodes.Visit([&](const metadata::Node& node) {
+    worker_count += node.role == NodeRole::kWorker && !node.IsForgotten() ? 1 : 0;
+  });
+  worker_count = std::max<int64_t>(worker_count, 1);
+  const int64_t size_bytes =
+      EstimateWorkerBytes(new_catalog, conversions, worker_count, max_open_shard_count);
+  const Status status = CheckSize("the schemas of one worker's shards", size_bytes,
+                                  2 * std::min(GetNodeMemoryLimitBytes(), INT64_MAX / 2));
+  const bool is_admitted =
+      status.ok() ||
+      size_bytes <= EstimateWorkerBytes(old_catalog, {}, worker_count, max_open_shard_count);
+  return is_admitted ? Status() : status;
+}
+
 Status CheckSchemaGrowth(const metadata::Snapshot& snapshot, const catalog::Catalog& old_catalog,
                          const catalog::Catalog& new_catalog,
                          const sql::ddl::MigrationOptions& options, int64_t max_open_shard_count) {
@@ -107,16 +164,8 @@ Status CheckSchemaGrowth(const metadata::Snapshot& snapshot, const catalog::Cata
     RETURN_IF_ERROR(CheckSize("the definitions of all objects", static_cast<int64_t>(catalog_bytes),
                               node_bytes / kMetadataDivisor));
   }
-  int64_t worker_count = 0;
-  snapshot.nodes.Visit(
-      [&](const metadata::Node& node) { worker_count += node.role == NodeRole::kWorker ? 1 : 0; });
-  worker_count = std::max<int64_t>(worker_count, 1);
-  const int64_t worker_bytes =
-      EstimateWorkerBytes(new_catalog, options.conversions, worker_count, max_open_shard_count);
-  if (worker_bytes > EstimateWorkerBytes(old_catalog, {}, worker_count, max_open_shard_count)) {
-    RETURN_IF_ERROR(CheckSize("the schemas of one worker's shards", worker_bytes,
-                              2 * std::min(node_bytes, INT64_MAX / 2)));
-  }
+  RETURN_IF_ERROR(CheckShardSchemaGrowth(snapshot, old_catalog, new_catalog, options.conversions,
+                                         max_open_shard_count));
   const Status status = CheckSize("the history of schema changes", MeasureHistoryBytes(snapshot),
                                   std::min(node_bytes / kMetadataDivisor, kMaxHistoryBytes));
   return status.ok() || !EnlargesHistory(old_catalog, new_catalog, options) ? Status() : status;

@@ -13,5 +13,11 @@ namespace kintsugi::coordinator {
 Status CheckSchemaGrowth(const metadata::Snapshot& snapshot, const catalog::Catalog& old_catalog,
                          const catalog::Catalog& new_catalog,
                          const sql::ddl::MigrationOptions& options, int64_t max_open_shard_count);
+// The part of that check for the copies on a worker's shards, which SQLite measures.
+Status CheckShardSchemaGrowth(const metadata::Snapshot& snapshot,
+                              const catalog::Catalog& old_catalog,
+                              const catalog::Catalog& new_catalog,
+                              const sql::ddl::Conversions& conversions,
+                              int64_t max_open_shard_count);
 
 }  // namespace kintsugi::coordinator

@@ -124,7 +124,7 @@ Task<Status> Session::Run() {
     CO_RETURN_IF_ERROR(state_.ConfirmLogin());
     is_idle_ = false;
     idle_timer_.Cancel();
-    if (status.ok() && frame.type != 'S') status = AdmitNewCatalog();
+    if (GetMetadataAge() != 0) UpdateRetainedMetadata();
 
     switch (status.ok() ? frame.type : kOversizedMessageType) {
       case kOversizedMessageType:
@@ -186,10 +186,21 @@ Task<Status> Session::Run() {
   }
 }
 
-Status Session::AdmitNewCatalog() const {
-  const bool is_admitted = state_.catalog->version() == state_.executor.GetCatalogVersion() ||
-                           state_.catalog->IsSuperuser(state_.settings.session_role_id());
-  return is_admitted ? Status() : CheckProcessMemory(0);
+uint64_t Session::GetMetadataVersion() const {
+  const metadata::Snapshot& snapshot = *state_.context.snapshot();
+  return snapshot.catalog->version() + snapshot.reference_version;
+}
+
+void Session::UpdateRetainedMetadata() {
+  state_.UpdateCatalog();
+  state_.executor.ReleaseStatementCatalog();
+  if (!state_.executor.RetainsMetadata()) retained_metadata_version_ = GetMetadataVersion();
+}
+
+void Session::ReleaseMetadata(const Status& snapshot_expiry) {
+  if (!is_idle()) return;
+  if (!snapshot_expiry.ok()) state_.executor.ExpireSnapshot(snapshot_expiry);
+  UpdateRetainedMetadata();
 }
 
 bool Session::CanMigrate() const {
@@ -216,8 +227,12 @@ PortableSessionState Session::ExportState() {
 }
 
 void Session::Cancel() {
+  Cancel(MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request"));
+}
+
+void Session::Cancel(Status reason) {
   if (is_idle()) return;
-  cancel_reason_ = MakeError(sqlstate::kQueryCanceled, "canceling statement due to user request");
+  cancel_reason_ = std::move(reason);
   state_.Cancel(cancel_reason_);
 }
 

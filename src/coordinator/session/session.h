@@ -53,6 +53,13 @@ class Session {
   bool is_idle() const { return is_idle_ || is_waiting_for_message_; }
   // Cancels the running statement, if there is one.
   void Cancel();
+  void Cancel(Status reason);
+  // How often the catalog or the reference rows have changed since the oldest version that the
+  // session may retain.
+  uint64_t GetMetadataAge() const { return GetMetadataVersion() - retained_metadata_version_; }
+  // Makes an idle session release the catalog of its last statement. Unless `snapshot_expiry` is
+  // OK, it also releases its transaction's snapshot, whose later queries fail with that error.
+  void ReleaseMetadata(const Status& snapshot_expiry);
   // Makes Run() return `reason` once the session is outside a transaction. Returns true if it is so
   // already, in which case the caller ends the session.
   bool RequestStop(Status reason);
@@ -79,9 +86,8 @@ class Session {
   bool IsBetweenTransactions() const;
   bool MayStop() const;
   void UpdateWorkingSet();
-  // A session retains the catalog of its last statement, whichever coordinator writes the next one.
-  // Fails with 53200 if it would take another version while the process is nearly out of memory.
-  Status AdmitNewCatalog() const;
+  uint64_t GetMetadataVersion() const;
+  void UpdateRetainedMetadata();
   void StartIdleTimer();
   // Returns the fatal error that replaces `status`, or else reports `status`.
   Status HandleError(const Status& status);
@@ -128,6 +134,7 @@ class Session {
   // After an error in the extended protocol, messages are skipped until Sync.
   bool is_skipping_ = false;
   uint32_t request_count_ = 0;
+  uint64_t retained_metadata_version_ = GetMetadataVersion();
 
   // Set by a Bind or Describe that needs RevalidateAndRepeat(), and until that ends.
   std::shared_ptr<PreparedStatement> stale_statement_;

@@ -29,8 +29,12 @@ SessionContext::SessionContext(LoopContext& loop_context, ClientStream& client_s
   context.shard_client().AdvanceCommitTime(state.commit_time_us);
 }
 
-void SessionContext::PrepareForStatement() {
+void SessionContext::UpdateCatalog() {
   if (catalog->version() != executor.GetCatalogVersion()) catalog = executor.GetCatalog();
+}
+
+void SessionContext::PrepareForStatement() {
+  UpdateCatalog();
   if (applied_settings_version != settings.version()) ApplySettings();
   // Workers look the name up for each statement, and the zone's file may have been replaced.
   if (const std::string& name = executor.settings().time_zone; !name.empty()) {

@@ -55,6 +55,7 @@ struct SessionContext {
   // Brings `catalog`, `evaluation` and the executor's settings up to date. Call it before a
   // statement is compiled, bound or run, and never while one is running.
   void PrepareForStatement();
+  void UpdateCatalog();
   void ApplySettings();
   // Resets `preparation_cancellation`, and applies statement_timeout to it while the timer lives.
   Timer StartPreparationTimeout();

@@ -27,7 +27,9 @@ SessionGroup::SessionGroup(LoopContext& context, ServerState& server, size_t ind
           context.loop().metrics().AddGauge("kintsugi_sql_connections", "Connected SQL clients.")),
       migration_count_(context.loop().metrics().AddCounter(
           "kintsugi_sql_session_migrations_total", "Sessions that moved to another SQL thread.")),
-      shutdown_timer_(context.loop()) {}
+      shutdown_timer_(context.loop()) {
+  context.metadata().AddListener(lifetime_.Guard([this] { ScheduleRetentionCheck(); }));
+}
 
 SessionGroup::~SessionGroup() = default;
 
@@ -156,7 +158,8 @@ SessionGroup::RequestResult SessionGroup::ApplyRequest(const rpc::SessionRequest
     description.set_client_address(client.stream.connection().GetPeerAddress());
     client.session->Describe(description);
     if (request.action() == rpc::SessionRequest::CANCEL) client.session->Cancel();
-    if (request.action() == rpc::SessionRequest::TERMINATE) TerminateClient(client);
+    if (request.action() == rpc::SessionRequest::TERMINATE)
+      TerminateClient(client, MakeShutdownError());
     if (request.action() == rpc::SessionRequest::END_DEADLOCK)
       client.session->EndDeadlock(request.statement_start_us());
     if (request.action() == rpc::SessionRequest::END_YIELDING)
@@ -177,11 +180,11 @@ void SessionGroup::DescribeWaits(rpc::WaitGraph& graph) const {
   }
 }
 
-void SessionGroup::TerminateClient(Client& client) {
+void SessionGroup::TerminateClient(Client& client, const Status& reason) {
   const int32_t id = client.identity.process_id;
-  if (client.session->is_idle()) return RemoveClient(id, MakeShutdownError());
+  if (client.session->is_idle()) return RemoveClient(id, reason);
   if (client.session->is_terminating()) return;
-  client.session->Terminate(MakeShutdownError());
+  client.session->Terminate(reason);
   client.removal_timer.Start(kTerminationTimeoutUs, [this, id] { RemoveClient(id, {}); });
 }
 

@@ -76,10 +76,14 @@ class SessionGroup {
   Task<Status> ServeClient(Client& client);
   Task<> ForwardCancelRequest(int32_t backend_pid, int32_t secret_key);
   void DescribeWaits(rpc::WaitGraph& graph) const;
-  void TerminateClient(Client& client);
+  void TerminateClient(Client& client, const Status& reason);
   // Sends `reason` to the client, unless it is OK, and destroys it. Not from the client's own task.
   void RemoveClient(int32_t process_id, Status reason);
   void EraseClient(int32_t process_id);
+
+  // session_group_retention.cc
+  void ScheduleRetentionCheck();
+  void LimitRetainedMetadata();
 
   // session_group_migration.cc
   bool ShouldMigrate(Client& client);
@@ -97,6 +101,7 @@ class SessionGroup {
   Metric& client_count_;
   Metric& migration_count_;
   int64_t report_time_us_ = 0;
+  int64_t max_metadata_version_bytes_ = 0;
   bool is_shutting_down_ = false;
   Callback on_shutdown_;
   Timer shutdown_timer_;

@@ -107,6 +107,15 @@ void Database::SetChangedRowFilter(const std::shared_ptr<ChangedRowFilter>& filt
   connection_->changed_row_filter = filter;
 }
 
+int64_t Database::MeasureSchemaBytes() {
+  const SqliteConnection::Use use(*connection_);
+  int size_bytes = 0;
+  int peak_bytes = 0;
+  sqlite3_db_status(connection_->handle(), SQLITE_DBSTATUS_SCHEMA_USED, &size_bytes, &peak_bytes,
+                    0);
+  return size_bytes;
+}
+
 Status Database::PushSavepoint() {
   const SqliteConnection::Use use(*connection_);
   // A rollback of the savepoint must not make them pending again.

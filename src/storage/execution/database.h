@@ -82,6 +82,9 @@ class Database {
   // Adds each later change of a shard's rows to `filter`, unless that is null.
   void SetChangedRowFilter(const std::shared_ptr<ChangedRowFilter>& filter);
 
+  // The memory of the parsed schema.
+  int64_t MeasureSchemaBytes();
+
   SqliteConnection& connection() { return *connection_; }
 
   // Whether any result has had `is_transaction_rolled_back`.

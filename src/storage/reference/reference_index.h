@@ -8,12 +8,16 @@
 #include <utility>
 #include <vector>
 
+#include "common/memory_account.h"
 #include "storage/reference/row_list.h"
 
 namespace kintsugi::storage {
 
 // Consecutive rows of a reference table. Immutable, and shared by the versions that have them all.
 struct RowChunk {
+  explicit RowChunk(size_t size_bytes) : memory(size_bytes) {}
+
+  MetadataMemoryCharge memory;
   std::string values;
   std::vector<RowView> rows;  // Not empty. They point into `values`.
 };

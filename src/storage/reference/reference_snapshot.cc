@@ -7,14 +7,18 @@
 namespace kintsugi::storage {
 namespace {
 
+// `table` may be null.
+bool HasChunk(const ReferenceTable* table, const RowChunk& chunk) {
+  return table != nullptr && table->FindRow(chunk.rows.front().row_id) == chunk.rows.data();
+}
+
 // Returns the rows in the chunks of `table` that `other` does not share. Either may be null.
 std::vector<const RowView*> ListUnsharedRows(const ReferenceTable* table,
                                              const ReferenceTable* other) {
   std::vector<const RowView*> rows;
   if (table == nullptr || table == other) return rows;
   for (const auto& chunk : table->chunks()) {
-    const RowView& first_row = chunk->rows.front();
-    if (other != nullptr && other->FindRow(first_row.row_id) == &first_row) continue;
+    if (HasChunk(other, *chunk)) continue;
     for (const RowView& row : chunk->rows) rows.push_back(&row);
   }
   return rows;
@@ -113,6 +117,29 @@ uint64_t ReferenceSnapshot::GetMaxRowId(TableId table_id) const {
 uint64_t ReferenceSnapshot::GetSizeBytes() const {
   uint64_t size_bytes = 0;
   for (const auto& [table_id, table] : tables_) size_bytes += table->size_bytes();
+  return size_bytes;
+}
+
+int64_t ReferenceSnapshot::GetMemoryBytes() const {
+  uint64_t size_bytes = GetSizeBytes();
+  for (const auto& [table_id, table] : tables_) size_bytes += table->row_count() * sizeof(RowView);
+  return static_cast<int64_t>(size_bytes);
+}
+
+int64_t ReferenceSnapshot::MeasureUnsharedBytes(const ReferenceSnapshot& other) const {
+  int64_t size_bytes = 0;
+  for (const auto& [table_id, table] : tables_) {
+    const ReferenceTable* other_table = other.FindTable(table_id);
+    if (table.get() == other_table) continue;
+    for (size_t index = 0; index < table->chunks().size(); ++index) {
+      const auto& chunk = table->chunks()[index];
+      // Most chunks keep their index, which avoids the search.
+      const bool has_same_index = other_table != nullptr && index < other_table->chunks().size() &&
+                                  other_table->chunks()[index] == chunk;
+      if (!has_same_index && !HasChunk(other_table, *chunk))
+        size_bytes += chunk->memory.size_bytes();
+    }
+  }
   return size_bytes;
 }
 

@@ -36,6 +36,10 @@ class ReferenceSnapshot {
   uint64_t GetMaxRowId(TableId table_id) const;
   // The encoded size of all rows of all tables.
   uint64_t GetSizeBytes() const;
+  // The memory of those rows.
+  int64_t GetMemoryBytes() const;
+  // The part of it that `other` does not share.
+  int64_t MeasureUnsharedBytes(const ReferenceSnapshot& other) const;
 
   // For the virtual tables. Returns null for an empty table.
   const ReferenceTable* FindTable(TableId table_id) const;

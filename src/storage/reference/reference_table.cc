@@ -13,7 +13,7 @@ const ShrinkableLimit<size_t> kChunkSizeBytes("reference_table.chunk_size_bytes"
 size_t GetStoredBytes(const RowView& row) { return sizeof(row) + row.values.size(); }
 
 std::shared_ptr<const RowChunk> CopyRows(std::span<const RowView> rows, size_t stored_bytes) {
-  auto chunk = std::make_shared<RowChunk>();
+  auto chunk = std::make_shared<RowChunk>(stored_bytes);
   chunk->values.resize(stored_bytes - rows.size_bytes());
   chunk->rows.assign(rows.begin(), rows.end());
   char* output = chunk->values.data();
