@@ -1,5 +1,6 @@
 #include "sql/compiler.h"
 
+#include "sql/former_rules.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/index_zones.h"
 #include "sql/planner/distributor.h"
@@ -144,9 +145,13 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   }
   StepBuilder builder(context, &distributor, &plan);
   for (const RelationPtr& write : statement.modifying_tables) {
+    RETURN_IF_ERROR(RefuseFormerRules(*write, statement.has_former_triggers));
     RETURN_IF_ERROR(DescribeWrite(*write, &builder, &plan));
   }
-  if (statement.write != nullptr) RETURN_IF_ERROR(DescribeWrite(*statement.write, &builder, &plan));
+  if (statement.write != nullptr) {
+    RETURN_IF_ERROR(RefuseFormerRules(*statement.write, statement.has_former_triggers));
+    RETURN_IF_ERROR(DescribeWrite(*statement.write, &builder, &plan));
+  }
   std::vector<RelationPtr> early_reads;
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));

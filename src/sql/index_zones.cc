@@ -47,27 +47,33 @@ std::vector<catalog::ColumnId> ListReadColumns(const catalog::Index& index) {
   return ids;
 }
 
-// If `update` is not null, skips the indexes whose columns it does not assign.
-void AddTableZones(const catalog::Table& table, const Relation* update,
-                   std::vector<IndexZone>* zones) {
-  for (const catalog::Index& index : table.indexes()) {
-    if (!index.is_unique() || (update != nullptr && !AssignsAny(*update, ListReadColumns(index)))) {
-      continue;
-    }
-    AddExpressionZones(table, index, index.predicate(), zones);
-    for (const catalog::IndexKey& key : index.keys()) {
-      AddExpressionZones(table, index, key.expression(), zones);
-    }
-  }
-}
-
 }  // namespace
 
-void AddIndexZones(const Relation& write, std::vector<IndexZone>* zones) {
+std::vector<catalog::TableIndex> ListExtendedUniqueIndexes(const Relation& write) {
   const WriteAction& action = *write.write;
-  if (action.command == Command::kDelete) return;
-  AddTableZones(*write.table, action.command == Command::kUpdate ? &write : nullptr, zones);
-  for (const catalog::Table* table : action.cascade_targets) AddTableZones(*table, nullptr, zones);
+  std::vector<catalog::TableIndex> indexes;
+  if (action.command == Command::kDelete) return indexes;
+  for (const catalog::Index& index : write.table->indexes()) {
+    if (index.is_unique() &&
+        (action.command != Command::kUpdate || AssignsAny(write, ListReadColumns(index)))) {
+      indexes.push_back({write.table, &index});
+    }
+  }
+  for (const catalog::Table* table : action.cascade_targets) {
+    for (const catalog::Index& index : table->indexes()) {
+      if (index.is_unique()) indexes.push_back({table, &index});
+    }
+  }
+  return indexes;
+}
+
+void AddIndexZones(const Relation& write, std::vector<IndexZone>* zones) {
+  for (const auto [table, index] : ListExtendedUniqueIndexes(write)) {
+    AddExpressionZones(*table, *index, index->predicate(), zones);
+    for (const catalog::IndexKey& key : index->keys()) {
+      AddExpressionZones(*table, *index, key.expression(), zones);
+    }
+  }
 }
 
 Status CheckIndexZones(const Plan& plan) {

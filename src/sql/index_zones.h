@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "common/status.h"
 #include "sql/plan.h"
 
@@ -11,7 +12,10 @@ namespace kintsugi::sql {
 
 struct Relation;
 
-// Appends the zones of the unique indexes to which `write` may add entries.
+// Returns the unique indexes to which `write` may add entries.
+std::vector<catalog::TableIndex> ListExtendedUniqueIndexes(const Relation& write);
+
+// Appends the zones of those indexes.
 void AddIndexZones(const Relation& write, std::vector<IndexZone>* zones);
 
 // Fails with 55000 if this machine has other rules for one of plan.index_zones than its index.

@@ -6,22 +6,6 @@ from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
 
 
-@mark_open_bug("nextval-beside-set-returning-call", is_strict=True)
-def test_nextval_beside_a_set_returning_call_has_the_values_of_postgres(start_cluster,
-                                                                        postgres_url):
-    cluster = start_cluster(coordinators=1, workers=1)
-    query = "SELECT nextval('numbers'), generate_series(1, 2) FROM items"
-    with cluster.connect() as kintsugi, psycopg.connect(postgres_url, autocommit=True) as postgres:
-        for side in (kintsugi, postgres):
-            side.execute("CREATE SEQUENCE numbers; CREATE TABLE items (id int PRIMARY KEY)")
-            side.execute("INSERT INTO items VALUES (1), (2)")
-        expected = sorted(postgres.execute(query))
-        assert expected == [(1, 1), (2, 2), (4, 1), (5, 2)]
-        rows = sorted(kintsugi.execute(query))
-    assert len(dict(rows)) == len(rows) == len(expected)
-    expect_fixed(rows == expected, f"the rows are {rows}, and PostgreSQL's are {expected}")
-
-
 @mark_open_bug("constraints-checked-late-in-migrations", is_strict=True)
 def test_alter_table_with_pending_checks_of_a_reference_cascade_is_refused(start_cluster,
                                                                            postgres_url):

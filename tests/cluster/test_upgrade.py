@@ -7,8 +7,9 @@ import pytest
 from psycopg import errors
 
 from harness import Cluster, run_kintsugi, wait_until
-from upgrade_fixture import (BACKUP_DIRECTORY, FIXTURE_DIRECTORY, FixturePorts, extract_archive,
-                             read_tables)
+from schema_scripts import get_sqlstate
+from upgrade_fixture import (BACKUP_DIRECTORY, FIXTURE_DIRECTORY, RULES_ARCHIVE, VOWEL_SIGN,
+                             FixturePorts, extract_archive, read_tables)
 
 
 @pytest.fixture(params=["0.3.0", "0.4.0"])
@@ -107,6 +108,38 @@ def test_index_on_sin_no_longer_depends_on_the_processor(old_cluster, monkeypatc
     monkeypatch.setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2")
     cluster.start()
     cluster.query("DELETE FROM scans WHERE code >= 100")
+    assert_placements_are_intact(cluster)
+
+
+@pytest.fixture
+def cluster_with_former_rules():
+    cluster = Cluster(coordinators=1, workers=2, racks=2, ports=FixturePorts())
+    extract_archive(RULES_ARCHIVE, cluster)
+    yield cluster
+    cluster.destroy()
+
+
+def test_no_write_is_accepted_under_former_rules(cluster_with_former_rules):
+    cluster = cluster_with_former_rules
+    cluster.start()
+    with cluster.connect() as connection:
+        def run_write(sql):
+            sqlstates = []
+
+            def is_final():
+                sqlstates.append(get_sqlstate(connection, sql))
+                return sqlstates[-1] != "40001"
+
+            wait_until(is_final)
+            return sqlstates[-1]
+
+        assert run_write(f"INSERT INTO codes VALUES ('{VOWEL_SIGN}')") == "23514"
+        assert run_write("INSERT INTO codes VALUES ('1')") is None
+        assert run_write("INSERT INTO names VALUES (3, '1')") == "55000"
+        wait_until(lambda: cluster.query("SELECT convalidated FROM pg_constraint") == [(False,)])
+        assert run_write("DELETE FROM names WHERE id = 1") is None
+        wait_until(lambda: run_write("INSERT INTO names VALUES (3, '1')") is None)
+        assert run_write("INSERT INTO names VALUES (4, 'b')") == "23505"
     assert_placements_are_intact(cluster)
 
 

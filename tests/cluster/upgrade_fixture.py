@@ -3,12 +3,14 @@
 Usage: /usr/bin/python3 tests/cluster/upgrade_fixture.py, with $KINTSUGI_BINARY set to that version.
 It writes upgrade_fixtures/VERSION.tar.xz, which holds the cluster directory and expected.json.
 From 0.4.0 on, the cluster has a running backup, and the archive holds its directory too.
+With --rules and 0.3.0, it writes a cluster whose rows violate the current character classes.
 """
 
 import contextlib
 import json
 import shutil
 import socket
+import sys
 import tarfile
 from pathlib import Path
 
@@ -16,6 +18,8 @@ from harness import PORT_BLOCK_SIZE, Cluster, run_kintsugi, wait_until
 from process_status import is_stopped
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("upgrade_fixtures")
+RULES_ARCHIVE = FIXTURE_DIRECTORY / "0.3.0-rules.tar.xz"
+VOWEL_SIGN = "\u093f"  # Alphabetic in PostgreSQL, but not in version 0.3.
 # The metadata stores this path. FixturePorts gives it to one test at a time.
 BACKUP_DIRECTORY = Path("/tmp/kintsugi-fixture-backup")
 TABLES = ("depots", "documents", "parcels", "events", "scans", "notes", "counters")
@@ -243,5 +247,25 @@ def create_fixture():
         cluster.destroy()
 
 
+def create_rules_fixture():
+    cluster = Cluster(coordinators=1, workers=2, racks=2, ports=FixturePorts(),
+                      admin_password="fixture-password", cluster_secret="fixture-cluster-secret",
+                      cache_size_bytes=64 << 20)
+    try:
+        cluster.start()
+        cluster.query("CREATE TABLE codes (code text CHECK (code !~ '[[:alpha:]]'));"
+                      "CREATE TABLE names (id int, name text);"
+                      "CREATE UNIQUE INDEX ON names ((name ~ '[[:alpha:]]'))")
+        cluster.query(f"INSERT INTO codes VALUES ('{VOWEL_SIGN}');"
+                      f"INSERT INTO names VALUES (1, 'a'), (2, '{VOWEL_SIGN}')")
+        cluster.stop()
+        write_archive(cluster, {}, RULES_ARCHIVE)
+    finally:
+        cluster.destroy()
+
+
 if __name__ == "__main__":
-    create_fixture()
+    if "--rules" in sys.argv:
+        create_rules_fixture()
+    else:
+        create_fixture()

@@ -1,7 +1,5 @@
 #include "coordinator/refresh/definition_refresher.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <utility>
 #include <vector>
@@ -11,9 +9,10 @@
 #include "coordinator/system/system_catalog.h"
 #include "io/future.h"
 #include "rpc/schema_steps.h"
-#include "sql/binder/binder.h"
-#include "sql/ddl/editor.h"
+#include "sql/ddl/index_plan.h"
+#include "sql/ddl/staged_tables.h"
 #include "sql/ddl/triggers.h"
+#include "sql/former_rules.h"
 #include "types/io.h"
 
 namespace kintsugi::coordinator {
@@ -45,20 +44,9 @@ class SchemaChangeHost final : public StatementHost {
   }
 };
 
-// Whether the expression may use zone rules, character classes, a JSON path or an inexact numeric
-// function. The text of any other one may differ between versions, but not its meaning.
-bool MayDependOnRules(const catalog::Expression& expression) {
-  const std::string source = absl::AsciiStrToLower(expression.source());
-  constexpr std::string_view kMarkers[] = {
-      "zone", "~",    "similar",       "regexp_",   "substring",    "initcap",
-      "#",    "[",    "_extract_path", "jsonb_set", "jsonb_insert", "^",
-      "pow",  "exp(", "ln(",           "log(",      "log10("};
-  return std::ranges::any_of(
-      kMarkers, [&](std::string_view marker) { return source.find(marker) != std::string::npos; });
-}
-
 bool HasRevisedTriggers(const catalog::Catalog& catalog, const catalog::Table& table) {
   return std::ranges::any_of(table.constraints(), &catalog::Constraint::is_deferrable) ||
+         std::ranges::any_of(table.indexes(), sql::ddl::HasExpressions) ||
          std::ranges::any_of(catalog.GetReferencingConstraints(table.id()), [](const auto& key) {
            return key.constraint->is_deferrable() ||
                   key.constraint->on_update() != catalog::ACTION_NO_ACTION;
@@ -120,7 +108,8 @@ Task<> DefinitionRefresher::WatchCatalog() {
 }
 
 // Version 0.3 skipped an ON UPDATE action if the key changed to an equal value, such as 1.0
-// to 1.00. The triggers of version 0.4 report no rpc::KeyEvent.
+// to 1.00. The triggers of version 0.4 report no rpc::KeyEvent. Checks get the current rules here
+// too.
 Task<Status> DefinitionRefresher::RefreshTriggers() {
   const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
   if (catalog->data().trigger_revision() >= catalog::kTriggerRevision ||
@@ -128,8 +117,10 @@ Task<Status> DefinitionRefresher::RefreshTriggers() {
     co_return Status();
   }
   std::map<ColocationId, rpc::SchemaSteps> migrations;
-  for (const catalog::Table& table : catalog->data().tables()) {
-    if (table.kind() == catalog::TABLE_REFERENCE || !HasRevisedTriggers(*catalog, table)) {
+  catalog::CatalogData data = catalog->data();
+  for (catalog::Table& table : *data.mutable_tables()) {
+    const bool is_revised = sql::AdoptCurrentRules(&table) || HasRevisedTriggers(*catalog, table);
+    if (table.kind() == catalog::TABLE_REFERENCE || !is_revised) {
       continue;
     }
     rpc::SchemaSteps& steps = migrations[table.colocation_id()];
@@ -141,7 +132,7 @@ Task<Status> DefinitionRefresher::RefreshTriggers() {
   metadata::Command command;
   metadata::SchemaChange& change = *command.mutable_schema_change();
   change.set_expected_catalog_version(catalog->version());
-  *change.mutable_catalog() = catalog->data();
+  *change.mutable_catalog() = std::move(data);
   change.mutable_catalog()->set_trigger_revision(catalog::kTriggerRevision);
   for (auto& [group_id, steps] : migrations) {
     metadata::GroupChange& group_change = *change.add_group_changes();
@@ -179,18 +170,8 @@ DefinitionRefresher::StaleExpressions DefinitionRefresher::FindStaleExpressions(
   using Kind = sql::TableExpressionKind;
   StaleExpressions stale;
   const auto check = [&](const catalog::Expression& expression, Kind kind) {
-    const bool may_depend_on_rules = MayDependOnRules(expression);
-    if (expression.column_ids().empty() || (!may_depend_on_rules && kind == Kind::kCheck)) return;
-    const auto tree = sql::ParseExpression(expression.source());
-    if (!tree.ok()) return;
-    sql::ddl::Draft draft;
-    const sql::ddl::EditContext context;
-    const sql::ddl::Editor editor(&draft, context);
-    // A new index may not depend on the machine.
-    if (!may_depend_on_rules && editor.CompileExpression(**tree, table, kind).ok()) return;
-    const Result<catalog::Expression> compiled =
-        editor.CompileExpression(**tree, table, kind, /*is_stored=*/true);
-    if (!compiled.ok() || compiled->sql() == expression.sql()) return;
+    const auto compiled = sql::RecompileIfStale(table, expression, kind);
+    if (!compiled.has_value()) return;
     stale.column_ids.insert(expression.column_ids(0));
     stale.new_sql += compiled->sql();
   };
@@ -203,6 +184,26 @@ DefinitionRefresher::StaleExpressions DefinitionRefresher::FindStaleExpressions(
       check(key.expression(), Kind::kIndexExpression);
   }
   return stale;
+}
+
+Task<Status> DefinitionRefresher::InvalidateCheck(catalog::Table table, std::string check_name) {
+  const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
+  const catalog::Table* current = catalog->FindTable(table.id());
+  if (current == nullptr || current->SerializeAsString() != table.SerializeAsString() ||
+      !catalog->data().pending_operations().empty()) {
+    co_return Status();
+  }
+  for (catalog::Constraint& constraint : *table.mutable_constraints()) {
+    if (constraint.name() == check_name) constraint.set_is_not_valid(true);
+  }
+  metadata::Command command;
+  metadata::SchemaChange& change = *command.mutable_schema_change();
+  change.set_expected_catalog_version(catalog->version());
+  *change.mutable_catalog() = catalog->data();
+  sql::ddl::PutTable(table, change.mutable_catalog()->mutable_tables());
+  const Result<metadata::CommandResult> result =
+      co_await context_.metadata().Propose(std::move(command));
+  co_return result.status();
 }
 
 Task<> DefinitionRefresher::RefreshExpressions(TableId table_id) {
@@ -220,6 +221,13 @@ Task<> DefinitionRefresher::RefreshExpressions(TableId table_id) {
   const int64_t start_time_us = context_.loop().GetMonotonicTimeUs();
   Task<Status> refresh = RenameColumnsAndBack(context_, *table, std::move(stale.column_ids));
   const Status status = co_await refresh;
+  if (status.HasCode(sqlstate::kCheckViolation)) {
+    LOG_WARNING("rows violate the current rules of a check, which becomes NOT VALID", "table",
+                table->name(), "error", status.ToString());
+    // The next pass continues the refresh, or repeats this.
+    (void)co_await InvalidateCheck(*table, status.error().constraint_name);
+    co_return;
+  }
   const bool is_violation = !status.ok() && status.error().sqlstate.starts_with("2");
   const int64_t end_time_us = context_.loop().GetMonotonicTimeUs();
   int64_t interval_us = is_violation ? kViolationRetryIntervalUs : kRetryIntervalUs;

@@ -34,6 +34,8 @@ class DefinitionRefresher {
   Task<> WatchCatalog();
   Task<Status> RefreshTriggers();
   Task<Status> AdvanceSequences();
+  // Marks the check NOT VALID, unless the table has changed or a schema change is in progress.
+  Task<Status> InvalidateCheck(catalog::Table table, std::string check_name);
   Task<> RefreshExpressions(TableId table_id);
 
   LoopContext& context_;

@@ -390,7 +390,7 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
     ASSIGN_OR_RETURN(relation, BuildWindowOperators(relation, scope.windows, values, context_));
     RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*relation)));
   }
-  relation = ApplyOrdering(relation, scope, &clauses);
+  ASSIGN_OR_RETURN(relation, ApplyOrdering(relation, scope, &clauses));
   if (!scope.step_calls.empty()) RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*relation)));
   ASSIGN_OR_RETURN(relation,
                    PackCorrelatedCommonTables(relation, with_scope.common_tables, context_));

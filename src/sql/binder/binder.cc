@@ -145,6 +145,8 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   statement.checked_sequence_ids.assign(checked_sequence_ids_.begin(), checked_sequence_ids_.end());
   statement.has_unconverted_literals = has_unconverted_literals_;
   statement.unqualified_relation_name = unqualified_relation_name_;
+  statement.has_former_triggers =
+      options_.catalog->data().trigger_revision() < catalog::kTriggerRevision;
   statement.select_checks = select_checks_;
   if (std::ranges::any_of(view_scans_, &Relation::is_locked))
     return MakeUnsupportedError("FOR UPDATE of a view");

@@ -40,6 +40,7 @@ struct BoundStatement {
   std::vector<TableAccess> tables;
   std::vector<uint32_t> checked_sequence_ids;
   bool has_unconverted_literals = false;
+  bool has_former_triggers = false;  // See RefuseFormerRules.
   std::string unqualified_relation_name;
   std::vector<SelectCheck> select_checks;
 };
@@ -292,10 +293,15 @@ class Binder {
 
   // build_select.cc
   Status ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation);
-  RelationPtr ApplySetCalls(RelationPtr relation, std::vector<Definition> calls);
-  RelationPtr JoinSetCalls(RelationPtr relation, const std::vector<Definition>& calls);
+  // With `is_result_row`, one more row follows the results of each input row, and that gets the
+  // condition that excludes it.
+  RelationPtr ApplySetCalls(RelationPtr relation, std::vector<Definition> calls,
+                            ExpressionPtr* is_result_row = nullptr);
+  RelationPtr JoinSetCalls(RelationPtr relation, const std::vector<Definition>& calls,
+                           ExpressionPtr* is_result_row);
   RelationPtr KeepTies(RelationPtr relation, SelectClauses* clauses);
-  RelationPtr ApplyOrdering(RelationPtr relation, const Scope& scope, SelectClauses* clauses);
+  Result<RelationPtr> ApplyOrdering(RelationPtr relation, const Scope& scope,
+                                    SelectClauses* clauses);
 
   // bind_set_operation.cc
   Result<BoundQuery> BindSetOperation(const pg_query::SelectStmt& node, Scope* outer);

@@ -55,11 +55,13 @@ bool ReadsSystemState(const Expression& value) {
 }
 
 // PostgreSQL moves no outer condition into a query with LIMIT or OFFSET, and into one with windows
-// only those on the columns that partition them all. `calls` are the calls above `input`.
-void RestrictFiltering(Relation* calls, const Relation& input, const Scope& scope,
-                       bool is_limited) {
-  if (!is_limited && scope.windows.empty()) return;
-  VariableSet variables = is_limited ? VariableSet() : GetOutputVariables(input);
+// only those on the columns that partition them all, nor any on the results of set-returning
+// calls, whose input is `set_input`. `calls` are the calls above `input`.
+void RestrictFiltering(Relation* calls, const Relation& input, const Relation& set_input,
+                       const Scope& scope, bool is_limited) {
+  if (!is_limited && scope.windows.empty() && scope.set_calls.empty()) return;
+  VariableSet variables;
+  if (!is_limited) variables = GetOutputVariables(scope.set_calls.empty() ? input : set_input);
   for (const Definition& window : scope.windows) {
     const Expression& call = *window.expression;
     std::erase_if(variables, [&](VariableId id) {
@@ -71,6 +73,51 @@ void RestrictFiltering(Relation* calls, const Relation& input, const Scope& scop
     });
   }
   for (; calls != &input; calls = calls->children[0].get()) calls->filterable_variables = variables;
+}
+
+// Returns the set-returning calls of each level of nesting, innermost first.
+std::vector<std::vector<Definition>> GroupByNesting(std::vector<Definition> calls) {
+  std::vector<std::vector<Definition>> levels;
+  while (!calls.empty()) {
+    std::vector<Definition>& innermost = levels.emplace_back();
+    std::vector<Definition> remaining;
+    for (const Definition& call : calls) {
+      (ReadsAny(*call.expression, calls) ? remaining : innermost).push_back(call);
+    }
+    calls = std::move(remaining);
+  }
+  return levels;
+}
+
+// PostgreSQL computes a select list once more for each input row, when it finds that the sets have
+// ended. Returns whether that includes a nextval. It does not if a later operator computes it: the
+// one for an expression over an outermost set, or the one after a sort by a set.
+Result<bool> DrawsAfterLastRow(const Scope& scope, const std::vector<NamedValue>& targets,
+                               const ExpressionList& keys) {
+  VariableSet draws;
+  for (const StepCall& call : scope.step_calls) {
+    if (call.routine == nullptr) draws.insert(call.variable);
+  }
+  if (draws.empty() || scope.set_calls.empty()) return false;
+  const bool has_set_key = std::ranges::any_of(
+      keys, [&](const ExpressionPtr& key) { return ReadsAny(*key, scope.set_calls); });
+  const bool has_draw_key = std::ranges::any_of(
+      keys, [&](const ExpressionPtr& key) { return Intersects(GetFreeVariables(*key), draws); });
+  if (has_draw_key && !has_set_key) {
+    return MakeUnsupportedError("sorting by nextval beside a set-returning function");
+  }
+  if (has_set_key && !has_draw_key) return false;
+  const std::vector<Definition> outermost = GroupByNesting(scope.set_calls).back();
+  ExpressionList values = keys;
+  for (const NamedValue& target : targets) values.push_back(target.value);
+  std::erase_if(values, [](const ExpressionPtr& value) {
+    return value->kind == Expression::Kind::kVariable;
+  });
+  for (const StepCall& call : scope.step_calls) {
+    values.insert(values.end(), call.arguments.begin(), call.arguments.end());
+  }
+  return std::ranges::none_of(
+      values, [&](const ExpressionPtr& value) { return ReadsAny(*value, outermost); });
 }
 
 }  // namespace
@@ -120,15 +167,12 @@ Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* 
 }
 
 // Calls at one level of nesting return their rows side by side.
-RelationPtr Binder::ApplySetCalls(RelationPtr relation, std::vector<Definition> calls) {
-  while (!calls.empty()) {
-    std::vector<Definition> innermost;
-    std::vector<Definition> remaining;
-    for (const Definition& call : calls) {
-      (ReadsAny(*call.expression, calls) ? remaining : innermost).push_back(call);
-    }
-    relation = JoinSetCalls(std::move(relation), innermost);
-    calls = std::move(remaining);
+RelationPtr Binder::ApplySetCalls(RelationPtr relation, std::vector<Definition> calls,
+                                  ExpressionPtr* is_result_row) {
+  const std::vector<std::vector<Definition>> levels = GroupByNesting(std::move(calls));
+  for (const std::vector<Definition>& level : levels) {
+    relation = JoinSetCalls(std::move(relation), level,
+                            &level == &levels.back() ? is_result_row : nullptr);
   }
   return relation;
 }
@@ -156,15 +200,26 @@ RelationPtr Binder::KeepTies(RelationPtr relation, SelectClauses* clauses) {
                     {MakeOperatorCall("<=", context_->MakeReference(rank), last_rank)});
 }
 
-RelationPtr Binder::JoinSetCalls(RelationPtr relation, const std::vector<Definition>& calls) {
+RelationPtr Binder::JoinSetCalls(RelationPtr relation, const std::vector<Definition>& calls,
+                                 ExpressionPtr* is_result_row) {
   ScopeItem rows;
-  if (calls.size() == 1) {
+  if (calls.size() == 1 && is_result_row == nullptr) {
     rows = MakeFunctionItem(calls[0].expression, calls[0].variable);
   } else {
     std::vector<ScopeItem> functions;
     functions.reserve(calls.size());
     for (const Definition& call : calls) functions.push_back(MakeFunctionItem(call.expression));
-    ZipFunctions(functions, &rows);
+    const ExpressionPtr last_position = MakeInteger(oid::kInt8, INT64_MAX);
+    if (is_result_row != nullptr) {
+      functions.push_back(
+          {.relation = MakeRelation({.kind = Kind::kValues,
+                                     .variables = {context_->AddVariable(oid::kInt8)},
+                                     .rows = {{last_position}}})});
+    }
+    const VariableId position = ZipFunctions(functions, &rows);
+    if (is_result_row != nullptr) {
+      *is_result_row = MakeOperatorCall("<", context_->MakeReference(position), last_position);
+    }
     for (size_t i = 0; i < calls.size(); ++i) {
       rows.relation->definitions[i].variable = calls[i].variable;
     }
@@ -173,8 +228,8 @@ RelationPtr Binder::JoinSetCalls(RelationPtr relation, const std::vector<Definit
   return MakeJoin(Kind::kInnerJoin, std::move(relation), rows.relation, {});
 }
 
-RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
-                                  SelectClauses* clauses) {
+Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
+                                          SelectClauses* clauses) {
   const std::vector<ExpressionPtr*> early_values = ListEarlyDistinctValues(
       scope, &clauses->distinct_on_keys, &clauses->order_keys, &clauses->targets);
   if (!early_values.empty()) {
@@ -182,7 +237,18 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
     relation = MakeDistinctOn(relation, std::exchange(clauses->distinct_on_keys, {}),
                               clauses->order_keys, context_);
   }
-  relation = ApplySetCalls(relation, scope.set_calls);
+  ExpressionList keys = clauses->distinct_on_keys;
+  for (const OrderKey& key : clauses->order_keys) keys.push_back(key.expression);
+  for (const NamedValue& target : clauses->targets) {
+    if (clauses->is_distinct) keys.push_back(target.value);
+  }
+  ASSIGN_OR_RETURN(const bool has_extra_draw, DrawsAfterLastRow(scope, clauses->targets, keys));
+  if (has_extra_draw && (clauses->limit != nullptr || clauses->offset != nullptr)) {
+    return MakeUnsupportedError("nextval beside a set-returning function, with LIMIT or OFFSET,");
+  }
+  const RelationPtr set_input = relation;
+  ExpressionPtr is_result_row;
+  relation = ApplySetCalls(relation, scope.set_calls, has_extra_draw ? &is_result_row : nullptr);
 
   // Calls with side effects run only for the rows that LIMIT keeps, unless they choose those rows.
   VariableSet step_variables;
@@ -205,7 +271,8 @@ RelationPtr Binder::ApplyOrdering(RelationPtr relation, const Scope& scope,
   const auto apply_calls = [&, is_limited = clauses->limit || clauses->offset] {
     if (scope.step_calls.empty()) return;
     const RelationPtr input = std::exchange(relation, ApplyStepCalls(relation, scope.step_calls));
-    RestrictFiltering(relation.get(), *input, scope, is_limited);
+    RestrictFiltering(relation.get(), *input, *set_input, scope, is_limited);
+    if (is_result_row != nullptr) relation = MakeFilter(relation, {is_result_row});
   };
   if (!defers_steps) apply_calls();
 

@@ -68,6 +68,29 @@ std::string RenderFailingRow(const catalog::Table& table, const Key& operands) {
   return fmt::format("'Failing row contains (' || {} || ').'", Join(values, " || ', ' || "));
 }
 
+// SQLite computes the entry of the newest index first, and PostgreSQL that of the oldest. Returns
+// an expression that is NULL, or raises the violation of a unique index that precedes an index
+// whose expression may fail. Returns "" if the table has no such indexes.
+std::string RenderEarlyDuplicateCheck(const catalog::Table& table, bool is_update) {
+  std::string cases;
+  for (const catalog::Index& index : table.indexes()) {
+    if (HasExpressions(index)) return cases.empty() ? "" : fmt::format("CASE{} END", cases);
+    if (!index.is_unique()) continue;
+    std::vector<catalog::ColumnId> ids;
+    for (const catalog::IndexKey& key : index.keys()) ids.push_back(key.column_id());
+    const Key key = RenderColumns(ids, "NEW.");
+    const std::string is_duplicate =
+        RenderKeyExists(catalog::GetPhysicalTableName(table.id()), table, ids, key);
+    cases += fmt::format(
+        " WHEN {} AND {} THEN {}",
+        is_update ? RenderKeyDifference(table, ids, RenderColumns(ids, "OLD."), key) : is_duplicate,
+        is_update ? is_duplicate : "NOT kintsugi_is_upsert()",
+        RenderRaise(MakeUniqueViolation(table, index),
+                    RenderKeyDetail(table, ids, key, " already exists.")));
+  }
+  return "";
+}
+
 // Adds the triggers for NOT NULL and CHECK. One CASE finds the first violation. The statement that
 // builds the error is a string, which a shard compiles only for a violation: see
 // journal/cost-per-shard.md.
@@ -98,8 +121,13 @@ void AddRowCheckTriggers(const catalog::Table& table, std::vector<SchemaObject>*
   const std::string name = catalog::GetPhysicalTableName(table.id());
   const std::string note = RenderKeyNote(table);
   const std::string condition = note.empty() ? violation : note + " AND " + violation;
-  triggers->push_back(MakeTrigger(name + "_bi", table.id(), "BEFORE INSERT", {body}, condition));
-  triggers->push_back(MakeTrigger(name + "_bu", table.id(), "BEFORE UPDATE", {body}, condition));
+  for (const bool is_update : {false, true}) {
+    const std::string duplicate_check = RenderEarlyDuplicateCheck(table, is_update);
+    triggers->push_back(MakeTrigger(
+        name + (is_update ? "_bu" : "_bi"), table.id(),
+        is_update ? "BEFORE UPDATE" : "BEFORE INSERT", {body},
+        duplicate_check.empty() ? condition : fmt::format("{} OR {}", condition, duplicate_check)));
+  }
 }
 
 std::string RenderDeferral(const std::string& sql, const Key& arguments) {

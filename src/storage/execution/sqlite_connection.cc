@@ -63,6 +63,11 @@ void NoteKeyEvent(sqlite3_context* call, int /*argument_count*/, sqlite3_value**
   rpc::AddKeyEvent(event, &GetConnection(sqlite3_user_data(call)).current_run()->key_events());
 }
 
+void ReportUpsert(sqlite3_context* call, int /*argument_count*/, sqlite3_value** /*arguments*/) {
+  sqlite3_result_int(call,
+                     GetConnection(sqlite3_user_data(call)).current_run()->IsUpsert() ? 1 : 0);
+}
+
 // Implements kintsugi_check_work(), which is true unless it fails the statement.
 void CheckStatementWork(sqlite3_context* call, int /*argument_count*/,
                         sqlite3_value** /*arguments*/) {
@@ -221,6 +226,9 @@ int SqliteConnection::InstallCallbacks() {
   if (code != SQLITE_OK) return code;
   code = sqlite3_create_function(handle(), "kintsugi_note_event", 2, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  this, NoteKeyEvent, nullptr, nullptr);
+  if (code != SQLITE_OK) return code;
+  code = sqlite3_create_function(handle(), "kintsugi_is_upsert", 0, SQLITE_UTF8 | SQLITE_INNOCUOUS,
+                                 this, ReportUpsert, nullptr, nullptr);
   if (code != SQLITE_OK) return code;
   code = sqlite3_create_function(handle(), "kintsugi_check_work", 0, SQLITE_UTF8 | SQLITE_INNOCUOUS,
                                  this, CheckStatementWork, nullptr, nullptr);

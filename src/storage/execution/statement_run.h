@@ -51,6 +51,8 @@ class StatementRun {
   Status DeferStatement(std::span<sqlite3_value*> arguments);
   // Implements kintsugi_note_key(values...), whose last values a unique violation reports.
   void NoteKey(std::span<sqlite3_value*> values);
+  // Implements kintsugi_is_upsert().
+  bool IsUpsert() const { return statement_.sql().find(" ON CONFLICT") != std::string::npos; }
   std::vector<rpc::KeyEvent>& key_events() { return result_->key_events; }
 
  private:

@@ -616,3 +616,42 @@ INSERT INTO pairs VALUES (1, 2), (1, 3), (2, 2);
 SELECT (a, b) = (SELECT 1, 2), count(*) FROM pairs GROUP BY (a, b) = (SELECT 1, 2);
 SELECT (a, b) = (SELECT 1, 3), count(*) FROM pairs GROUP BY (a, b) = (SELECT 1, 2); -- fails
 SELECT DISTINCT (a, b) < (SELECT max(a), min(b) FROM pairs) FROM pairs ORDER BY (a, b) < (SELECT max(a), min(b) FROM pairs); -- ordered
+
+-- nextval_beside_a_set_returning_call
+CREATE SEQUENCE numbers
+CREATE TABLE items (id int PRIMARY KEY, size int)
+CREATE TABLE copies (id bigint, position int)
+INSERT INTO items VALUES (1, 2), (2, 0), (3, 3)
+SELECT nextval('numbers'), generate_series(1, 2)
+SELECT nextval('numbers'), generate_series(1, 2) FROM items
+SELECT nextval('numbers'), id, generate_series(1, size) FROM items ORDER BY id -- ordered
+SELECT nextval('numbers'), unnest(ARRAY['a', NULL]), generate_series(1, 3), nextval('numbers') + 1 FROM items
+SELECT nextval('numbers'), generate_series(1, generate_series(1, 2)) FROM items
+SELECT nextval('numbers'), generate_series(1, 2) + 1 FROM items
+SELECT nextval('numbers'), generate_series(1, 2) FROM items ORDER BY 2
+SELECT nextval('numbers'), generate_series(1, 2) FROM items ORDER BY 2, 1 -- ordered
+SELECT DISTINCT nextval('numbers'), generate_series(1, 2) FROM items
+SELECT nextval('numbers'), generate_series(1, count(*)) FROM items
+SELECT * FROM (SELECT nextval('numbers'), generate_series(1, 2) n FROM items) s WHERE n = 2
+SELECT * FROM (SELECT nextval('numbers'), generate_series(1, 2) + 1 n FROM items) s WHERE n = 2
+SELECT * FROM (SELECT nextval('numbers'), generate_series(1, 2), id FROM items) s WHERE id = 3
+INSERT INTO copies SELECT nextval('numbers'), generate_series(1, 2) FROM items RETURNING *
+SELECT nextval('numbers'), generate_series(1, 2) FROM items LIMIT 3 -- refused
+SELECT nextval('numbers'), generate_series(1, 2) FROM items ORDER BY 1 -- refused
+SELECT currval('numbers')
+DROP SEQUENCE numbers
+
+-- duplicate_precedes_the_expression_of_a_later_index
+CREATE TABLE items (id int PRIMARY KEY, size int)
+CREATE TABLE parts (id int NOT NULL, code numeric, size int, UNIQUE (id, code))
+CREATE INDEX ON items ((10 / size))
+CREATE INDEX ON parts ((10 / size))
+INSERT INTO items VALUES (1, 1)
+INSERT INTO parts VALUES (1, 1, 1), (1, 2, 1), (1, NULL, 1), (1, NULL, 1)
+INSERT INTO items VALUES (1, 0) -- fails
+INSERT INTO items VALUES (2, 0) -- fails
+INSERT INTO items VALUES (1, 0) ON CONFLICT DO NOTHING
+INSERT INTO items VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET size = 2
+UPDATE parts SET code = 1.0, size = 0 WHERE code = 2 -- fails
+UPDATE parts SET code = 2.0, size = 0 WHERE code = 2 -- fails
+UPDATE parts SET code = code * 1.0
