@@ -129,7 +129,8 @@ NodeId Replica::FindCoordinatorId(const std::string& name) const {
 }
 
 bool Replica::MayHaveOldDisks() const {
-  return !has_seen_live_session_ && primary_ != nullptr && primary_->AwaitsFirstWorker();
+  return !has_seen_live_session_ && primary_ != nullptr &&
+         (primary_->AwaitsFirstWorker() || !primary_->GetAwaitedWorkerNames().empty());
 }
 
 void Replica::AppendForwardedCommands(const std::string& from, CommandBatch& batch) {
@@ -353,6 +354,12 @@ std::string Replica::DescribeUnavailability() const {
         "data_directory, or to accept the loss of the later changes, start this one with "
         "lost_coordinator = \"{}\"",
         snapshot_->loss_recovery.later_node_name(), config_.name);
+  }
+  if (MayHaveOldDisks() && !primary_->AwaitsFirstWorker()) {
+    return fmt::format(
+        "it has restarted, and {} may know of later metadata; start that worker, or if this "
+        "coordinator's data_directory is current, restart it with lost_coordinator = \"{}\"",
+        *primary_->GetAwaitedWorkerNames().begin(), config_.name);
   }
   if (MayHaveOldDisks()) {
     return "all coordinators have restarted, and no worker has confirmed that their metadata is "

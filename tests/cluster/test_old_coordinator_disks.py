@@ -10,6 +10,13 @@ from harness import wait_until
 from metadata_loss import create_table, get_log_path, roll_back_logs, try_query
 
 
+def kill_worker(cluster, name):
+    """Returns once the metadata lists it as down."""
+    cluster.kill(name)
+    wait_until(lambda: not cluster.query_value(
+        "SELECT is_up FROM kintsugi.nodes WHERE node_name = %s", [name]))
+
+
 def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluster, tmp_path):
     cluster = start_cluster(coordinators=1, workers=1)
     cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
@@ -20,7 +27,9 @@ def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluste
     cluster.kill(idle_name)
     cluster.query("SELECT kintsugi.start_backup(%s)", [str(tmp_path)])
     path = get_log_path(cluster, "coordinator-1")
+    kill_worker(cluster, "worker-1")  # The old disk would otherwise wait for it.
     old_log = path.read_bytes()
+    cluster.start_node("worker-1")
     cluster.query("INSERT INTO kinds VALUES (1)")
     cluster.query("SELECT kintsugi.wait_for_backup()")
     cluster.kill("coordinator-1", "worker-1")
@@ -54,12 +63,12 @@ def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluste
     assert target.query("TABLE kinds") == [(2,)]
 
 
-def wait_for_refusal(cluster, coordinator=0):
+def wait_for_refusal(cluster, message="its metadata is older than what"):
     def is_refused():
         try:
-            assert cluster.query("SELECT id FROM kinds", coordinator=coordinator) is None
+            assert cluster.query("SELECT id FROM kinds") is None
         except psycopg.OperationalError as error:
-            return "its metadata is older than what" in str(error)
+            return message in str(error)
 
     wait_until(is_refused)
 
@@ -156,9 +165,40 @@ def test_a_worker_with_the_log_of_another_cluster_does_not_stop_this_one(start_c
 def test_restarted_coordinators_serve_nothing_before_a_worker_connects(start_cluster):
     cluster = start_cluster(coordinators=1, workers=2)
     cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
-    cluster.kill(*cluster.get_node_names())
+    kill_worker(cluster, "worker-2")
+    cluster.kill("coordinator-1")
+    cluster.kill("worker-1")
     cluster.start_node("coordinator-1", request_timeout_ms=5000)
     with pytest.raises(psycopg.OperationalError, match="no worker has confirmed"):
         cluster.query("TABLE kinds")
     cluster.start_node("worker-1")
     assert wait_until(lambda: try_query(cluster, "SELECT count(*) FROM kinds")) == [(0,)]
+
+
+def test_a_sole_coordinator_awaits_each_worker_that_its_disk_lists_as_up(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.query("CREATE TABLE items (id int)")
+    cluster.wait_for_redundancy()
+    kill_worker(cluster, "worker-1")
+    with roll_back_logs(cluster, "coordinator-1", stopped_names=["worker-2"]):
+        cluster.query("INSERT INTO kinds VALUES (1)")
+        cluster.query("INSERT INTO items SELECT id FROM kinds")
+    cluster.start_node("worker-1")
+    # The first timeout exceeds that after which the primary lists an absent worker as down.
+    for timeout_ms in (4000, 2000):
+        cluster.kill("coordinator-1")
+        cluster.start_node("coordinator-1", request_timeout_ms=timeout_ms)
+        wait_for_refusal(cluster, "worker-2 may know of later metadata")
+    cluster.start_node("worker-2")
+    wait_for_refusal(cluster)
+
+
+def test_an_operator_ends_the_wait_of_a_sole_coordinator_for_a_worker(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    cluster.wait_for_redundancy()
+    cluster.kill("coordinator-1")
+    cluster.kill("worker-2")
+    cluster.start_node("coordinator-1", lost_coordinator="coordinator-1")
+    assert cluster.query("UPDATE items SET id = id + 1 RETURNING id") == [(2,)]

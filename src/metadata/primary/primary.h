@@ -58,6 +58,9 @@ class Primary {
   // A coordinator must not serve before the workers could show that the state is outdated.
   bool MayOpenSessions() { return workers_.registrar().HasCheckedHistory(); }
   bool AwaitsFirstWorker() { return workers_.registrar().AwaitsFirstWorker(); }
+  const std::set<std::string>& GetAwaitedWorkerNames() {
+    return workers_.registrar().awaited_names();
+  }
   consensus::Term term() const { return term_; }
 
  private:

@@ -201,7 +201,9 @@ void WorkerDirectory::Tick() {
   if (stores_positions) positions_stored_at_us_ = now_us;
   for (auto& [id, worker] : workers_) {
     const int64_t silence_us = now_us - std::max(context_.GetHeardTimeUs(id), resumed_at_us_);
-    if (silence_us > (worker.was_connected ? kDownTimeoutUs : kReconnectTimeoutUs)) {
+    // An awaited worker stays listed as up, so that the next process awaits it too.
+    if (silence_us > (worker.was_connected ? kDownTimeoutUs : kReconnectTimeoutUs) &&
+        !registrar_.awaited_names().contains(context_.state().FindNode(id)->name)) {
       ProposeStatus(id, false, worker.is_stopping, "it sends no heartbeat");
     }
     if (stores_positions) ProposePosition(id);

@@ -38,7 +38,16 @@ WorkerRegistrar::WorkerRegistrar(PrimaryContext& context, PositionSource get_pos
     : context_(context),
       get_position_(std::move(get_position)),
       on_registered_(std::move(on_registered)),
-      last_id_(context.loop.GetRandom() >> 1) {}
+      last_id_(context.loop.GetRandom() >> 1) {
+  if (consensus::ListMembers(context.log.raft().configuration()).size() > 1 ||
+      context.state().loss_recovery.is_confirming_shards() ||
+      context.config.lost_coordinator == context.config.name) {
+    return;
+  }
+  context.state().nodes.Visit([&](const Node& node) {
+    if (node.role == NodeRole::kWorker && node.is_up) awaited_names_.insert(node.name);
+  });
+}
 
 void WorkerRegistrar::RedirectCandidates() {
   for (auto& [id, candidate] : candidates_) SendNotPrimary(*candidate.link->channel);
@@ -165,6 +174,7 @@ bool WorkerRegistrar::CheckHistory(Candidate& candidate) {
   report.set_node_name(candidate.registration->node_name());
   if (!std::exchange(candidate.has_reported_position, true)) context_.log.ReportPosition(report);
   if (context_.state().IsOutdated() || IsReportNew(context_.state(), report)) return false;
+  awaited_names_.erase(report.node_name());
   has_checked_member_ |= context_.state().FindNode(report.node_name()) != nullptr;
   if (context_.GetTimeUs() - context_.started_at_us < kHistoryCheckTimeoutUs) {
     checked_names_.insert(report.node_name());

@@ -37,6 +37,8 @@ class WorkerRegistrar {
   bool HasCheckedHistory() const;
   // Whether the state has workers, none has shown its position, and no loss has just been declared.
   bool AwaitsFirstWorker() const;
+  // No peer confirms a sole voter's disk, so it awaits each worker that the disk lists as up.
+  const std::set<std::string>& awaited_names() const { return awaited_names_; }
   // Repeats unanswered queries, and closes connections that take too long.
   void Tick();
 
@@ -68,6 +70,7 @@ class WorkerRegistrar {
   RegisteredHandler on_registered_;
   std::map<uint64_t, Candidate> candidates_;
   std::set<std::string> checked_names_;  // Of the workers that have passed CheckHistory().
+  std::set<std::string> awaited_names_;
   bool has_checked_member_ = false;
   uint64_t last_id_;
   Lifetime lifetime_;
