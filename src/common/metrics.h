@@ -57,6 +57,9 @@ class MetricRegistry {
   // Whether the node serves requests. The node sets it, and the health endpoint reports it.
   void set_ready(bool is_ready) { is_ready_ = is_ready; }
   bool is_ready() const { return is_ready_; }
+  // A coordinator's start is complete, but it serves nothing before a worker connects.
+  void set_awaits_worker(bool awaits_worker) { awaits_worker_ = awaits_worker; }
+  bool awaits_worker() const { return awaits_worker_; }
 
  private:
   struct Family {
@@ -78,6 +81,7 @@ class MetricRegistry {
   std::map<std::string, Family, std::less<>> families_;
   std::map<std::string, HistogramFamily> histograms_;
   std::atomic<bool> is_ready_ = false;
+  std::atomic<bool> awaits_worker_ = false;
 };
 
 }  // namespace kintsugi

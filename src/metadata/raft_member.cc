@@ -85,6 +85,18 @@ void RaftMember::WithdrawWaiver(const std::string& name) {
   }
 }
 
+bool RaftMember::IsPrimaryAwaitingFirstWorker() const {
+  const auto primary = heartbeats_.find(log_->raft().leader_id());
+  return awaits_first_worker_ ||
+         (primary != heartbeats_.end() && primary->second.heartbeat.awaits_first_worker());
+}
+
+bool RaftMember::IsBootstrapAwaitingWorker() {
+  return !has_heard_worker_ && running_time_us_ >= kBootstrapDelayUs &&
+         network_.cluster().id() == 0 && log_->raft().IsAwaitingLog() &&
+         log_->raft().ListAwaitedPeers().empty();
+}
+
 void RaftMember::OnProgress(const Changes& changes, bool was_restored) {
   // A coordinator must speak for the state that it serves, even if it adopted another id meanwhile.
   const uint64_t cluster_id = log_->state().cluster_id;
@@ -150,6 +162,7 @@ void RaftMember::SendHeartbeat() {
   heartbeat.set_needs_log(config_.role == NodeRole::kCoordinator ||
                           FindMember(log_->raft().configuration(), config_.name) != nullptr);
   heartbeat.set_has_heard_worker(has_heard_worker_ && network_.cluster().id() == 0);
+  heartbeat.set_awaits_first_worker(awaits_first_worker_);
   *heartbeat.mutable_history_position() = log_->state().history_position;
   for (const std::string& name : waived_names_) {
     if (name == config_.name) continue;

@@ -39,6 +39,11 @@ class RaftMember {
   // A cluster is created only after this call. A worker of an existing one brings that cluster's
   // id.
   void NoteWorkerConnection() { has_heard_worker_ = true; }
+  void set_awaits_first_worker(bool value) { awaits_first_worker_ = value; }
+  // See Heartbeat.awaits_first_worker.
+  bool IsPrimaryAwaitingFirstWorker() const;
+  // Whether all voters are empty, and create a cluster once an empty worker connects.
+  bool IsBootstrapAwaitingWorker();
   // Undoes one call of WaiveMember.
   void WithdrawWaiver(const std::string& name);
 
@@ -77,6 +82,7 @@ class RaftMember {
   std::map<std::string, PeerHeartbeat> heartbeats_;
 
   bool has_heard_worker_ = false;
+  bool awaits_first_worker_ = false;
   bool is_outdated_state_logged_ = false;
   int64_t ticked_at_us_ = 0;
   int64_t running_time_us_ = 0;  // Since Start(), without stalls, in which no peer can be heard.

@@ -86,7 +86,13 @@ void Replica::Tick(bool is_heartbeat_due) {
   const bool is_recovering = log_->raft().role() == consensus::Raft::Role::kRecovering;
   loop_.metrics().set_ready(!is_recovering &&
                             loop_.GetMonotonicTimeUs() < session_->lease_expiry_us());
-  is_recovering_metric_.Set(is_recovering);
+  // A deployment may start its workers only once the coordinators are healthy.
+  member_->set_awaits_first_worker(MayHaveOldDisks() && primary_->AwaitsFirstWorker() &&
+                                   primary_->MayOpenSessions() && !snapshot_->IsOutdated());
+  const bool awaits_worker = is_recovering ? member_->IsBootstrapAwaitingWorker()
+                                           : member_->IsPrimaryAwaitingFirstWorker();
+  loop_.metrics().set_awaits_worker(awaits_worker);
+  is_recovering_metric_.Set(is_recovering && !awaits_worker);
 }
 
 void Replica::WaiveCoordinator(NodeId node_id) {

@@ -1,5 +1,6 @@
 """All voters start with old or empty disks, and no operator has declared a loss."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
@@ -202,3 +203,25 @@ def test_an_operator_ends_the_wait_of_a_sole_coordinator_for_a_worker(start_clus
     cluster.kill("worker-2")
     cluster.start_node("coordinator-1", lost_coordinator="coordinator-1")
     assert cluster.query("UPDATE items SET id = id + 1 RETURNING id") == [(2,)]
+
+
+@pytest.mark.parametrize("coordinator_count, is_new", [(1, True), (3, True), (3, False)])
+def test_coordinators_are_healthy_before_the_first_worker_starts(
+        start_cluster, coordinator_count, is_new):
+    cluster = start_cluster(coordinators=coordinator_count, workers=1)
+    cluster.stop()
+    for node in cluster.nodes if is_new else []:
+        shutil.rmtree(node["data_directory"])
+    names = cluster.get_node_names("coordinator")
+    cluster.start_node(*names)
+
+    def are_all_waiting():
+        with contextlib.suppress(OSError):
+            return all(cluster.fetch_http(name, "/health") == "waiting for a worker\n"
+                       for name in names)
+
+    wait_until(are_all_waiting)
+    assert not any(cluster.get_metrics(name)["kintsugi_ready"] for name in names)
+    cluster.start_node("worker-1")
+    wait_until(lambda: all(cluster.get_metrics(name)["kintsugi_ready"] for name in names))
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")

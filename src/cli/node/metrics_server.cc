@@ -94,6 +94,9 @@ std::string MetricsServer::BuildResponse(std::string_view request) const {
     return FormatHttpResponse("200 OK", FormatMetrics(registry));
   }
   if (request.starts_with("GET /health ")) {
+    if (!registry.is_ready() && registry.awaits_worker()) {
+      return FormatHttpResponse("200 OK", "waiting for a worker\n");
+    }
     return registry.is_ready() ? FormatHttpResponse("200 OK", "ready\n")
                                : FormatHttpResponse("503 Service Unavailable", "not ready\n");
   }
