@@ -15,7 +15,7 @@ whole dump of a database without the last key, whose expiry must start. Both cas
 `tests/cluster/test_open_recovery_issues.py`, and the interrupted one is expected to fail.
 
 **Attempts and wrong guesses.** Changing the meaning of `foreign_key_count` would have started the rules of old dumps even
-earlier.
+earlier. Leaving those rules off would break every complete restore instead, for rows that the dump still has.
 
 **Cost.** None measured.
 
