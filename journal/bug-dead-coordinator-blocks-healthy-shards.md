@@ -17,10 +17,15 @@ is wrong in the first. Only a third copy of the decision helps, and two copies p
 |---|---|
 | Store each decision in Raft | A metadata commit for each multi-shard transaction, which limits the whole cluster's rate. |
 | Ask the other participants | It does not help in those two runs. It helps only if one has the outcome, and they keep no record of ended transactions. |
-| Contact the deciding shard before any `PREPARE` | It would avoid the test's case, in which that shard is silent before `COMMIT`, for one more round trip in every commit. The two runs above remain, so it would mostly hide the bug. Not built. |
 | Three-phase commit, with Raft only for recovery | By reasoning, this is a real fix. A commit needs a pre-commit on every participant, so any survivor can fence itself and propose its own state to Raft, where the first proposal wins. It adds a durable round, and snapshots, mixed commits and restores all read the outcome from the deciding shard. Not built. |
 
-**What was fixed.** Nothing that does not depend on the outcome needs to wait.
+**The window is now one round of `PREPARE`.** The coordinator used to prepare the other shards even if the deciding shard had been lost long before, at any time since
+the transaction's last write to it. A live coordinator then blocked the keys too, since its `COMMIT` got no answer. It now first checks that the deciding leader still has the
+transaction, and otherwise prepares nothing and fails with a definite error. That fixes the case that first showed the bug
+(`test_no_shard_prepares_while_the_deciding_shard_is_silent`), but not the two runs above, in which the shard is lost after that check. The cost is one more round trip,
+without a sync, in each commit that sends `PREPARE`. It was not measured.
+
+**What else was fixed.** Nothing that does not depend on the outcome needs to wait.
 
 | waited | now |
 |---|---|
@@ -35,4 +40,4 @@ with `40001` after `request_timeout_ms`. The locks end when the deciding shard r
 `accept_data_loss`, whose reports name the waiting shards.
 
 **Expected to fail.** `test_a_healthy_shard_is_writable_after_its_coordinator_and_deciding_shard_die` in
-`tests/cluster/test_open_fault_issues.py`.
+`tests/cluster/test_prepared_transactions.py`, which kills the nodes after `PREPARE`.

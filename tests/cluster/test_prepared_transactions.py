@@ -11,6 +11,7 @@ from accounts import (INITIAL_BALANCE, create_accounts, find_accounts_on_distinc
                       get_placement_nodes, get_shard_id)
 from background_session import open_sessions
 from harness import wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from process_status import is_stopped
 
 ADD_ONE = "UPDATE accounts SET balance = balance + 1 WHERE id IN ({})".format
@@ -47,6 +48,20 @@ def commit_until_pause(cluster, name, session, locked_id, written_id):
     session.start_statement("COMMIT")
     pid = cluster.get_node(name)["pid"]
     wait_until(lambda: is_stopped(pid), description="the pause")
+
+
+def kill_after_prepare(cluster, worker_names, locked_id, written_id):
+    """Kills the workers and the coordinator before its COMMIT. Returns a live coordinator."""
+    paused, primary = restart_with_pause(cluster, "coordinator.two_phase_commit_prepared")
+    pids = [cluster.get_node(name)["pid"] for name in worker_names]
+    with open_sessions(cluster, 1, paused) as [writer]:
+        try:
+            commit_until_pause(cluster, paused, writer, locked_id, written_id)
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+        finally:
+            cluster.kill(paused, *worker_names)
+    return primary
 
 
 @pytest.mark.parametrize("has_written_shard", [False, True])
@@ -96,14 +111,42 @@ def test_the_report_of_a_loss_names_the_participants_of_its_transactions(start_c
     with cluster.connect() as connection:
         deciding_id, participant_id = (get_shard_id(connection, key)
                                        for key in (locked_id, written_id))
-    with open_sessions(cluster, 1) as [writer]:
-        writer.execute(format_transaction(locked_id, written_id))
-        cluster.kill(*deciding_names)
-        writer.start_statement("COMMIT")
-        wait_until(lambda: cluster.query_value(
-            "SELECT count(*) FROM kintsugi.nodes WHERE NOT is_up") == 2, description="the loss")
-        wait_until(lambda: f"Shards [{participant_id}] have prepared" in cluster.query_value(
-            "SELECT kintsugi.accept_data_loss(%s, %s)", [deciding_id, survivor]), 20, "the report")
+    primary = kill_after_prepare(cluster, deciding_names, locked_id, written_id)
+    wait_until(lambda: cluster.query_value(
+        "SELECT count(*) FROM kintsugi.nodes WHERE role = 'worker' AND NOT is_up",
+        coordinator=primary) == 2, description="the loss")
+    wait_until(lambda: f"Shards [{participant_id}] have prepared" in cluster.query_value(
+        "SELECT kintsugi.accept_data_loss(%s, %s)", [deciding_id, survivor], primary),
+        20, "the report")
+
+
+def test_no_shard_prepares_while_the_deciding_shard_is_silent(start_cluster):
+    cluster = start_cluster(coordinators=1, balance_leaders=False)
+    create_accounts(cluster, account_count=100, shard_count=12)
+    locked_id, written_id = find_accounts_on_disjoint_workers(cluster)
+    deciding_names = get_placement_nodes(cluster, locked_id)
+    with open_sessions(cluster, 2) as [writer, other]:
+        assert writer.execute(format_transaction(locked_id, written_id)) == "UPDATE 1"
+        writer.execute("SET statement_timeout = 500")
+        cluster.pause(*deciding_names)
+        try:
+            assert writer.execute("COMMIT") in ("57014", "40001", "08007")
+            assert other.execute(ADD_ONE(written_id) + " RETURNING balance") == [
+                (INITIAL_BALANCE + 1,)]
+        finally:
+            cluster.resume(*deciding_names)
+
+
+@mark_open_bug("dead-coordinator-blocks-healthy-shards")
+def test_a_healthy_shard_is_writable_after_its_coordinator_and_deciding_shard_die(start_cluster):
+    cluster = start_cluster(balance_leaders=False)
+    create_accounts(cluster, account_count=100, shard_count=12)
+    locked_id, written_id = find_accounts_on_disjoint_workers(cluster)
+    primary = kill_after_prepare(
+        cluster, get_placement_nodes(cluster, locked_id), locked_id, written_id)
+    with open_sessions(cluster, 1, primary) as [session]:
+        outcome = session.execute(f"SET lock_timeout = '10s'; {ADD_ONE(written_id)}")
+    expect_fixed(outcome == "UPDATE 1", "the key stays locked")
 
 
 def test_a_deadlock_with_a_statement_that_prepares_its_shards_is_detected(module_cluster):

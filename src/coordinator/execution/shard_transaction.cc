@@ -353,6 +353,15 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
     Savepoint unprepared = prepared;
     std::erase_if(unprepared,
                   [this](const auto& entry) { return participants_.at(entry.first).is_prepared; });
+    if (!unprepared.empty()) {
+      // Only the deciding shard can end a prepared transaction whose COMMIT is unanswered, so none
+      // prepares if that shard has failed since its last write. This request undoes nothing.
+      const Savepoint deciding = {{deciding_shard_id, GetWriteCount(deciding_shard_id)}};
+      const CallOptions check_options{.cancellation = cancellation};
+      Task<Status> check =
+          SendToParticipants(client_, MakeRequest(rpc::ROLLBACK_TO), deciding, check_options);
+      CO_RETURN_IF_ERROR(co_await check);
+    }
     CO_RETURN_IF_ERROR(
         co_await SendToParticipants(client_, std::move(request), std::move(unprepared), options));
     KINTSUGI_PROBE("coordinator.two_phase_commit_prepared");
