@@ -140,9 +140,16 @@ void ControlClient::HandleMessage(std::string_view message, std::string_view pay
   if (!rpc::ParseMessage(message, update)) return Reconnect();
   if (update.is_not_primary()) return HandleNotPrimary(update);
   if (update.is_voter_awaited()) return handlers_.on_voter_awaited();
+  if (update.needs_acknowledgment()) {
+    rpc::WorkerMessage acknowledgment;
+    acknowledgment.set_is_acknowledgment(true);
+    channel_->Send(acknowledgment);
+  }
   reference_parts_ += payload;
   if (update.is_reference_part()) return;
-  if (!update.MergeFromString(std::exchange(reference_parts_, {}))) return Reconnect();
+  if (!payload.empty() && !update.MergeFromString(std::exchange(reference_parts_, {}))) {
+    return Reconnect();
+  }
   if (!update.refusal().empty()) {
     return Refuse(MakeError(sqlstate::kObjectNotInPrerequisiteState,
                             "the primary refused this worker: {}", update.refusal()));

@@ -162,6 +162,10 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
 
   const uint64_t previous_reference_version = cluster_.reference_version;
   cluster_.ApplyUpdate(update);
+  if (update.has_only_references()) {
+    placements_.Tick();
+    return;
+  }
   archiver_.HandleUpdate(update);
   placements_.HandleStoredPosition(cluster_.stored_position);
   copies_.SetRateLimit(update.repair_bytes_per_second());

@@ -9,7 +9,6 @@ from background_session import open_sessions
 from harness import wait_until
 from metadata_loss import try_query
 from node_proxy import NodeProxy
-from open_bugs import expect_fixed, mark_open_bug
 from slow_calls import get_listen_address
 
 ROW_COUNT = 20
@@ -112,7 +111,6 @@ def count_deactivations(cluster):
     return cluster.get_metrics("coordinator-1")["kintsugi_placements_deactivated_total"]
 
 
-@mark_open_bug("reference-transfer-deactivates-followers")
 def test_a_slow_reference_transfer_to_a_worker_deactivates_no_follower(start_cluster):
     cluster = start_cluster(coordinators=1, workers=2, racks=2)
     with contextlib.closing(NodeProxy(cluster, "coordinator-1", is_advertised=False)) as proxy:
@@ -131,11 +129,12 @@ def test_a_slow_reference_transfer_to_a_worker_deactivates_no_follower(start_clu
         with open_sessions(cluster, 4) as writers:
             writes = [writer.start_statement(f"INSERT INTO items VALUES ({key})")
                       for key, writer in enumerate(writers)]
-            wait_until(lambda: writes[0].done() or count_deactivations(cluster) > initial_count)
+            # Those that the slow worker leads wait for the rows.
+            wait_until(lambda: any(write.done() for write in writes))
             proxy.reply_bytes_per_second.clear()
             assert {write.result(60) for write in writes} == {"INSERT 0 1"}
-        expect_fixed(count_deactivations(cluster) == initial_count,
-                     "a follower was deactivated before it had received its new shard")
+        assert count_deactivations(cluster) == initial_count
+        assert cluster.query_value("SELECT count(*) FROM items, notes") == 4 * (ROW_COUNT + 1)
 
 
 def test_alter_sequence_on_a_lagging_coordinator_sees_earlier_draws(start_cluster):

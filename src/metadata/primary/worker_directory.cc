@@ -75,10 +75,6 @@ void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> l
   worker.link = std::move(link);
   worker.link->on_message = [this, id](rpc::WorkerMessage& message) { HandleMessage(id, message); };
   worker.link->on_close = [this, id] { Detach(id, "its connection closed"); };
-  worker.link->on_drained = [this, id] {
-    Worker& drained = workers_.at(id);
-    drained.updates.Send(*drained.link->channel, context_.GetTimeUs());
-  };
   worker.was_connected = true;
   context_.heard_at_us[id] = context_.GetTimeUs();
   // The event also records that the registrar has compared the worker's position.
@@ -124,7 +120,7 @@ void WorkerDirectory::Flush(Worker& worker, UpdateQueue::SharedBytes serialized_
   const State& state = context_.state();
   worker.updates.Add(worker.feed.TakeMessage(state, state.GetRepairBytesPerSecond(context_.config),
                                              worker.stored_position),
-                     std::move(serialized_references));
+                     std::move(serialized_references), state.reference_version);
   worker.updates.Send(*worker.link->channel, context_.GetTimeUs());
   worker.sent_at_us = context_.GetTimeUs();
 }
@@ -172,6 +168,10 @@ void WorkerDirectory::ProposeStatus(NodeId id, bool is_up, bool is_stopping,
 
 void WorkerDirectory::HandleMessage(NodeId id, rpc::WorkerMessage& message) {
   Worker& worker = workers_.at(id);
+  if (message.is_acknowledgment()) {
+    worker.updates.Acknowledge(context_.GetTimeUs());
+    return worker.updates.Send(*worker.link->channel, context_.GetTimeUs());
+  }
   const State& state = context_.state();
   context_.heard_at_us[id] = context_.GetTimeUs();
   worker.durable_position = std::max(worker.durable_position, message.durable_position());
