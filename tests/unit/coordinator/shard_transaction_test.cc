@@ -28,6 +28,7 @@ class ShardTransactionTest : public ScriptedClusterTest {
     AnswerRequest(worker2_, rpc::WRITE);
     ASSERT_EQ(WaitForResult(), "OK");
     StartTask(ShardTransaction::Commit(std::move(transaction_), &cancellation_));
+    EXPECT_EQ(AnswerRequest(worker1_, rpc::ROLLBACK_TO).write_count(), 1);
   }
 
   TaskScope background_tasks_;
