@@ -10,9 +10,15 @@ constexpr size_t kMaxEntryCount = 64;
 // About 10 ms of work.
 constexpr size_t kMaxScriptBytes = 256 << 10;
 
-std::unique_ptr<storage::Database> CreateDatabase(const rpc::SchemaSteps& steps) {
+std::unique_ptr<storage::Database> CreateDatabase(const rpc::SchemaSteps& all_steps) {
+  rpc::SchemaSteps steps;
   size_t size_bytes = 0;
-  for (const rpc::SchemaStep& step : steps) size_bytes += step.sql().size();
+  for (const rpc::SchemaStep& step : all_steps) {
+    // Triggers are most of a schema's text, and no read runs them.
+    if (step.kind() == rpc::SchemaStep::CREATE_TRIGGER) continue;
+    *steps.Add() = step;
+    size_bytes += step.sql().size();
+  }
   if (size_bytes > kMaxScriptBytes) return nullptr;
   auto database = storage::Database::OpenLocal();
   if (!database.ok() || !storage::ApplySchemaSteps(**database, steps).ok()) return nullptr;

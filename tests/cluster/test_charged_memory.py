@@ -113,7 +113,6 @@ def test_an_insert_into_a_self_referencing_table_is_charged(connection):
                            "FROM generate_series(1, 40000) n")
 
 
-@mark_open_bug("large-upsert-must-fit-in-memory")
 def test_an_unsplit_insert_with_nextval_stays_near_its_limit(start_cluster):
     cluster = start_pair(start_cluster, cache_size_bytes=8 * MIB,
                          max_statement_memory_bytes=32 * MIB)
@@ -125,7 +124,7 @@ def test_an_unsplit_insert_with_nextval_stays_near_its_limit(start_cluster):
                       "FROM generate_series(1, 40000) n")
     growth_bytes = max(read_peak_memory_bytes(pid) - size_bytes
                        for pid, size_bytes in initial_bytes.items())
-    expect_fixed(growth_bytes < MAX_GROWTH_BYTES, growth_bytes)
+    assert growth_bytes < MAX_GROWTH_BYTES
 
 
 def test_a_write_that_cannot_be_split_is_charged(connection):

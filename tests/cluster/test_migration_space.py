@@ -7,6 +7,7 @@ from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB, start_pair
+from open_bugs import expect_fixed, mark_open_bug
 from schema_scripts import get_sqlstate
 from test_disk_limits import WORKERS, restart_on_volume  # noqa: F401
 
@@ -111,6 +112,48 @@ def test_conversions_do_not_share_the_free_space(start_on_small_volumes, concurr
         assert cluster.query_value(f"SELECT sum(length(body)) FROM {name}") == (
             400 if outcome else 400 * 80000)
     cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []
+
+
+def fail_first_write(cluster, definition):
+    cluster.query("CREATE TABLE notes (id int, body text); "
+                  "SELECT create_distributed_table('notes', 'id', shard_count => 256)")
+    cluster.query(definition)
+    with pytest.raises(errors.DiskFull):
+        cluster.query("INSERT INTO notes SELECT generate_series(1, 3000)")
+
+
+def test_unwritten_shards_with_large_checks_are_readable_on_a_small_disk(start_on_small_volumes):
+    cluster = start_on_small_volumes()
+    fail_first_write(cluster, "ALTER TABLE notes ADD CHECK (body <> repeat('x', 200000))")
+    assert cluster.query_value("SELECT count(*) FROM notes") == 0
+    cluster.query("DELETE FROM notes")
+
+
+@mark_open_bug("unwritten-shards-need-space")
+def test_unwritten_shards_with_large_indexes_are_readable_on_a_small_disk(start_on_small_volumes):
+    cluster = start_on_small_volumes()
+    fail_first_write(cluster, "CREATE INDEX ON notes (id) WHERE body <> repeat('x', 400000)")
+    try:
+        cluster.query("SELECT count(*) FROM notes")
+    except errors.DiskFull as error:
+        expect_fixed(False, str(error))
+
+
+@pytest.mark.parametrize("write", ["", "INSERT INTO drafts VALUES (1)"], ids=["plain", "staged"])
+def test_empty_indexes_that_do_not_fit_on_written_shards_are_refused(start_on_small_volumes, write):
+    cluster = start_on_small_volumes()
+    cluster.query("CREATE TABLE notes (id int); "
+                  "SELECT create_distributed_table('notes', 'id', shard_count => 200)")
+    cluster.query("INSERT INTO notes SELECT generate_series(1, 5000)")
+    wait_until(lambda: not cluster.query("SELECT FROM kintsugi.shards WHERE size_bytes = 0 "
+                                         "AND shard_id <> 1"), 30)
+    creation = ("CREATE TABLE drafts (id int); {} "
+                "SELECT create_distributed_table('drafts', 'id', colocate_with => 'notes'); {}")
+    with pytest.raises(errors.DiskFull, match="the schema change needs"):
+        cluster.query(creation.format("CREATE INDEX ON drafts (id);" * 150, write))
+    cluster.query(creation.format("CREATE INDEX ON drafts (id);" * 16, write))
+    assert cluster.query_value("SELECT count(*) FROM notes") == 5000
     assert cluster.list_placement_faults() == []
 
 

@@ -101,7 +101,7 @@ def test_unfinished_messages_are_charged(cluster, connect):
 
 
 @pytest.mark.parametrize("session_count, size_bytes", [(40, 9_999_999), (60, 6_000_000)])
-def test_unread_results_are_charged(cluster, connect, session_count, size_bytes):
+def test_unread_results_of_queries_are_bounded(cluster, connect, session_count, size_bytes):
     create_table(cluster, "items")
     cluster.query("INSERT INTO items VALUES (1, 'x')")
     sql = f"SELECT repeat(content, {size_bytes}) FROM items WHERE id = 1"
@@ -114,6 +114,22 @@ def test_unread_results_are_charged(cluster, connect, session_count, size_bytes)
     assert any(b"max_node_memory_bytes" in message for message in messages)
     connection = connect()
     wait_until(lambda: try_execute(connection, sql), 30)
+
+
+def test_unread_results_are_charged(cluster, connect):
+    create_table(cluster, "items")
+    cluster.query("INSERT INTO items VALUES (1, 'x')")
+    value = "repeat(content, 11000000)"
+    query = f"SELECT {value} FROM items WHERE id = 1"
+    # A committed write holds no memory on its worker, whose limit would refuse the query too.
+    client = connect().pgconn
+    client.send_query(f"UPDATE items SET content = 'y' WHERE id = 1 RETURNING {value}".encode())
+    wait_for_response(client)
+    connection = connect()
+    with assert_refused(errors.OutOfMemory):
+        connection.execute(query)
+    assert client.get_result().ntuples == 1
+    wait_until(lambda: try_execute(connection, query), 30)
 
 
 def test_the_catalogs_of_open_transactions_are_charged(cluster, connect):
@@ -369,6 +385,15 @@ def test_a_large_insert_into_one_shard_fits_a_small_node_limit(cluster):
     cluster.query("INSERT INTO items SELECT i, 0, repeat(md5(i::text), 28) "
                   "FROM generate_series(1, 14000) i")
     assert cluster.query_value("SELECT count(*) FROM items") == 14001
+
+
+def test_an_unsplit_write_is_charged_once(cluster):
+    cluster.query("CREATE TABLE items (id bigint PRIMARY KEY, content text);"
+                  "SELECT create_distributed_table('items', 'id', shard_count => 1)")
+    cluster.query("INSERT INTO items SELECT i, repeat(md5(i::text), 28) "
+                  "FROM generate_series(1, 11000) i "
+                  "ON CONFLICT (id) DO UPDATE SET content = excluded.content")
+    assert cluster.query_value("SELECT count(*) FROM items") == 11000
 
 
 def fill_shard_schemas(cluster, definition, shard_count=32):

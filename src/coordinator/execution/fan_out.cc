@@ -330,7 +330,9 @@ bool FanOut::HasMoreInput(size_t index) const {
 
 Result<size_t> FanOut::ReserveRequests(NodeMemoryCharge& charge) const {
   uint64_t request_size_bytes = 1 + statement_.statement.ByteSizeLong();
-  if (statement_.partitioned_input != nullptr && !statement_.targets.empty()) {
+  // `memory_` is charged for the largest unsplit input, which suffices if it is the only one.
+  const size_t min_target_count = statement_.splits_input ? 1 : 2;
+  if (statement_.partitioned_input != nullptr && statement_.targets.size() >= min_target_count) {
     const uint64_t mean_size_bytes =
         statement_.partitioned_input->size_bytes() / statement_.targets.size();
     request_size_bytes += statement_.splits_input

@@ -24,6 +24,16 @@ std::optional<int> FindKeyInput(const sql::Step& step) {
   return input - step.inputs.begin();
 }
 
+// The shard's leader would refuse such a write too, but only after receiving it.
+Status CheckWriteInputSize(int64_t size_bytes) {
+  MemoryAccount memory;
+  if (memory.SetUsage(size_bytes)) return {};
+  Error error = memory.failure().error();
+  error.detail =
+      fmt::format("The statement must send {} bytes of rows to each of its shards.", size_bytes);
+  return error;
+}
+
 }  // namespace
 
 bool PlanRun::HaveSameDefinition(const catalog::Table* old_table, const catalog::Table* new_table) {
@@ -151,7 +161,18 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
     statement.statement.mutable_transaction_state()->set_is_statement_batch(true);
   }
   const size_t first_shared_input = statement.partitioned_input == nullptr ? 0 : 1;
-  CO_RETURN_IF_ERROR(co_await AddInputs(step, first_shared_input, statement.statement));
+  {
+    // FanOut charges the inputs only once they have been loaded.
+    int64_t input_bytes = 0;
+    for (const sql::RowSource& input : std::span(step.inputs).subspan(first_shared_input)) {
+      if (input.kind != sql::RowSource::Kind::kStepResult) continue;
+      input_bytes += static_cast<int64_t>(results_.at(input.index)->rows.size_bytes());
+    }
+    if (step.IsWrite()) CO_RETURN_IF_ERROR(CheckWriteInputSize(input_bytes));
+    NodeMemoryCharge charge;
+    CO_RETURN_IF_ERROR(charge.Resize(input_bytes));
+    CO_RETURN_IF_ERROR(co_await AddInputs(step, first_shared_input, statement.statement));
+  }
   if (step.key_search && statement.key_input_index) {
     statement.statement.set_sql(step.key_search->restricted_sql);
     statement.statement.add_inputs();

@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "io/future.h"
+#include "sql/ddl/staged_tables.h"
+#include "storage/pages/page_arena.h"
 #include "types/row.h"
 
 namespace kintsugi::coordinator {
@@ -19,6 +21,8 @@ constexpr int64_t kBoundMarginFactor = 4;
 constexpr int64_t kFileSizeTimeoutUs = 2 * kMicrosecondsPerSecond;
 constexpr int64_t kSpaceTimeoutUs = 3 * kMicrosecondsPerSecond;
 constexpr int64_t kSpacePollIntervalUs = 100 * kMicrosecondsPerMillisecond;
+// A reservation makes shards migrate at once, which a few root pages do not justify.
+constexpr int64_t kMinReservedRootPageBytes = 64 << 10;
 
 using ShardSizes = std::map<ShardId, int64_t>;
 
@@ -185,6 +189,19 @@ Task<Status> WaitForSpace(SchemaService& service, const rpc::SpaceReservation& r
   }
 }
 
+// A hidden index has its pages before it is published, so it does not count.
+int64_t SumRootPageBytes(const catalog::Catalog& catalog, ColocationId group_id,
+                         const sql::ddl::MigrationOptions& options) {
+  const auto needs_page = [&](const catalog::Index& index) {
+    return !index.is_primary() &&
+           !options.hidden_index_names.contains(catalog::GetPhysicalIndexName(index.id()));
+  };
+  int64_t page_count = 0;
+  for (const catalog::Table* table : catalog.GetGroupTables(group_id))
+    page_count += 1 + std::ranges::count_if(table->indexes(), needs_page);
+  return page_count * static_cast<int64_t>(storage::kPageSize);
+}
+
 }  // namespace
 
 Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
@@ -216,6 +233,33 @@ Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
 Status CheckSpaceReservation(SchemaService& service, const rpc::SpaceReservation& reservation) {
   if (reservation.shards().empty()) return {};
   return CheckWorkers(service, reservation, SumReservedBytes(*service.metadata().snapshot()));
+}
+
+Result<rpc::SpaceReservation> CheckSpaceWithRootPages(SchemaService& service,
+                                                      const rpc::SpaceReservation& reservation,
+                                                      const catalog::CatalogPtr& old_catalog,
+                                                      const catalog::CatalogPtr& new_catalog,
+                                                      const sql::ddl::MigrationOptions& options) {
+  const catalog::CatalogPtr old_stored = sql::ddl::GetStoredCatalog(old_catalog);
+  const catalog::CatalogPtr new_stored = sql::ddl::GetStoredCatalog(new_catalog);
+  ShardSizes reserved_sizes;
+  for (const auto& shard : reservation.shards())
+    reserved_sizes[shard.shard_id()] = shard.size_bytes();
+  ShardSizes checked_sizes = reserved_sizes;
+  for (const catalog::ColocationGroup& group : new_stored->data().groups()) {
+    const int64_t total_bytes = SumRootPageBytes(*new_stored, group.id(), options);
+    const int64_t growth_bytes = total_bytes - SumRootPageBytes(*old_stored, group.id(), options);
+    if (growth_bytes <= 0) continue;
+    for (const ShardId id : service.ListShards(group.id())) {
+      const auto file_bytes = static_cast<int64_t>(service.metadata().snapshot()->GetShardSize(id));
+      if (file_bytes == 0) continue;
+      // An idle shard also lacks the pages of earlier changes that reserved none.
+      checked_sizes[id] += std::max(growth_bytes, total_bytes - file_bytes);
+      if (growth_bytes >= kMinReservedRootPageBytes) reserved_sizes[id] += growth_bytes;
+    }
+  }
+  RETURN_IF_ERROR(CheckSpaceReservation(service, MakeReservation(checked_sizes)));
+  return MakeReservation(reserved_sizes);
 }
 
 void AddSpaceReservation(rpc::SpaceReservation reservation, metadata::SchemaChange* change) {

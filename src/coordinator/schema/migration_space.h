@@ -25,6 +25,14 @@ Task<Status> CheckMigrationSpace(SchemaService& service, ShardRunner& runner,
 // with the catalog that the change replaces, so that no two changes count on the same space.
 Status CheckSpaceReservation(SchemaService& service, const rpc::SpaceReservation& reservation);
 
+// CheckSpaceReservation, with the root pages of new tables and indexes on the shards that are
+// reported as written. Returns `reservation` with those pages, if they are many.
+Result<rpc::SpaceReservation> CheckSpaceWithRootPages(SchemaService& service,
+                                                      const rpc::SpaceReservation& reservation,
+                                                      const catalog::CatalogPtr& old_catalog,
+                                                      const catalog::CatalogPtr& new_catalog,
+                                                      const sql::ddl::MigrationOptions& options);
+
 // Makes workers keep the space until they have applied `change`.
 void AddSpaceReservation(rpc::SpaceReservation reservation, metadata::SchemaChange* change);
 

@@ -404,9 +404,11 @@ class SchemaCommit {
 
   // Returns it without its shards and its catalog.
   Result<catalog::PendingCommit> MakeCommit() const {
-    RETURN_IF_ERROR(CheckSpaceReservation(service_, space_reservation_));
+    ASSIGN_OR_RETURN(const rpc::SpaceReservation reservation,
+                     CheckSpaceWithRootPages(service_, space_reservation_, snapshot_->catalog,
+                                             new_catalog_, MakeMigrationOptions()));
     catalog::PendingCommit commit;
-    commit.set_space_reservation(space_reservation_.SerializeAsString());
+    commit.set_space_reservation(reservation.SerializeAsString());
     ASSIGN_OR_RETURN(*commit.mutable_reference_change(), MakeReferenceChange());
     RETURN_IF_ERROR(CheckReferenceChangeSize(commit.reference_change().size()));
     if (!commit.reference_change().empty()) {

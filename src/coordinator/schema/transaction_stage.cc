@@ -247,14 +247,16 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
             ? table
             : ddl::RemoveUnvalidatedRules(table, validated_table);
   }
-  Task<Status> dry_run =
-      DryRunMigration(service_, catalog, std::make_shared<const catalog::Catalog>(data), {});
+  const auto staged_catalog = std::make_shared<const catalog::Catalog>(data);
+  Task<Status> dry_run = DryRunMigration(service_, catalog, staged_catalog, {});
   CO_RETURN_IF_ERROR(co_await dry_run);
   if (estimates.empty()) space_reservation_.Clear();
-  CO_RETURN_IF_ERROR(CheckSpaceReservation(service_, space_reservation_));
+  CO_ASSIGN_OR_RETURN(
+      const rpc::SpaceReservation reservation,
+      CheckSpaceWithRootPages(service_, space_reservation_, catalog, staged_catalog, {}));
   CO_ASSIGN_OR_RETURN(
       const bool is_published,
-      co_await TryPublish(catalog, std::move(data), metadata::SchemaChange(), &space_reservation_));
+      co_await TryPublish(catalog, std::move(data), metadata::SchemaChange(), &reservation));
   if (!is_published) co_return Status();
   KINTSUGI_PROBE("schema.tables_staged");
   edited->PinIds();
