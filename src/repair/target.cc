@@ -61,7 +61,7 @@ shard::Placement* Target::FindOrderedPlacement() {
 
 void Target::ReplaceFile(shard::Placement& placement) {
   replication::ShardStore& store = placement.store();
-  if (request_.kind() == rpc::CopyRequest::OPEN && store.NeedsCopy()) {
+  if (request_.kind() == rpc::CopyRequest::OPEN && store.ChooseCopy()) {
     // Until its replacement is durable, this may still become the shard's best copy.
     rpc::CopyReply reply;
     reply.set_needs_copy(true);

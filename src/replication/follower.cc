@@ -17,6 +17,9 @@ const ShrinkableLimit<uint64_t> kMaxBacklogEntryCount("follower.max_backlog_entr
 constexpr int64_t kSliceDurationUs = 10 * kMicrosecondsPerMillisecond;
 const ShrinkableLimit<uint64_t> kMinSliceEntryCount("follower.min_slice_entry_count", 16, 4);
 constexpr uint64_t kMaxSliceEntryCount = 4096;
+// A repair target waits this long for a checkpoint and a trim. If they free nothing, it goes on
+// until it is out of space, so that another worker gets the shard.
+constexpr int64_t kTrimTimeoutUs = 10 * kMicrosecondsPerSecond;
 // The device's counters correct this estimate.
 constexpr DiskCost kSliceCost = {16, 64 << 10};
 
@@ -48,7 +51,12 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
     if (entry.entry().size() > storage::kMaxLogPayloadBytes) {
       return SendResult(rpc::AppendResult::REFUSED);
     }
-    if (lsn++ > store_.last_lsn()) store_.Append(entry.epoch(), entry.entry());
+    if (lsn++ <= store_.last_lsn()) continue;
+    const Status status = store_.pool()->disk_budget().CheckReceivedEntry(std::ssize(entry.entry()),
+                                                                          is_repair_target_);
+    if (!status.ok()) return store_.ReportFault(status);
+    store_.Append(entry.epoch(), entry.entry());
+    last_append_time_us_ = host_.GetRunningTimeUs();
   }
   commit_lsn_ = std::max<Lsn>(commit_lsn_, append.commit_lsn());
   if (append.is_replay_awaited()) awaited_lsn_ = commit_lsn_;
@@ -80,6 +88,8 @@ NextPoll Follower::Poll() {
     }
   }
   if (store_.applied_lsn() < safe_lsn) store_.NoteWaitingWork();
+  // The leader sends nothing that would end a wait for a trim.
+  if (reported_backlog_ && is_repair_target_) return NextPoll::kOnTick;
   // The end of a background job schedules a poll by itself.
   if (store_.applied_lsn() < safe_lsn && !store_.is_busy() && deferral_factor == 1)
     return NextPoll::kOnTick;
@@ -144,6 +154,12 @@ void Follower::ComputeDigest(Lsn lsn, std::shared_ptr<const storage::ShardSnapsh
 }
 
 bool Follower::IsBacklogged() const {
+  // The source's log may be larger than this disk.
+  if (is_repair_target_ && store_.last_lsn() < commit_lsn_ &&
+      store_.pool()->disk_budget().IsLogOversized() &&
+      host_.GetRunningTimeUs() - last_append_time_us_ < kTrimTimeoutUs) {
+    return true;
+  }
   return std::min(commit_lsn_, store_.last_lsn()) > store_.applied_lsn() + kMaxBacklogEntryCount;
 }
 

@@ -39,6 +39,7 @@ class Follower {
   Lsn replay_lsn_ = 0;   // The replay in progress continues up to here.
   Lsn awaited_lsn_ = 0;  // The leader waits to hear that entries up to here are replayed.
   int64_t last_replay_time_us_ = 0;
+  int64_t last_append_time_us_ = 0;
 
   // A repair target replays in slices of the repair class, because none of its pages are cached.
   enum class Admission { kNone, kRequested, kGranted };

@@ -31,6 +31,7 @@ constexpr int64_t kDescriptorShortageDurationUs = 3 * kOpenRetryIntervalUs;
 
 const ShrinkableLimit<uint64_t> kReplayBatchBytes("shard_store.replay_batch_bytes", 1 << 20, 512);
 constexpr uint64_t kTypicalEntryBytes = 1024;
+constexpr int64_t kVerificationRetryIntervalUs = kMicrosecondsPerSecond;
 
 // Storing a prepared bulk load in the state record would cost more than the commit saves.
 bool HasLongPreparedTransaction(const ShardState& state) {
@@ -111,8 +112,14 @@ ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> dire
 void ShardStore::ReportFault(const Status& fault) {
   if (fault_.ok()) {
     KINTSUGI_PROBE("placement.fault");
-    LOG_ERROR("placement is faulty", "shard_id", shard_id_, "reason", fault.ToString());
+    if (fault.HasCode(sqlstate::kDiskFull)) {
+      LOG_ERROR("placement is out of disk space", "shard_id", shard_id_, "reason",
+                fault.ToString());
+    } else {
+      LOG_ERROR("placement is faulty", "shard_id", shard_id_, "reason", fault.ToString());
+    }
     fault_ = fault;
+    page_fault_ = core_->file.NeedsPageRecovery() ? PageFault::kUnverified : PageFault::kNone;
   }
   if (fault.HasCode(sqlstate::kDataCorrupted) && !std::exchange(is_damaged_, true)) {
     auto mark = [core = core_] {
@@ -129,6 +136,31 @@ void ShardStore::ReportFault(const Status& fault) {
 void ShardStore::ClearFault() {
   fault_ = {};
   if (core_->file.NeedsPageRecovery()) needs_revert_ = needs_page_recovery_ = true;
+}
+
+bool ShardStore::VerifyPages() {
+  if (page_fault_ != PageFault::kUnverified) return page_fault_ == PageFault::kVerified;
+  if (is_busy() || host_.GetRunningTimeUs() < verification_retry_time_us_) return false;
+  is_open_ = false;
+  EndReclamation();
+  RunJob(
+      [](Core& core) {
+        return core.Reload([](storage::ShardFile& file) {
+          return file.RecoverPages(/*checks_all_pages=*/true).status();
+        });
+      },
+      [this](const Status& status) {
+        host_.NoteCommit(shard_id_);
+        verification_retry_time_us_ = host_.GetRunningTimeUs() + kVerificationRetryIntervalUs;
+        if (status.ok() && page_fault_ != PageFault::kNone) page_fault_ = PageFault::kVerified;
+      },
+      ConnectionOwner::kStoreJob, kReplayJobGroupId);
+  return false;
+}
+
+bool ShardStore::ChooseCopy() {
+  if (NeedsCopy() || fault_.ok()) return NeedsCopy();
+  return std::exchange(has_tried_log_repair_, !has_tried_log_repair_);
 }
 
 void ShardStore::ReportRecoveryFault(const Status& fault, Lsn failed_lsn) {
@@ -155,6 +187,7 @@ Lsn ShardStore::GetDurableLsn() {
 
 Lsn ShardStore::Append(Epoch epoch, std::string_view entry) {
   const storage::SyncSequence sequence = host_.log().Append(shard_id_, ++last_lsn_, epoch, entry);
+  pool()->disk_budget().NoteLogWrite(std::ssize(entry));
   last_epoch_ = epoch;
   if (!pending_syncs_.empty() && pending_syncs_.back().first == sequence) {
     pending_syncs_.back().second = last_lsn_;

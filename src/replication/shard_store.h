@@ -56,11 +56,19 @@ class ShardStore {
   void ReportFault(const Status& fault);
   // For a placement without a healthy peer. It first recovers the unreadable pages that it can.
   void ClearFault();
+  // Returns true once the fault is known to have cost no row: it was an unreadable page, and every
+  // page has been read or rebuilt since. Until then, each call may start that in the background.
+  bool VerifyPages();
   // Whether a fault was XX001. That lasts through ClearFault() and restarts, until the file is
   // replaced.
   bool is_damaged() const { return is_damaged_; }
   // Whether a repair must replace the file, instead of continuing from it.
-  bool NeedsCopy() const { return is_damaged_ || !fault_.ok(); }
+  bool NeedsCopy() const {
+    return is_damaged_ || (!fault_.ok() && !fault_.HasCode(sqlstate::kDiskFull));
+  }
+  // The same for a new repair. After a shortage of space, either the log or a copy may be the one
+  // that fits, so the results alternate.
+  bool ChooseCopy();
   // Whether the placement is known to hold no row, or to have an unreadable file.
   bool HasNoCopy() const {
     return is_loaded_ && file_lsn_ == 0 && (last_lsn_ == 0 || !recovery_fault_.ok());
@@ -287,6 +295,10 @@ class ShardStore {
   bool is_salvaging_ = false;
   int64_t salvage_retry_time_us_ = 0;
   bool is_damaged_ = false;
+  bool has_tried_log_repair_ = false;
+  enum class PageFault { kNone, kUnverified, kVerified };
+  PageFault page_fault_ = PageFault::kNone;
+  int64_t verification_retry_time_us_ = 0;
   std::optional<Erasure> erasure_;
 
   bool is_loaded_ = false;

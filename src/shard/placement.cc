@@ -148,12 +148,18 @@ void Placement::UpdateRole() {
 // it serves whatever it can read.
 void Placement::RecoverFromFault() {
   UpdateRole();
-  if (!protocol_.MayServeDespiteFault()) return;
+  if (!protocol_.MayServeDespiteFault() && !MayReplaceDownPeer()) return;
   const int64_t now_us = host_.GetRunningTimeUs();
   if (now_us < fault_retry_time_us_) return;
   fault_retry_time_us_ = now_us + kFaultRetryIntervalUs;
   last_cleared_fault_ = store_.fault();
   store_.ClearFault();
+}
+
+// A silent peer may have the only intact copy, unless this one proves to have all its rows.
+bool Placement::MayReplaceDownPeer() {
+  return host_.cluster().IsNodeDown(GetPeerNodeId()) && protocol_.GetRole() != Role::kNone &&
+         !protocol_.has_proposed() && store_.VerifyPages();
 }
 
 // A damaged placement serves only for lack of a better one, so it gives way to each new peer. It

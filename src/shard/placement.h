@@ -64,6 +64,7 @@ class Placement {
   bool ShouldFollow() const;
   void UpdateRole();
   void RecoverFromFault();
+  bool MayReplaceDownPeer();
   void ReportKnownDamage();
   void DispatchEarlyRequests();
   // These return whether they need a poll on every tick.

@@ -115,15 +115,17 @@ Status RebuildIndexesAndFreelist(const std::shared_ptr<PagePool>& pool,
 
 }  // namespace
 
-std::set<PageNumber> ListUnreadablePages(PageSnapshot& snapshot, PageNumber suspect_page_number) {
+bool IsPageReadable(PageSnapshot& snapshot, PageNumber page_number) {
+  Page page;
+  return page_number == 0 || page_number > snapshot.GetPageCount() ||
+         (snapshot.ReadPages(page_number, page, ReadMode::kCached).ok() &&
+          snapshot.ReadPages(page_number, page, ReadMode::kUncached).ok());
+}
+
+std::set<PageNumber> ListUnreadablePages(PageSnapshot& snapshot) {
   const uint64_t page_count = snapshot.GetPageCount();
   Page page;
-  if (suspect_page_number == 0 || suspect_page_number > page_count ||
-      (snapshot.ReadPages(suspect_page_number, page, ReadMode::kCached).ok() &&
-       snapshot.ReadPages(suspect_page_number, page, ReadMode::kUncached).ok())) {
-    return {};
-  }
-  std::set<PageNumber> page_numbers = {suspect_page_number};
+  std::set<PageNumber> page_numbers;
   std::string pages;
   for (uint64_t first_number = 1; first_number <= page_count; first_number += kPagesPerStep) {
     ChargeWork(kWorkPerStep);

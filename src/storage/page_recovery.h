@@ -10,9 +10,10 @@
 // The functions block, and read the whole file. Private to src/storage.
 namespace kintsugi::storage {
 
-// Returns the pages that fail a read or a checksum. If `suspect_page_number` does not, the result
-// is empty and no other page is read.
-std::set<PageNumber> ListUnreadablePages(PageSnapshot& snapshot, PageNumber suspect_page_number);
+// Whether the page passes a read and its checksum, from a cache and from the disk.
+bool IsPageReadable(PageSnapshot& snapshot, PageNumber page_number);
+// Returns the pages that fail a read from the disk, or a checksum.
+std::set<PageNumber> ListUnreadablePages(PageSnapshot& snapshot);
 
 // Commits a new version of each page in `page_numbers`, and keeps all rows and the state. It copies
 // a page that a cache still holds, rebuilds each index that owns one of the others, and frees all

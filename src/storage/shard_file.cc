@@ -199,15 +199,33 @@ void ShardFile::Close() {
   DropStoreIfUnused();
 }
 
-Result<uint64_t> ShardFile::RecoverPages() {
+Result<uint64_t> ShardFile::RecoverPages(bool checks_all_pages) {
   KINTSUGI_CHECK(!is_open());
   RETURN_IF_ERROR(Open());
   const std::shared_ptr<PageStore> store = GetStore();
   Close();
   WorkMeter meter(/*budget=*/0, /*is_cancelled=*/nullptr);
   meter.Attach();
-  std::set<PageNumber> page_numbers =
-      ListUnreadablePages(*store->CreateSnapshot(), unreadable_page_number_->exchange(0));
+  const auto is_readable = [&](PageNumber page_number) {
+    return IsPageReadable(*store->CreateSnapshot(), page_number);
+  };
+  if (checks_all_pages) {
+    std::unique_lock lock(mutex_);
+    const std::set<PageNumber> known_page_numbers = unrecoverable_page_numbers_;
+    lock.unlock();
+    if (!known_page_numbers.empty() && std::ranges::none_of(known_page_numbers, is_readable)) {
+      return MakeError(sqlstate::kDataCorrupted, "page {} of {} is still unreadable",
+                       *known_page_numbers.begin(), store->path());
+    }
+    lock.lock();
+    unrecoverable_page_numbers_.clear();
+  }
+  const PageNumber suspect_page_number = unreadable_page_number_->exchange(0);
+  std::set<PageNumber> page_numbers;
+  if (!is_readable(suspect_page_number)) page_numbers.insert(suspect_page_number);
+  if (checks_all_pages || !page_numbers.empty()) {
+    page_numbers.merge(ListUnreadablePages(*store->CreateSnapshot()));
+  }
   if (page_numbers.empty()) return 0;
   const Status status = ReplaceUnreadablePages(pool(), store, page_numbers);
   *unreadable_page_number_ = 0;
@@ -486,6 +504,7 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
   directory_->SetChecksumFileIncomplete(shard_id_, false);
   const std::lock_guard lock(mutex_);
   KINTSUGI_CHECK(!has_connection_);
+  *unreadable_page_number_ = 0;
   unrecoverable_page_numbers_.clear();
   store_.reset();
   idle_store_.reset();

@@ -112,7 +112,8 @@ class ShardFile {
   // Blocking. If the page of the last failed read is still unreadable, replaces all such pages as a
   // commit with the same rows and state: see page_recovery.h. Returns their count. Nothing has
   // changed after a failure. Requires !is_open().
-  Result<uint64_t> RecoverPages();
+  // With `checks_all_pages` it reads the whole file even if that page is readable again.
+  Result<uint64_t> RecoverPages(bool checks_all_pages = false);
 
   // The rest require is_open().
 

@@ -29,6 +29,7 @@ class ClusterMetadata : public replication::ClusterView {
 
   const std::set<NodeId>& down_node_ids() const { return down_node_ids_; }
   const rpc::NodeState* FindNode(NodeId node_id) const;
+  bool IsNodeDown(NodeId node_id) const override { return down_node_ids_.contains(node_id); }
   Incarnation GetIncarnation(NodeId node_id) const override;
   const rpc::SchemaChange* FindSchemaChange(ColocationId colocation_id,
                                             uint64_t version) const override;

@@ -64,9 +64,10 @@ void StallSupervisor::MeasureDiskStall() {
       std::max({sync_stall_us, read_stall_us, write_stall_us / kWriteTimeoutFactor});
   const int64_t timeout_us = health::GetStallTimeoutUs(host_.config());
   // A rise of the machine's load does not end a stall.
-  const bool is_stalled = is_disk_stalled_
-                              ? stall_us >= timeout_us
-                              : replication::HasPeerTimedOut(loop, stall_us, timeout_us);
+  const bool is_stalled =
+      host_.log().IsOutOfSpace() ||
+      (is_disk_stalled_ ? stall_us >= timeout_us
+                        : replication::HasPeerTimedOut(loop, stall_us, timeout_us));
   if (std::exchange(is_disk_stalled_, is_stalled) || !is_stalled) return;
   LOG_ERROR("the disk has stalled", "sync_ms", sync_stall_us / kMicrosecondsPerMillisecond,
             "read_ms", read_stall_us / kMicrosecondsPerMillisecond, "write_ms",

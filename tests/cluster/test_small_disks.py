@@ -2,12 +2,17 @@
 
 import contextlib
 import os
+import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
+import pytest
+
 from harness import wait_until
 from limit_checks import MIB, create_table, start_pair
-from test_disk_limits import insert_rows, overwrite_row, restart_on_volume  # noqa: F401
+from test_disk_limits import (insert_rows, list_active_workers, overwrite_row,  # noqa: F401
+                              restart_on_volume)
 
 
 def measure_log(cluster, name):
@@ -44,3 +49,65 @@ def test_entries_that_are_too_large_to_relocate_do_not_pin_the_log(
                                      "WHERE role = 'worker' AND is_up") == [(name,)])
     cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, name])
     assert cluster.query_value("SELECT content = %b FROM blobs", [content])
+
+
+def start_with_one_row(start_cluster):
+    """Returns the cluster, and the follower of the table items."""
+    cluster = start_pair(start_cluster, min_free_disk_bytes=8 * MIB, cache_size_bytes=8 * MIB)
+    create_table(cluster, "items", shard_count=1)
+    insert_rows(cluster, 1, 1)
+    return cluster, list_active_workers(cluster)[1]
+
+
+def assert_intact_placements(cluster):
+    cluster.wait_for_redundancy(timeout=60)
+    cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []
+
+
+def test_a_follower_catches_up_on_a_log_that_exceeds_its_disk(start_cluster,
+                                                              restart_on_volume):  # noqa: F811
+    cluster, follower = start_with_one_row(start_cluster)
+    cluster.kill(follower)
+    with cluster.connect() as connection:
+        for _ in range(200):
+            connection.execute("UPDATE items SET content = %s", [os.urandom(100_000).hex()])
+    with mock.patch.object(cluster, "wait_for_redundancy"):
+        restart_on_volume(cluster, [follower], 24 * MIB)
+    assert_intact_placements(cluster)
+
+
+@pytest.mark.parametrize("is_leader", [False, True], ids=["follower", "sole_leader"])
+def test_a_worker_outlives_a_disk_that_another_program_fills(start_cluster, is_leader,
+                                                             restart_on_volume):  # noqa: F811
+    cluster, name = start_with_one_row(start_cluster)
+    other_name = list_active_workers(cluster)[0]
+    restart_on_volume(cluster, [name], 40 * MIB)
+    wait_until(lambda: cluster.query(
+        "SELECT FROM kintsugi.repairs WHERE phase = 'done' AND shard_id = %s",
+        [cluster.query_value("SELECT get_shard_id_for_distribution_column('items', 1)")]))
+    if is_leader:
+        cluster.kill(other_name)
+        wait_until(lambda: list_active_workers(cluster) == [name])
+    node = cluster.get_node(name)
+    foreign_path = Path(node["data_directory"]) / "foreign"
+    content = os.urandom(3 * MIB).hex()
+    with cluster.connect() as connection, ThreadPoolExecutor() as executor:
+        # The write passes its check of the free space before the disk fills.
+        connection.execute("BEGIN")
+        connection.execute("UPDATE items SET content = %s WHERE id = 1", [content])
+        with foreign_path.open("wb") as file:
+            file.truncate(40 * MIB)
+        commit = executor.submit(connection.execute, "COMMIT")
+        try:
+            wait_until(lambda: re.search("(waits for|is out of) disk space",
+                                         Path(node["log_file"]).read_text()), timeout=30)
+            if not is_leader:
+                commit.result(timeout=60)
+        finally:
+            foreign_path.unlink()
+        commit.result()
+    if is_leader:
+        cluster.start_node(other_name)
+    assert_intact_placements(cluster)
+    assert cluster.query_value("SELECT content = %s FROM items", [content])

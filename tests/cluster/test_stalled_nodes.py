@@ -202,7 +202,8 @@ def test_unreachable_sole_placement_shows_as_unavailable(start_cluster):
     run_update(cluster)
 
 
-def test_faulty_leader_of_a_dead_follower_shows_as_unavailable_and_can_be_accepted(start_cluster):
+def damage_leader_of_a_dead_follower(start_cluster):
+    """Returns the cluster, the shard's id, its leader and the damaged file."""
     cluster = start_cluster(coordinators=1, workers=2, racks=2, balance_leaders=False,
                             cache_size_bytes=1 << 20, scrub_bytes_per_second=0,
                             failure_timeout_ms=20000)
@@ -218,12 +219,29 @@ def test_faulty_leader_of_a_dead_follower_shows_as_unavailable_and_can_be_accept
         return cluster.list_placement_faults()
 
     wait_until(scan_and_check, description="a fault of the leader")
-    flip_bit(path)
     cluster.kill(follower)
     wait_for_unavailability(cluster, shard_id, "checksum mismatch")
     assert list_active_nodes(cluster, shard_id) == [leader, follower]
+    return cluster, shard_id, leader, path
+
+
+def test_faulty_leader_of_a_dead_follower_shows_as_unavailable_and_can_be_accepted(start_cluster):
+    cluster, shard_id, leader, path = damage_leader_of_a_dead_follower(start_cluster)
+    # The follower has the only copy of the damaged page's rows.
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: list_active_nodes(cluster, shard_id) == [leader], timeout=3)
     cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, leader])
+    assert cluster.query("SELECT amount FROM items WHERE id = 6000") == [(1,)]
+    flip_bit(path)
     assert cluster.query_value(SCAN) == 6000
+
+
+def test_leader_of_a_dead_follower_serves_once_all_its_pages_are_readable(start_cluster):
+    cluster, shard_id, leader, path = damage_leader_of_a_dead_follower(start_cluster)
+    flip_bit(path)
+    wait_until(lambda: list_active_nodes(cluster, shard_id) == [leader], timeout=30)
+    assert cluster.query_value(SCAN) == 6000
+    run_update(cluster)
 
 
 def test_write_to_many_shards_on_one_core_deactivates_no_placement(start_cluster):

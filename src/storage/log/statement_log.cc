@@ -23,12 +23,14 @@ constexpr size_t kMaxRetainedSegmentCount = 128;
 // Reading this many cached records takes about as long as a hand-off to another thread.
 constexpr int kMaxQuickReadCount = 32;
 constexpr int kIncarnationShift = 40;
+constexpr int64_t kSpaceRetryIntervalUs = 100 * kMicrosecondsPerMillisecond;
 
 // One sync's work. While it runs, the loop reads only the records in `bytes`.
 struct BatchWrite {
   void Run() {
     SealBatch(header, segment_number, file_offset, &bytes);
     status = file->Write(file_offset, bytes);
+    is_out_of_space = status.HasCode(sqlstate::kDiskFull);
     if (status.ok() && KINTSUGI_SAFETY_RULE("log_sync")) status = file->Sync();
   }
 
@@ -39,6 +41,7 @@ struct BatchWrite {
   uint64_t file_offset = 0;
   std::shared_ptr<File> file;
   Status status;
+  bool is_out_of_space = false;  // No sync has failed, so the write may be repeated.
 };
 
 // Records to read. Those without a file were not on disk yet, and have their payload already.
@@ -102,6 +105,7 @@ class SegmentedLog : public StatementLog {
   uint64_t GetUnsyncedBytes() const override {
     return open_batch_.size() + (running_write_ ? running_write_->bytes.size() : 0);
   }
+  bool IsOutOfSpace() const override { return is_out_of_space_; }
   uint64_t GetSizeBytes() const override;
   uint64_t GetActiveSizeBytes() const override;
 
@@ -160,6 +164,7 @@ class SegmentedLog : public StatementLog {
   void ScheduleWrite();
   std::shared_ptr<BatchWrite> TakeOpenBatch();
   void StartWrite();
+  void SubmitWrite();
   void FinishWrite();
   void PrepareSpareSegment();
   const LogSegment& FindSegment(LogOffset offset) const;
@@ -185,6 +190,7 @@ class SegmentedLog : public StatementLog {
   LogOffset next_spare_offset_ = 0;
   uint64_t first_required_segment_ = 0;
   bool is_relocating_ = false;
+  bool is_out_of_space_ = false;
 
   BatchHeader durable_batch_;
   SyncSequence durable_sequence_ = 0;
@@ -319,13 +325,7 @@ std::shared_ptr<BatchWrite> SegmentedLog::TakeOpenBatch() {
 void SegmentedLog::StartWrite() {
   write_start_time_us_ = loop_->GetMonotonicTimeUs();
   running_write_ = TakeOpenBatch();
-  const int64_t start_time_us = loop_->GetMonotonicTimeUs();
-  loop_->RunLogSync(
-      running_write_->bytes.size(), [write = running_write_] { write->Run(); },
-      lifetime_.Guard([this, start_time_us] {
-        sync_durations_.Record(loop_->GetMonotonicTimeUs() - start_time_us);
-        FinishWrite();
-      }));
+  SubmitWrite();
   // Zeros spare each sync a change of the file's size, but halve the bandwidth for large batches.
   const bool is_large = running_write_->bytes.size() >= kLargeBatchBytes;
   const uint64_t growth_bytes = is_large ? kMaxGrowthFactor * options_.segment_bytes : 0;
@@ -334,7 +334,21 @@ void SegmentedLog::StartWrite() {
   }
 }
 
+void SegmentedLog::SubmitWrite() {
+  const int64_t start_time_us = loop_->GetMonotonicTimeUs();
+  loop_->RunLogSync(
+      running_write_->bytes.size(), [write = running_write_] { write->Run(); },
+      lifetime_.Guard([this, start_time_us] {
+        sync_durations_.Record(loop_->GetMonotonicTimeUs() - start_time_us);
+        FinishWrite();
+      }));
+}
+
 void SegmentedLog::FinishWrite() {
+  if (!std::exchange(is_out_of_space_, running_write_->is_out_of_space) && is_out_of_space_) {
+    LOG_ERROR("the log waits for disk space", "error", running_write_->status.ToString());
+  }
+  if (is_out_of_space_) return write_timer_.Start(kSpaceRetryIntervalUs, [this] { SubmitWrite(); });
   if (!running_write_->status.ok()) {
     const Status failure = running_write_->status;
     if (options_.on_failure) options_.on_failure(failure);

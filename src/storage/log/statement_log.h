@@ -50,7 +50,8 @@ class StatementLog {
     uint64_t retention_bytes = 128 << 20;
     // All changes up to this sequence are durable.
     std::function<void(SyncSequence)> on_durable;
-    // A write or sync failed, and nothing becomes durable any more. Called once.
+    // A write or sync failed, and nothing becomes durable any more. Called once. A write that finds
+    // the disk full is repeated instead.
     std::function<void(const Status&)> on_failure;
   };
 
@@ -71,6 +72,8 @@ class StatementLog {
   virtual SyncSequence GetLastSequence() const = 0;
   // For backpressure: the size of the changes that are not durable yet.
   virtual uint64_t GetUnsyncedBytes() const = 0;
+  // Whether the last write has found the disk full.
+  virtual bool IsOutOfSpace() const = 0;
   virtual uint64_t GetSizeBytes() const = 0;
   // The same without the segments that only idle shards require. The retention applies to this.
   virtual uint64_t GetActiveSizeBytes() const = 0;

@@ -42,7 +42,28 @@ uint64_t DiskBudget::GetRetentionLimitBytes() const {
 }
 
 bool DiskBudget::IsLogFull() const {
-  return free_bytes_ < std::min<int64_t>(log_excess_bytes_, GetRecoveryReserveBytes(limits_) / 8);
+  return IsLogOversized() && free_bytes_ < GetRecoveryReserveBytes(limits_) / 8;
+}
+
+void DiskBudget::NoteLogWrite(int64_t size_bytes) {
+  log_excess_bytes_ += size_bytes;
+  // The event loop measures only a volume that is nearly full.
+  if (GetAvailableBytes() < log_excess_bytes_) NoteChange(size_bytes);
+}
+
+Status DiskBudget::CheckReceivedEntry(int64_t size_bytes, bool is_repair_target) {
+  // A target leaves room for the checkpoint that releases its entries.
+  const int64_t divisor = is_repair_target && IsLogOversized() ? 2 : 32;
+  if (HasFreeBytes(size_bytes + GetRecoveryReserveBytes(limits_) / divisor)) return {};
+  return MakeError(
+      sqlstate::kDiskFull,
+      "disk is full: a log entry would leave less than 1/{} of min_free_disk_bytes ({})", divisor,
+      limits_.min_free_disk_bytes);
+}
+
+bool DiskBudget::HasFreeBytes(int64_t size_bytes) {
+  if (free_bytes_ - kMaxUnmeasuredBytes < size_bytes) Refresh();
+  return free_bytes_ >= size_bytes;
 }
 
 Status DiskBudget::CheckLogSpace(int64_t follower_bytes) const {
@@ -81,9 +102,7 @@ Status DiskBudget::CheckTemporaryWrite(int64_t size_bytes) {
 
 Status DiskBudget::CheckSpillWrite(int64_t size_bytes) {
   NoteChange(size_bytes);
-  const int64_t needed_bytes = size_bytes + GetRecoveryReserveBytes(limits_) / 16;
-  if (free_bytes_ - kMaxUnmeasuredBytes < needed_bytes) Refresh();
-  if (free_bytes_ >= needed_bytes) return {};
+  if (HasFreeBytes(size_bytes + GetRecoveryReserveBytes(limits_) / 16)) return {};
   return MakeError(sqlstate::kDiskFull,
                    "disk is full: the last sixteenth of min_free_disk_bytes ({}) is for the log",
                    limits_.min_free_disk_bytes);

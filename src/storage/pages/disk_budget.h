@@ -24,9 +24,11 @@ struct DiskLimits {
 //
 //   2 R    temporary files
 //   R      writes that enlarge a shard
+//   R / 2  a repair target's entries, while the log is oversized
 //   R / 4  large writes that do not, such as deletes
 //   R / 8  checkpoints, and small writes while the log cannot be trimmed
 //   R / 16 spilled pages, such as those of a migration
+//   R / 32 the entries of other workers' shards
 //   0      the log
 //
 // Thread-safe. See journal/resource-limits.md.
@@ -57,9 +59,15 @@ class DiskBudget {
   uint64_t GetRetentionLimitBytes() const;
   // Notes by how much the log exceeds its retention, because shards still need its old records.
   void SetLogExcessBytes(int64_t size_bytes) { log_excess_bytes_ = size_bytes; }
+  // Counts a new log entry until the next measurement, which a fast log would outrun.
+  void NoteLogWrite(int64_t size_bytes);
+  // Whether the log exceeds its retention by more than the space that it leaves free.
+  bool IsLogOversized() const { return free_bytes_ < log_excess_bytes_; }
 
   // These fail with 53100.
 
+  // For a follower's or a repair target's entries.
+  Status CheckReceivedEntry(int64_t size_bytes, bool is_repair_target);
   // For a write of any size. `follower_bytes` is the GetReportedBytes() of the shard's follower.
   Status CheckLogSpace(int64_t follower_bytes) const;
   // `available_bytes` is a worker's GetAvailableBytes() after the write.
@@ -74,6 +82,7 @@ class DiskBudget {
   friend class TemporarySpaceAccount;
 
   bool IsLogFull() const;
+  bool HasFreeBytes(int64_t size_bytes);
   void NoteChange(int64_t size_bytes);
 
   FileSystem* const file_system_;

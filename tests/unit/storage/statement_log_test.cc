@@ -197,6 +197,21 @@ TEST(StatementLogTest, NothingBecomesDurableAfterAFailure) {
   EXPECT_TRUE(machine.durable_sequences.empty());
 }
 
+TEST(StatementLogTest, WriteWaitsForDiskSpace) {
+  LogMachine machine;
+  machine.file_system->set_is_full(true);
+  machine.log->Append(1, 1, 1, std::string(10'000, 'x'));
+  machine.AppendSynced(1, 2, 3);
+  EXPECT_TRUE(machine.log->IsOutOfSpace());
+  EXPECT_TRUE(machine.durable_sequences.empty());
+  machine.file_system->set_is_full(false);
+  machine.AppendSynced(1, 4, 5);
+  EXPECT_FALSE(machine.log->IsOutOfSpace());
+  EXPECT_EQ(machine.failure_count, 0);
+  machine.Restart();
+  EXPECT_EQ(Unwrap(machine.log->Read(1, 1, UINT64_MAX)).size(), 5);
+}
+
 // Returns false if a crash at a random point loses a durable record or is taken for damage.
 bool SurvivesCrashes(uint64_t seed) {
   LogMachine machine(seed);

@@ -1,0 +1,32 @@
+# A follower with a small disk exited, or counted as faulty
+
+**Found by** a model that read the code, and reproduced by another with one worker on a `tmpfs` of 48 or 80 MiB, and `min_free_disk_bytes` of 8 MiB.
+
+| load | before | after |
+|---|---|---|
+| Four sessions overwrite a row of 100 kB | The follower exited. | Some writes get `53100`. It left and rejoined twice. |
+| It returns to 90 MB of its leader's log | It exited. | It catches up in one repair. |
+| Another program fills its disk | It exited. | Writes waited up to 1.6 s. It rejoins once there is space. |
+| Small updates of a table that fills its disk, or one insert of 77 MB into 32 shards | `placement is faulty`, and only a copy could repair it. | It is deactivated, and keeps its claim to a repair from the log. |
+
+**Cause.** The free space was measured every 450 ms, and the log's growth in between did not count. A follower stored every entry, and no source
+checked a repair target's space. Any failed write of the log was fatal, and any fault required a copy, which needs the most space.
+
+**Fix.**
+
+- Each entry counts at once, and a nearly full volume is measured every 2 MiB.
+- A repair target pauses its source while its log exceeds the retention by more than is free, for up to 10 s after each entry. It gives up at half of the reserve.
+- A follower leaves the shard instead of taking the last 1/32 of the reserve.
+- A log write that gets `ENOSPC` is repeated, and the disk counts as stalled meanwhile. A failed sync is still fatal: Linux may have dropped the pages.
+- After a shortage, repairs alternate between the log and a copy. A copy alone needs room for a second file. The log alone would never get past a large insert that was truncated since.
+
+**Wrong guesses.** With 3 s and 1/32 for a target too, one test run in four filled the disk before its first trim, and then had no room for the checkpoint that would have freed it.
+The first pause could outlast the repair: the new follower heard nothing from a leader that was holding writes for it, so it never
+withdrew the pause. One write in three runs hung for its 20 s timeout; the cause was found by reading. A target now pauses only while it is behind, and polls meanwhile.
+
+**Limit.** Each leader judges a write by the follower's last report, so concurrent writes to many shards can together exceed its disk. They succeed, and those shards
+have one copy until another worker takes them or space is freed.
+
+**Cost.** The shards that a completely full worker leads fail over like those of a stalled disk, instead of at its exit.
+
+**Tests.** `tests/cluster/test_small_disks.py` and `StatementLogTest.WriteWaitsForDiskSpace`.
