@@ -87,7 +87,7 @@ std::string DependentTables::Describe() const {
                "that changed, and may have rows that violate a constraint");
   add_sentence(rebuilt_names,
                "These tables got an index or a column conversion since, and if that fails on the "
-               "restored rows, the shard serves only after the index or table is dropped");
+               "restored rows, the shard does not serve that table");
   return text;
 }
 

@@ -25,7 +25,7 @@ struct DependentTables {
   std::vector<std::string> source_names;
   // Their rows may violate a constraint, and nothing checks them again.
   std::vector<std::string> constrained_names;
-  // A shard builds or converts them from its rows, and stops serving if that fails.
+  // A shard builds or converts them from its rows, and stops serving them if that fails.
   std::vector<std::string> rebuilt_names;
 };
 

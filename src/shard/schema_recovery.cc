@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/log.h"
+#include "common/probe.h"
 #include "replication/migration_script.h"
 #include "storage/execution/schema_reversal.h"
 #include "storage/execution/schema_steps.h"
@@ -70,26 +71,45 @@ Result<SuspensionReasons> RestoreTableNames(storage::Database& database,
   return reasons;
 }
 
-// Replaces each of `steps` that creates an index, and fails on the rows, by a placeholder.
-Status ApplyStepsWithPlaceholders(storage::Database& database, rpc::SchemaSteps& steps) {
+// Keeps the old rows of a rebuild as a lost table, whose later steps are skipped.
+SchemaStep MakeRebuildCancellation(const std::string& name) {
+  rpc::SchemaSteps steps;
+  return AddSchemaStep(steps, SchemaStep::RENAME_TABLE, name,
+                       fmt::format("DROP TABLE {0}; ALTER TABLE {0}_old RENAME TO {1}", name,
+                                   storage::GetLostTableName(name)));
+}
+
+// Replaces each of `steps` that creates an index or copies a table, and fails on the rows. Returns
+// whether there was one.
+Result<bool> ApplyStepsWithPlaceholders(storage::Database& database, bool has_prepared_transactions,
+                                        rpc::SchemaSteps& steps) {
   std::map<const SchemaStep*, SchemaStep> placeholders;
   const auto create_placeholder = [&](const SchemaStep& step, const Status& status) {
     const std::string& code = status.error().sqlstate;
-    if ((step.kind() != SchemaStep::CREATE_INDEX && step.kind() != SchemaStep::PUBLISH_INDEX) ||
+    const bool is_index =
+        step.kind() == SchemaStep::CREATE_INDEX || step.kind() == SchemaStep::PUBLISH_INDEX;
+    if (has_prepared_transactions || (!is_index && step.kind() != SchemaStep::COPY_ROWS) ||
         (!code.starts_with("22") && !code.starts_with("23"))) {
       return false;
     }
-    LOG_ERROR("a table is not served until this index is dropped", "index", step.name(), "reason",
-              status.ToString());
+    KINTSUGI_PROBE("leader.migration_failed");
+    if (is_index) {
+      LOG_ERROR("a table is not served until this index is dropped", "index", step.name(), "reason",
+                status.ToString());
+    } else {
+      LOG_ERROR("a table is not served until it is truncated", "table", step.name(), "reason",
+                status.ToString());
+    }
     rpc::SchemaSteps replacement;
-    *replacement.Add() = placeholders[&step] = storage::MakePlaceholderIndexStep(step);
+    *replacement.Add() = placeholders[&step] =
+        is_index ? storage::MakePlaceholderIndexStep(step) : MakeRebuildCancellation(step.name());
     return storage::ApplySchemaSteps(database, replacement).ok();
   };
   RETURN_IF_ERROR(storage::ApplySchemaSteps(database, steps, create_placeholder));
   for (SchemaStep& step : steps) {
-    if (auto placeholder = placeholders.extract(&step)) step = std::move(placeholder.mapped());
+    if (placeholders.contains(&step)) step = placeholders[&step];
   }
-  return {};
+  return !placeholders.empty();
 }
 
 Status RunRowCheck(storage::Database& database, const rpc::RowCheck& check, bool has_reversal,
@@ -111,17 +131,18 @@ Status RunRowCheck(storage::Database& database, const rpc::RowCheck& check, bool
 Status ApplyMigration(storage::Database& database,
                       const std::optional<rpc::SchemaSteps>& reversal_history,
                       const std::map<std::string, rpc::RowCheck>& row_checks,
-                      rpc::SchemaSteps& steps) {
+                      bool has_prepared_transactions, rpc::SchemaSteps& steps) {
   rpc::SchemaSteps applied_steps;
   ASSIGN_OR_RETURN(SuspensionReasons reasons, RestoreTableNames(database, applied_steps));
-  if (reasons.empty() && !reversal_history) return storage::ApplySchemaSteps(database, steps);
   if (reversal_history) {
     ASSIGN_OR_RETURN(const storage::SchemaReversal reversal,
                      storage::PlanSchemaReversal(database, *reversal_history));
     PrependReversal(reversal.steps, steps);
     for (const std::string& name : reversal.recreated_table_names) reasons[name] = kTruncatedReason;
   }
-  RETURN_IF_ERROR(ApplyStepsWithPlaceholders(database, steps));
+  ASSIGN_OR_RETURN(const bool has_placeholders,
+                   ApplyStepsWithPlaceholders(database, has_prepared_transactions, steps));
+  if (reasons.empty() && !reversal_history && !has_placeholders) return {};
   for (SchemaStep& step : steps) {
     if (step.kind() == SchemaStep::DROP_TABLE) reasons.erase(step.name());
     applied_steps.Add(std::move(step));

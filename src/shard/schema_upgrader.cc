@@ -183,8 +183,9 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
       [entry, status, history = std::move(reversal_history),
-       row_checks = std::move(script->row_checks)](auto& connection) {
-        *status = ApplyMigration(connection, history, row_checks,
+       row_checks = std::move(script->row_checks),
+       has_prepared = !store_.state().prepared().empty()](auto& connection) {
+        *status = ApplyMigration(connection, history, row_checks, has_prepared,
                                  *entry->mutable_statements(0)->mutable_schema_steps());
       },
       lifetime_.Guard([this, entry, status, start_time_us] {

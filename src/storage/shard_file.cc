@@ -142,6 +142,10 @@ std::string ShardFile::GetPathPrefix() const {
 
 Status ShardFile::Open() {
   if (is_open()) return {};
+  if (needs_directory_sync_) {
+    RETURN_IF_ERROR(directory_->file_system_->SyncDirectory(directory_->path_));
+    needs_directory_sync_ = false;
+  }
   std::unique_lock lock(mutex_);
   std::shared_ptr<PageStore> store = store_ ? store_ : idle_store_.lock();
   lock.unlock();
@@ -498,6 +502,7 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
     std::ignore = directory_->file_system_->Remove(ChecksumFile::FormatPath(paths.GetTemporary()));
   }
   Status status = change(directory_->file_system_, paths);
+  if (!status.ok()) needs_directory_sync_ = true;
   // A mark that reappears after a crash only costs another copy.
   if (status.ok()) status = directory_->file_system_->Remove(paths.GetDamageMark());
   next_backfill_page_number_ = 1;

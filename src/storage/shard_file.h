@@ -217,6 +217,9 @@ class ShardFile {
   const std::shared_ptr<std::atomic<PageNumber>> unreadable_page_number_ =
       std::make_shared<std::atomic<PageNumber>>();
 
+  // A change of the files has failed, so the name of the visible one may not be durable.
+  std::atomic<bool> needs_directory_sync_ = false;
+
   // Serializes the blocking methods.
   std::mutex file_mutex_;
   PageNumber next_backfill_page_number_ = 1;  // Guarded by file_mutex_.

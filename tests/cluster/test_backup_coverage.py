@@ -325,6 +325,7 @@ def test_shard_restore_reports_a_schema_change_that_fails_on_its_rows(start_clus
         "DELETE FROM labels", "CREATE UNIQUE INDEX label_ids ON labels (id)"])
     with pytest.raises(errors.ObjectNotInPrerequisiteState, match='does not serve.*"labels"'):
         cluster.query(f"{call}, confirm => true)")
+    assert cluster.query("SELECT count(*) FROM parcels") == [(2,)]
     cluster.query("DROP INDEX label_ids")
     assert cluster.query("SELECT count(*) FROM parcels, labels") == [(4,)]
 

@@ -41,7 +41,7 @@ def test_entries_that_are_too_large_to_relocate_do_not_pin_the_log(
     create_table(cluster, "items", shard_count=1)
     insert_rows(cluster, 1, 1)
     overwrite_row(cluster, "items", 6 * MIB)
-    wait_until(lambda: measure_log(cluster, name) < 11 * MIB, 20, "a trimmed log")
+    wait_until(lambda: measure_log(cluster, name) < 11 * MIB, 10, "a trimmed log")
 
     cluster.kill(leader, name)
     cluster.start_node(name)

@@ -1,5 +1,6 @@
 """A shard that cannot serve shows as such, and the runbook's commands bring it back."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -75,10 +76,12 @@ def test_accepting_a_loss_skips_only_the_entries_that_cannot_be_replayed(start_c
         (content.decode(),)]
 
 
-@pytest.mark.parametrize("change, cancellation", [
-    ("CREATE INDEX inverses ON padding ((1 / length(content)))", "DROP INDEX inverses"),
-    ("ALTER TABLE padding ALTER content TYPE int USING 1 / length(content)", "TRUNCATE padding")])
-def test_a_schema_step_that_fails_after_a_loss_is_no_fault(start_cluster, change, cancellation):
+@pytest.mark.parametrize("change, cancellation, row_count", [
+    ("CREATE INDEX inverses ON padding ((1 / length(content)))", "DROP INDEX inverses", 11),
+    ("ALTER TABLE padding ALTER content TYPE int USING 1 / length(content)",
+     "TRUNCATE padding", 0)])
+def test_a_schema_step_that_fails_after_a_loss_is_no_fault(start_cluster, change, cancellation,
+                                                           row_count):
     cluster = start_cluster(coordinators=1, workers=2)
     shard_id = create_one_shard(cluster, 10)
     leader, follower = get_placement_nodes(cluster, 1)
@@ -92,13 +95,22 @@ def test_a_schema_step_that_fails_after_a_loss_is_no_fault(start_cluster, change
                                      "WHERE role = 'worker' AND is_up") == [(follower,)])
     cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, follower])
 
-    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="schema step .* by zero"):
-        cluster.query("TABLE accounts")
+    assert cluster.query_value("SELECT count(*) FROM accounts") == 10
+    assert re.search("is not served until .* by zero",
+                     Path(cluster.get_node(follower)["log_file"]).read_text())
+    # The entry of the failed step is replayed, and a later migration passes the table.
+    cluster.restart(follower)
     cluster.start_node(leader)
     cluster.wait_for_redundancy()
-    wait_until_unavailable(cluster, shard_id, "cannot apply a schema change")
+    cluster.query("ALTER TABLE padding ADD note text; ALTER TABLE accounts ADD note text")
+    cluster.query("UPDATE accounts SET note = 'served'")
+    for statement in ("TABLE padding", "INSERT INTO padding VALUES (100, '1')"):
+        with pytest.raises(errors.DatabaseError, match="no such table"):
+            cluster.query(statement)
     cluster.query(cancellation)
     wait_until(lambda: not cluster.query("SELECT FROM kintsugi.shards WHERE NOT is_available"))
-    assert cluster.query_value("SELECT count(*) FROM accounts") == 10
+    assert cluster.query_value("SELECT count(note) FROM accounts") == 10
+    cluster.query("INSERT INTO padding VALUES (100, '1')")
+    assert cluster.query_value("SELECT count(*) FROM padding") == row_count + 1
     cluster.assert_placements_match()
     assert cluster.list_placement_faults() == []

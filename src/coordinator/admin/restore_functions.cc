@@ -247,10 +247,11 @@ Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard&
 }
 
 // A restored shard applies the later schema changes before its first request.
-Task<Status> WaitUntilServing(AdminCall& call, ShardId shard_id) {
+Task<Status> WaitUntilServing(AdminCall& call, ShardId shard_id, TableId table_id) {
   rpc::Request request;
   request.set_operation(rpc::READ);
-  request.mutable_statement()->set_sql("SELECT 1");
+  request.mutable_statement()->set_sql(
+      fmt::format("SELECT 1 FROM {} LIMIT 0", catalog::GetPhysicalTableName(table_id)));
   FillMissingContext(call.context.loop(), request);
   ResponseHandler on_response = [](ShardId /*id*/, rpc::Response& /*response*/) {
     return Status();
@@ -297,11 +298,13 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
   target.set_node_id(node_id);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
   CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
-  if (!tables.rebuilt_names.empty()) {
-    const Status status = co_await WaitUntilServing(call, shard.id);
+  for (const std::string& name : tables.rebuilt_names) {
+    const catalog::Table* table = call.context.snapshot()->catalog->FindTable(name);
+    if (table == nullptr) continue;
+    const Status status = co_await WaitUntilServing(call, shard.id, table->id());
     if (!status.ok()) {
       co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                          "shard {} is restored, but does not serve: {}. {}", shard.id,
+                          "shard {} is restored, but does not serve \"{}\": {}. {}", shard.id, name,
                           status.error().message, loss);
     }
   }
