@@ -28,7 +28,8 @@ Storing the incarnations was rejected: a disk may be old, and a hung one would h
 - A replaced process confirmed a disk with an old [stop notice](bug-second-voter-restart-stops-cluster.md). A disk that is ahead of the notice now voids it.
 
 **A run that wrote nothing** left the disk at that notice too. `metadata.log` now counts its starts, and a notice confirms only the next one (`StopNoticeConfirmsNothingAfterProcessThatStoredNoEntry`).
-We had rejected such a mark, guessing that a hung disk would then block the peers' recovery. But each start already rewrites and syncs the file before its first message, so it costs nothing.
+We had rejected such a mark, guessing that a hung disk would then block the peers' recovery. But each start already rewrites and syncs the file before its first message, so it adds no wait.
+A model that tried to break this found that a start that failed on a busy port used up the notice. A coordinator now opens its log last (`test_a_failed_start_does_not_end_a_clean_restart`).
 
 **What remains.** If the disk was rolled back to exactly that stop, the voter and the replaced process form a majority. Take a second history, in which the voter restarts cleanly for the first time while the third is down.
 Both nodes have the same disk, memory and messages in both, so a rule that serves in the second splits in the first. Refusing both means to remove stop notices. H40 would then return for a plain restart,

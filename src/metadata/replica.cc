@@ -40,7 +40,19 @@ Replica::Replica(EventLoop& loop, EventLoop& probe_loop, const NodeConfig& confi
           "kintsugi_raft_is_recovering", "1 from a start until the coordinator may vote.")),
       snapshot_(shared_state.publication.snapshot) {}
 
+Status Replica::Listen(const rpc::Credentials& credentials) {
+  server_ = std::make_unique<rpc::ChannelServer>(loop_, credentials);
+  server_->SetHandler(rpc::Service::kRaft, [this](std::unique_ptr<rpc::Channel> channel) {
+    member_->network().Accept(std::move(channel));
+  });
+  server_->SetHandler(rpc::Service::kControl, [this](std::unique_ptr<rpc::Channel> channel) {
+    AcceptWorker(std::move(channel));
+  });
+  return AttributeToSetting("listen_address", server_->Listen(config_.listen_address));
+}
+
 Status Replica::Start(const rpc::Credentials& credentials) {
+  if (server_ == nullptr) RETURN_IF_ERROR(Listen(credentials));
   member_ = std::make_unique<RaftMember>(
       loop_, config_, credentials,
       RaftMember::Handlers{
@@ -61,14 +73,7 @@ Status Replica::Start(const rpc::Credentials& credentials) {
         *message.mutable_forwarded_commands() = std::move(batch);
         SendTo(log_->raft().leader_id(), std::move(message));
       });
-  server_ = std::make_unique<rpc::ChannelServer>(loop_, credentials);
-  server_->SetHandler(rpc::Service::kRaft, [this](std::unique_ptr<rpc::Channel> channel) {
-    member_->network().Accept(std::move(channel));
-  });
-  server_->SetHandler(rpc::Service::kControl, [this](std::unique_ptr<rpc::Channel> channel) {
-    AcceptWorker(std::move(channel));
-  });
-  return AttributeToSetting("listen_address", server_->Listen(config_.listen_address));
+  return {};
 }
 
 void Replica::Tick(bool is_heartbeat_due) {

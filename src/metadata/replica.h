@@ -22,6 +22,7 @@ class Replica {
           SharedState& shared_state, AdminPassword admin_password, Callback on_published);
 
   Status Start(const rpc::Credentials& credentials);
+  Status Listen(const rpc::Credentials& credentials);
   void Shutdown(Callback done);
 
   // `on_result` runs after the state that includes the command has been published.

@@ -1,6 +1,10 @@
 """A voter stops on SIGTERM and starts again, while another voter is down."""
 
-from harness import wait_until
+import socket
+import subprocess
+from urllib.parse import urlsplit
+
+from harness import BINARY, wait_until
 
 
 def create_reference_table(cluster):
@@ -32,3 +36,19 @@ def test_a_voting_worker_restarts_cleanly_while_a_coordinator_is_down(start_clus
     cluster.terminate("worker-1")
     cluster.start_node("worker-1")
     cluster.query("INSERT INTO kinds VALUES (3)")
+
+
+def test_a_failed_start_does_not_end_a_clean_restart(start_cluster):
+    cluster = start_cluster(workers=1)
+    create_reference_table(cluster)
+    cluster.kill("coordinator-3", "worker-1")
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.terminate("coordinator-2")
+    node = cluster.get_node("coordinator-2")
+    url = urlsplit(node["url"])
+    with socket.create_server((url.hostname, url.port)):
+        result = subprocess.run([BINARY, "coordinator", "--config", node["config_file"]],
+                                capture_output=True, text=True, timeout=60)
+    assert "sql_listen_address" in result.stderr
+    cluster.start_node("coordinator-2")
+    wait_until(lambda: cluster.get_metrics("coordinator-2")["kintsugi_ready"])
