@@ -18,7 +18,7 @@ gets a descriptor for 5 s, as when a snapshot holds them all, the waiting reads 
 Tried in vain: making one `UPDATE` of 100 shards succeed with 128 descriptors, by polling idle leaders on each tick of a shortage. That statement has a snapshot on the worker, and its files
 stayed open, so it gets `53000`. Its test, `test_one_statement_over_more_shards_than_descriptors_succeeds`, is expected to fail.
 
-Not changed: a shortage while a placement is first loaded, or its file is replaced, is still a fault.
+A shortage while a placement is first loaded, or its file is replaced, was [fixed later](bug-descriptor-shortage-faults-loading-placements.md).
 
 Tests: `test_worker_resources.py` and `test_descriptor_shortage.py`.
 

@@ -103,7 +103,7 @@ ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> dire
     is_loaded_ = true;
   };
   if (has_file) {
-    RunJob([](Core& core) { return core.Reload({}); }, finish_load);
+    RunReloadJob({}, finish_load);
   } else {
     finish_load({});
   }
@@ -252,7 +252,9 @@ bool ShardStore::PostponeOpen(const Status& status) {
   is_open_postponed_ = true;
   open_timer_.Start(kOpenRetryIntervalUs, [this] {
     is_open_postponed_ = false;
-    host_.SchedulePoll(shard_id_);
+    if (!postponed_reload_done_) return host_.SchedulePoll(shard_id_);
+    ReleaseConnection(ConnectionOwner::kStoreJob);
+    RunReloadJob({}, std::exchange(postponed_reload_done_, {}));
   });
   return true;
 }
@@ -572,6 +574,23 @@ void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> don
   host_.loop().RunInBackground(lane, std::move(run), std::move(finish));
 }
 
+void ShardStore::RunReloadJob(Function<Status(storage::ShardFile&)> change,
+                              Function<void(Status)> done) {
+  auto change_status = std::make_shared<Status>();
+  auto reload = [change_status, change = std::move(change)](Core& core) mutable {
+    return core.Reload([&](storage::ShardFile& file) {
+      if (change) *change_status = change(file);
+      return *change_status;
+    });
+  };
+  RunJob(std::move(reload),
+         [this, change_status, done = std::move(done)](const Status& status) mutable {
+           if (!change_status->ok() || !PostponeOpen(status)) return done(status);
+           AcquireConnection(ConnectionOwner::kStoreJob);
+           postponed_reload_done_ = std::move(done);
+         });
+}
+
 void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
                              Function<void(Status)> done, Lsn kept_lsn) {
   file_lifetime_.Reset();
@@ -581,24 +600,23 @@ void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
   // A failed change may drop the commits that are not durable. A revert then finds what is left.
   applied_lsn_ = changed_rows_lsn_ = file_lsn_ = checkpointed_lsn_;
   checkpointing_lsn_ = 0;
-  RunJob(
-      [change = std::move(change)](Core& core) mutable { return core.Reload(std::move(change)); },
-      [this, kept_lsn, done = std::move(done)](const Status& status) mutable {
-        // A checkpoint may have started during the job.
-        file_lifetime_.Reset();
-        checkpointing_lsn_ = 0;
-        if (!status.ok()) {
-          ReportRecoveryFault(status, /*failed_lsn=*/0);
-          return done(status);
-        }
-        AdoptFileState();
-        checkpointed_lsn_ = file_lsn_;
-        needs_revert_ = false;
-        fault_ = recovery_fault_ = {};
-        is_salvaging_ = false;
-        kept_lsn > file_lsn_ ? TruncateLog(kept_lsn) : ResetLog();
-        done(status);
-      });
+  RunReloadJob(std::move(change),
+               [this, kept_lsn, done = std::move(done)](const Status& status) mutable {
+                 // A checkpoint may have started during the job.
+                 file_lifetime_.Reset();
+                 checkpointing_lsn_ = 0;
+                 if (!status.ok()) {
+                   ReportRecoveryFault(status, /*failed_lsn=*/0);
+                   return done(status);
+                 }
+                 AdoptFileState();
+                 checkpointed_lsn_ = file_lsn_;
+                 needs_revert_ = false;
+                 fault_ = recovery_fault_ = {};
+                 is_salvaging_ = false;
+                 kept_lsn > file_lsn_ ? TruncateLog(kept_lsn) : ResetLog();
+                 done(status);
+               });
 }
 
 void ShardStore::AdoptFileState() {

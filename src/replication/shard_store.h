@@ -265,6 +265,8 @@ class ShardStore {
   void TruncateLog(Lsn lsn);
   // Notes that the log ends at (`epoch`, `lsn`), durably once the sync `sequence` is.
   void SetLogEnd(Epoch epoch, Lsn lsn, storage::SyncSequence sequence);
+  // Runs Core::Reload. The store stays busy while the file waits for a descriptor after `change`.
+  void RunReloadJob(Function<Status(storage::ShardFile&)> change, Function<void(Status)> done);
   void StartOpen();
   // Returns whether `status` is a shortage of descriptors, which is no fault. The store is then
   // polled again after a delay.
@@ -341,6 +343,7 @@ class ShardStore {
   int open_retry_count_ = 0;
   uint64_t seen_successful_retry_count_ = 0;
   bool is_open_postponed_ = false;
+  Function<void(Status)> postponed_reload_done_;
   Timer open_timer_{host_.loop()};
   Lifetime lifetime_;
   // Expires when the file is replaced, which makes a running checkpoint meaningless.

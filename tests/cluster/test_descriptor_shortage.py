@@ -1,7 +1,11 @@
 """Statements on more shards than a worker has file descriptors for fault no placement."""
 
 import os
+import re
 import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from psycopg import errors
@@ -55,6 +59,30 @@ def test_a_snapshot_that_holds_all_descriptors_fails_alone(limited_cluster):
         connection.execute("ROLLBACK")
         for row_id in range(1, ROW_COUNT, 100):
             assert connection.execute("SELECT FROM items WHERE id = %s", [row_id]).rowcount == 1
+
+
+def test_placements_wait_for_descriptors_to_load(limited_cluster):
+    cluster = limited_cluster
+    log_path = Path(cluster.get_node("worker-1")["log_file"])
+    cluster.kill("worker-1")
+    offset = len(log_path.read_text())
+    # The worker loads its placements once the coordinator has listed them.
+    cluster.pause("coordinator-1")
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_node, "worker-1")
+        pid = int(wait_until(lambda: re.search(r'node started.* pid=(\d+) ',
+                                               log_path.read_text()[offset:]))[1])
+        descriptor_count = len(os.listdir(f"/proc/{pid}/fd"))
+        limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+        # Only the last quarter is free, which shards do not take.
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (descriptor_count * 4 // 3, limits[1]))
+        cluster.resume("coordinator-1")
+        wait_until(lambda: "connected to the primary" in log_path.read_text()[offset:])
+        time.sleep(1)  # Several attempts to load.
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+        start.result()
+    assert cluster.list_placement_faults() == []
+    assert cluster.query_value("SELECT count(*) FROM items") == ROW_COUNT
 
 
 @mark_open_bug("workers-ignore-resource-limits")
