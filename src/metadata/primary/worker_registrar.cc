@@ -69,11 +69,7 @@ void WorkerRegistrar::Accept(std::unique_ptr<rpc::Channel> channel) {
                           if (!rpc::ParseMessage(bytes, message)) return owner->on_close();
                           owner->on_message(message);
                         },
-                        [weak_link](const Status& /*reason*/) { weak_link.lock()->on_close(); },
-                        [weak_link] {
-                          const std::shared_ptr<Link> owner = weak_link.lock();
-                          if (owner->on_drained) owner->on_drained();
-                        }});
+                        [weak_link](const Status& /*reason*/) { weak_link.lock()->on_close(); }});
 }
 
 void WorkerRegistrar::HandleMessage(uint64_t id, rpc::WorkerMessage& message) {

@@ -19,7 +19,6 @@ class WorkerRegistrar {
     std::unique_ptr<rpc::Channel> channel;
     Function<void(rpc::WorkerMessage& message)> on_message;
     Callback on_close;
-    Callback on_drained;  // Optional.
   };
   using RegisteredHandler =
       Function<void(NodeId node_id, std::shared_ptr<Link> link, const rpc::Registration&)>;
