@@ -1,6 +1,7 @@
 """Memory that sessions, shards or schema changes multiply stays within the node's limit."""
 
 import contextlib
+import itertools
 import os
 import re
 import resource
@@ -418,11 +419,52 @@ def test_admitted_checks_stay_near_the_limit_on_shard_schemas(cluster, definitio
         cluster.query("INSERT INTO wide0 SELECT generate_series(1, 500)")
 
 
-def test_the_schemas_of_unfinished_reads_are_charged(cluster, connect):
+def start_unfinished_reads(cluster, connect, read_count):
+    for _ in range(read_count):
+        client = connect().pgconn
+        client.send_query(b"SELECT content FROM items, generate_series(1, 99999) WHERE id = 1")
+        wait_for_response(client)
+
+
+def test_the_schemas_of_reads_are_refused_only_near_the_resource_limit(cluster, connect):
+    query = "SELECT count(*) FROM items, generate_series(1, 999999) WHERE id = 1"
     fill_shard_schemas(cluster, f"CHECK ({{0}} IN {tuple(range(30))})", shard_count=4)
     cluster.query("INSERT INTO items VALUES (1, repeat('x', 1000))")
-    with assert_growth_below(cluster, "worker-1", 4 * NODE_LIMIT_BYTES):
-        for _ in range(30):
-            client = connect().pgconn
-            client.send_query(b"SELECT content FROM items, generate_series(1, 99999) WHERE id = 1")
-            wait_for_response(client)
+    limit_growth(cluster, "worker-1", 900 * MIB)
+    start_unfinished_reads(cluster, connect, 8)
+    cluster.query(query)
+    start_unfinished_reads(cluster, connect, 60)
+    assert cluster.query_value("SELECT id FROM items WHERE id = 1") == 1
+
+
+def test_the_indexes_of_reference_rows_are_evicted(cluster, connect):
+    columns = [f"value{index}" for index in range(12)]
+    cluster.query(f"CREATE TABLE depots (id int, {' int, '.join(columns)} int);"
+                  "SELECT create_reference_table('depots')")
+    cluster.query(f"INSERT INTO depots SELECT n{', n' * 12} FROM generate_series(1, 50000) n")
+    queries = ["SELECT id FROM depots WHERE " + " AND ".join(f"{name} = 7" for name in names)
+               for names in itertools.combinations(columns, 4)]
+    connection = connect()
+    with assert_growth_below(cluster, "coordinator-1", 300 * MIB):
+        for query in queries:
+            assert connection.execute(query).fetchall() == [(7,)]
+        connection.execute(f"INSERT INTO depots VALUES (0{', 7' * 12})")
+        for query in [queries[-1], queries[0]]:
+            assert connection.execute(query).fetchall() == [(7,), (0,)]
+        with assert_refused(errors.OutOfMemory):
+            connection.execute(" UNION ALL ".join(queries[:120]))
+
+
+def test_the_reference_rows_of_savepoints_are_charged(cluster, connect):
+    cluster.query("CREATE TABLE depots (id int, content text);"
+                  "SELECT create_reference_table('depots')")
+    cluster.query("INSERT INTO depots SELECT generate_series(1, 20000), repeat('x', 200)")
+    update = "UPDATE depots SET content = md5(content) WHERE id % 100 = 0"
+    connection = connect()
+    connection.execute(f"BEGIN; {update}; SAVEPOINT first")
+    for _ in range(20):
+        connection.execute(f"{update}; SAVEPOINT step; {update}; ROLLBACK TO first")
+    with assert_refused(errors.OutOfMemory):
+        for _ in range(20):
+            connection.execute(f"SAVEPOINT step; {update}")
+    connection.execute(f"ROLLBACK TO first; {update}; COMMIT")

@@ -35,6 +35,17 @@ void EditMemory::AddCatalog(const std::shared_ptr<const EditedCatalog>& edited) 
   catalogs_.push_back({edited});
 }
 
+Status EditMemory::ReplaceReferences(const SchemaTransaction::State& current,
+                                     const storage::ReferenceSnapshot& next) {
+  if (current.references == nullptr) return {};
+  // After ROLLBACK TO, the current version already has an entry.
+  std::erase_if(references_,
+                [&](const auto& entry) { return entry.object.lock() == current.references; });
+  RETURN_IF_ERROR(CheckLimits(current.edited_catalog.get()));
+  references_.push_back({current.references, current.references->MeasureUnsharedBytes(next)});
+  return {};
+}
+
 Status EditMemory::ReserveCopies(const catalog::CatalogData& catalog) {
   constexpr size_t kCopyCount = 10;
   const size_t size_bytes = kCopyCount * catalog.SpaceUsedLong();
@@ -49,7 +60,9 @@ Status EditMemory::ReserveCopies(const catalog::CatalogData& catalog) {
 
 Status EditMemory::CheckLimits(const EditedCatalog* current) {
   RemoveExpiredEntries(statements_);
+  RemoveExpiredEntries(references_);
   int64_t size_bytes = 0;
+  for (const auto& entry : references_) size_bytes += entry.size_bytes;
   for (const auto& entry : statements_) size_bytes += entry.size_bytes;
   for (auto& entry : catalogs_) {
     const std::shared_ptr<const EditedCatalog> edited = entry.object.lock();
@@ -60,8 +73,8 @@ Status EditMemory::CheckLimits(const EditedCatalog* current) {
   if (account_.SetUsage(size_bytes)) return {};
   Error error = account_.failure().error();
   error.detail = fmt::format(
-      "The transaction's schema statements and the catalogs of its savepoints count as one "
-      "statement, and need {} bytes.",
+      "The transaction's schema statements and the catalogs and reference rows of its savepoints "
+      "count as one statement, and need {} bytes.",
       size_bytes);
   error.hint = "Release savepoints, or use several transactions.";
   return error;

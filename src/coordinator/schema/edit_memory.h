@@ -14,12 +14,16 @@ namespace kintsugi::coordinator {
 Status CheckCatalogSize(const catalog::CatalogData& data);
 
 // The memory that one transaction keeps for its edits: their statements, and the private catalogs
-// of its savepoints. It has the limits of one statement.
+// and reference rows of its savepoints. It has the limits of one statement.
 class EditMemory {
  public:
   // Each argument counts for as long as it has an owner.
   void AddStatement(const sql::ParsedStatement& statement);
   void AddCatalog(const std::shared_ptr<const EditedCatalog>& edited);
+  // Counts the rows that `next` replaces, for as long as a savepoint keeps `current.references`.
+  // Fails like CheckLimits() for those of earlier writes.
+  Status ReplaceReferences(const SchemaTransaction::State& current,
+                           const storage::ReferenceSnapshot& next);
 
   // Fails with 53200. `current` counts only toward the node's limit, so a large catalog can always
   // be changed.
@@ -36,6 +40,7 @@ class EditMemory {
 
   std::vector<Entry<pg_query::Node>> statements_;
   std::vector<Entry<EditedCatalog>> catalogs_;
+  std::vector<Entry<storage::ReferenceSnapshot>> references_;
   MemoryAccount account_;
   NodeMemoryCharge copies_charge_;
 };

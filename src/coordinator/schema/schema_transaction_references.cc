@@ -185,6 +185,8 @@ Task<Result<ReferenceWorkspace::Outcome>> SchemaTransaction::Implementation::Run
 Status SchemaTransaction::Implementation::AddEffect(ReferenceEffect effect, State state) {
   state.effect_bytes += effect.change.size();
   RETURN_IF_ERROR(CheckReferenceChangeSize(state.effect_bytes));
+  if (state.references != nullptr)
+    RETURN_IF_ERROR(edit_memory_.ReplaceReferences(GetState(), *state.references));
   state.written_table_ids.insert(effect.table_ids.begin(), effect.table_ids.end());
   effects_.resize(state.effect_count++);
   effects_.push_back(std::move(effect));

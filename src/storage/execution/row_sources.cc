@@ -23,7 +23,14 @@ Result<TableScan> RowSources::StartScan(int64_t source, const RowFilter& filter)
     ASSIGN_OR_RETURN(const ReferenceSnapshot* snapshot, GetReferenceSnapshot());
     const ReferenceTable* table = snapshot == nullptr ? nullptr : snapshot->FindTable(source);
     if (table == nullptr) return TableScan();
-    return TableScan::Start(*table, filter);
+    if (filter.kind != RowFilter::Kind::kKey) return TableScan::Start(*table, filter);
+    std::vector<PinnedIndex>& indexes = pinned_indexes_[source];
+    for (const PinnedIndex& pinned : indexes) {
+      if (pinned.index->columns() == filter.key_columns)
+        return TableScan::Start(*table, filter, &pinned);
+    }
+    ASSIGN_OR_RETURN(PinnedIndex pinned, table->PinIndex(filter.key_columns));
+    return TableScan::Start(*table, filter, &indexes.emplace_back(std::move(pinned)));
   }
   auto list = lists_.find(source);
   if (list == lists_.end()) {

@@ -44,6 +44,7 @@ class RowSources {
   const ExecuteOptions& options_;
   // The reference tables with the transaction's own writes, and the tables that those change.
   std::shared_ptr<const ReferenceSnapshot> private_snapshot_;
+  std::map<int64_t, std::vector<PinnedIndex>> pinned_indexes_;  // By source.
   std::vector<TableId> private_table_ids_;
   std::map<int64_t, RowList> lists_;
   std::map<int64_t, BatchedInput> batched_inputs_;

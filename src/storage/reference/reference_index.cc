@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <deque>
 #include <numeric>
 
 #include "common/shrinkable_limit.h"
@@ -14,6 +15,7 @@ namespace {
 // Each version of the table copies them.
 const ShrinkableLimit<size_t> kMaxAdditionCount("reference_index.max_addition_count", 8192, 2);
 constexpr uint64_t kBuildWorkPerRow = 2;
+constexpr int64_t kOverheadBytes = 1024;
 
 // May return false for equal keys.
 bool HaveEqualPrefix(const RowView& left, const RowView& right, size_t value_count) {
@@ -45,9 +47,9 @@ ReferenceIndex::ReferenceIndex(ColumnIndexes columns, RowChunks chunks, uint64_t
 }
 
 // A counting sort by bucket, which keeps the order of the rows.
-void ReferenceIndex::Base::Build() {
-  const std::lock_guard lock(mutex);
-  if (is_built) return;
+std::shared_ptr<const ReferenceIndex::Buckets> ReferenceIndex::Base::Build() {
+  auto result = std::make_shared<Buckets>();
+  auto& [bucket_mask, bucket_offsets, entries] = *result;
   bucket_mask = std::bit_ceil(row_count) - 1;
   std::vector<Entry> unsorted_entries;
   unsorted_entries.reserve(row_count);
@@ -62,19 +64,52 @@ void ReferenceIndex::Base::Build() {
   for (const Entry& entry : unsorted_entries) {
     entries[bucket_offsets[(entry.first & bucket_mask) + 1]++] = entry;
   }
-  MemoryAccount::Exempt(static_cast<int64_t>(std::span(entries).size_bytes() +
-                                             std::span(bucket_offsets).size_bytes()));
-  is_built = true;
+  return result;
 }
 
-Result<ReferenceIndex::Candidates> ReferenceIndex::FindCandidates(uint64_t key_hash) const {
-  if (!base_->is_built) {
-    RETURN_IF_ERROR(AdmitWork(base_->row_count * kBuildWorkPerRow));
-    base_->Build();
+bool ReferenceIndex::AddToCache(int64_t size_bytes) const {
+  struct Cache {
+    std::mutex mutex;
+    std::deque<std::pair<std::weak_ptr<Base>, int64_t>> entries;  // Oldest first, with their sizes.
+  };
+  static Cache& cache = *new Cache();
+  const std::lock_guard lock(cache.mutex);
+  std::erase_if(cache.entries, [](const auto& entry) { return entry.first.expired(); });
+  int64_t total_bytes = size_bytes;
+  for (const auto& entry : cache.entries) total_bytes += entry.second;
+  bool has_evicted = false;
+  while (total_bytes > GetNodeMemoryLimitBytes() / 2 && !cache.entries.empty()) {
+    if (const std::shared_ptr<Base> base = cache.entries.front().first.lock()) {
+      const std::lock_guard base_lock(base->mutex);
+      base->is_evicted = has_evicted = true;
+      base->buckets = nullptr;
+    }
+    total_bytes -= cache.entries.front().second;
+    cache.entries.pop_front();
   }
-  const uint32_t* offsets = &base_->bucket_offsets[key_hash & base_->bucket_mask];
+  cache.entries.emplace_back(base_, size_bytes);
+  return has_evicted;
+}
+
+Result<std::shared_ptr<const ReferenceIndex::Buckets>> ReferenceIndex::GetBuckets() const {
+  if (!base_->is_built) RETURN_IF_ERROR(AdmitWork(base_->row_count * kBuildWorkPerRow));
+  std::unique_lock lock(base_->mutex);
+  if (base_->is_built) return base_->buckets;
+  std::shared_ptr<const Buckets> buckets = base_->buckets = base_->Build();
+  base_->is_built = true;
+  lock.unlock();
+  const auto size_bytes = static_cast<int64_t>(std::span(buckets->entries).size_bytes() +
+                                               std::span(buckets->offsets).size_bytes());
+  // After an eviction, the statement is charged for the growth: a pinned index is not freed.
+  if (!AddToCache(size_bytes + kOverheadBytes)) MemoryAccount::Exempt(size_bytes);
+  return buckets;
+}
+
+ReferenceIndex::Candidates ReferenceIndex::FindCandidates(const Buckets& buckets,
+                                                          uint64_t key_hash) const {
+  const uint32_t* offsets = &buckets.offsets[key_hash & buckets.mask];
   Candidates candidates{
-      std::span(base_->entries).subspan(offsets[0], offsets[1] - offsets[0]),
+      std::span(buckets.entries).subspan(offsets[0], offsets[1] - offsets[0]),
       {std::lower_bound(additions_.begin(), additions_.end(), Entry(key_hash, 0)),
        std::upper_bound(additions_.begin(), additions_.end(), Entry(key_hash, UINT64_MAX))}};
   candidates.SkipOtherHashes(key_hash);

@@ -24,7 +24,8 @@ struct RowChunk {
 using RowChunks = std::vector<std::shared_ptr<const RowChunk>>;
 
 // Maps the hash of a key to a superset of the ids of its rows. It is built on first use for one
-// version of a table, and later versions copy it and add only the rows that got a new key.
+// version of a table, and later versions copy it and add only the rows that got a new key. The
+// oldest indexes of the process are evicted beyond half of max_node_memory_bytes.
 class ReferenceIndex {
  public:
   using Entry = std::pair<uint64_t, uint64_t>;  // The key's hash and the row id.
@@ -41,12 +42,23 @@ class ReferenceIndex {
     std::span<const Entry> additions;
   };
 
+  struct Buckets {
+    // Bucket b has the `entries` from offsets[b] up to offsets[b + 1].
+    uint64_t mask = 0;
+    std::vector<uint32_t> offsets;
+    std::vector<Entry> entries;
+  };
+
   ReferenceIndex(ColumnIndexes columns, RowChunks chunks, uint64_t row_count);
 
   const ColumnIndexes& columns() const { return base_->columns; }
+  bool is_evicted() const { return base_->is_evicted; }
 
-  // Thread-safe. Fails if the index is not built, and building it exceeds the thread's work budget.
-  Result<Candidates> FindCandidates(uint64_t key_hash) const;
+  // Thread-safe. Returns null if the index is evicted. Fails if it is not built, and building it
+  // exceeds the thread's work budget.
+  Result<std::shared_ptr<const Buckets>> GetBuckets() const;
+  // `buckets` is a result of GetBuckets(). The candidates point into it, and into the index.
+  Candidates FindCandidates(const Buckets& buckets, uint64_t key_hash) const;
 
   // For a copy that is not shared yet. `old_row` is null for an insert.
   void NoteChangedRow(const RowView* old_row, const RowView& new_row);
@@ -55,21 +67,28 @@ class ReferenceIndex {
 
  private:
   struct Base {
-    void Build();
+    std::shared_ptr<const Buckets> Build();
 
     ColumnIndexes columns;
     RowChunks chunks;  // Until it is built.
     uint64_t row_count = 0;
     std::mutex mutex;
     std::atomic<bool> is_built = false;
-    // Bucket b has the `entries` from bucket_offsets[b] up to bucket_offsets[b + 1].
-    uint64_t bucket_mask = 0;
-    std::vector<uint32_t> bucket_offsets;
-    std::vector<Entry> entries;
+    std::atomic<bool> is_evicted = false;
+    std::shared_ptr<const Buckets> buckets;  // Guarded by `mutex`.
   };
+
+  // Counts the new buckets of `base_`. Returns whether that has evicted other indexes.
+  bool AddToCache(int64_t size_bytes) const;
 
   std::shared_ptr<Base> base_ = std::make_shared<Base>();
   std::vector<Entry> additions_;  // Sorted.
+};
+
+// An index that stays usable after its eviction, so that a statement builds it at most once.
+struct PinnedIndex {
+  std::shared_ptr<const ReferenceIndex> index;
+  std::shared_ptr<const ReferenceIndex::Buckets> buckets;
 };
 
 }  // namespace kintsugi::storage

@@ -30,7 +30,9 @@ std::shared_ptr<const ReferenceTable> ReferenceTable::Apply(std::span<const Chan
   auto table = std::make_shared<ReferenceTable>();
   {
     const std::lock_guard lock(mutex_);
-    table->indexes_ = indexes_;
+    for (const auto& index : indexes_) {
+      if (!index->is_evicted()) table->indexes_.push_back(std::make_shared<ReferenceIndex>(*index));
+    }
   }
   if (chunks_.empty()) table->AddMergedRows({}, changes);
   for (size_t index = 0; index < chunks_.size(); ++index) {
@@ -45,7 +47,7 @@ std::shared_ptr<const ReferenceTable> ReferenceTable::Apply(std::span<const Chan
       changes = {end, changes.end()};
     }
   }
-  std::erase_if(table->indexes_, [](ReferenceIndex& index) { return !index.FinishChanges(); });
+  std::erase_if(table->indexes_, [](const auto& index) { return !index->FinishChanges(); });
   return table;
 }
 
@@ -85,7 +87,7 @@ void ReferenceTable::AddMergedRows(std::span<const RowView> old_rows,
     const RowView* old_row = exists ? &*next_old++ : nullptr;
     if (is_deletion) continue;
     rows.push_back(*row);
-    for (ReferenceIndex& key_index : indexes_) key_index.NoteChangedRow(old_row, *row);
+    for (const auto& key_index : indexes_) key_index->NoteChangedRow(old_row, *row);
   }
   rows.insert(rows.end(), next_old, old_rows.end());
   AddRows(rows);
@@ -96,13 +98,26 @@ const RowView* ReferenceTable::FindRow(uint64_t row_id) const {
   return index == chunks_.size() ? nullptr : FindRowById(chunks_[index]->rows, row_id);
 }
 
-const ReferenceIndex& ReferenceTable::GetIndex(const ColumnIndexes& columns) const {
+std::shared_ptr<const ReferenceIndex> ReferenceTable::GetIndex(const ColumnIndexes& columns) const {
   const std::lock_guard lock(mutex_);
+  std::erase_if(indexes_, [](const auto& index) { return index->is_evicted(); });
   const auto found = std::ranges::find(indexes_, columns, &ReferenceIndex::columns);
-  return found != indexes_.end() ? *found : indexes_.emplace_back(columns, chunks_, row_count_);
+  if (found != indexes_.end()) return *found;
+  return indexes_.emplace_back(std::make_shared<ReferenceIndex>(columns, chunks_, row_count_));
 }
 
-Result<TableScan> TableScan::Start(const ReferenceTable& table, const RowFilter& filter) {
+Result<PinnedIndex> ReferenceTable::PinIndex(const ColumnIndexes& columns) const {
+  PinnedIndex pinned;
+  // Another thread may evict it between the two calls.
+  while (pinned.buckets == nullptr) {
+    pinned.index = GetIndex(columns);
+    ASSIGN_OR_RETURN(pinned.buckets, pinned.index->GetBuckets());
+  }
+  return pinned;
+}
+
+TableScan TableScan::Start(const ReferenceTable& table, const RowFilter& filter,
+                           const PinnedIndex* index) {
   TableScan scan;
   scan.table_ = &table;
   scan.filter_ = &filter;
@@ -111,8 +126,8 @@ Result<TableScan> TableScan::Start(const ReferenceTable& table, const RowFilter&
     return scan;
   }
   if (filter.kind == RowFilter::Kind::kKey) {
-    ASSIGN_OR_RETURN(scan.candidates_,
-                     table.GetIndex(filter.key_columns).FindCandidates(filter.value));
+    KINTSUGI_CHECK(index != nullptr);
+    scan.candidates_ = index->index->FindCandidates(*index->buckets, filter.value);
   }
   scan.Advance();
   return scan;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -27,11 +26,13 @@ class ReferenceTable {
   uint64_t row_count() const { return row_count_; }
   uint64_t size_bytes() const { return size_bytes_; }
   const RowChunks& chunks() const { return chunks_; }
+  // Fails like ReferenceIndex::GetBuckets().
+  Result<PinnedIndex> PinIndex(const ColumnIndexes& columns) const;
 
  private:
   friend class TableScan;
 
-  const ReferenceIndex& GetIndex(const ColumnIndexes& columns) const;
+  std::shared_ptr<const ReferenceIndex> GetIndex(const ColumnIndexes& columns) const;
 
   // These build a new version, in row id order.
   void AddChunk(std::shared_ptr<const RowChunk> chunk);
@@ -43,7 +44,7 @@ class ReferenceTable {
   uint64_t row_count_ = 0;
   uint64_t size_bytes_ = 0;
   mutable std::mutex mutex_;
-  mutable std::list<ReferenceIndex> indexes_;
+  mutable std::vector<std::shared_ptr<ReferenceIndex>> indexes_;
 };
 
 // Visits the matching rows of a table or a list in row id order. The default visits none. The
@@ -53,8 +54,9 @@ class TableScan {
   TableScan() = default;
   TableScan(const RowList& list, const RowFilter& filter)
       : list_scan_(list, filter), row_(list_scan_.row()) {}
-  // Fails like ReferenceIndex::FindCandidates().
-  static Result<TableScan> Start(const ReferenceTable& table, const RowFilter& filter);
+  // A filter by key needs the `index` of its columns, which must stay pinned.
+  static TableScan Start(const ReferenceTable& table, const RowFilter& filter,
+                         const PinnedIndex* index = nullptr);
 
   // Null at the end.
   const RowView* row() const { return row_; }
