@@ -26,4 +26,8 @@ Rejected: rebuilding only the image that the target gets. That pauses nothing, b
 **Tests.** `tests/cluster/test_page_recovery.py`, and `ShardFileTest.EveryPageOutsideATableIsRecovered`, which damages each page of a file in turn.
 
 **Expected to fail.** `test_a_sole_placement_with_a_damaged_table_gets_a_peer` in `tests/cluster/test_open_storage_issues.py`. No fix can bring the page's rows back.
-Copying the page as unreadable was not tried: it would end the former peer's claim to the shard, and so delete what may be the only intact copy.
+
+**Failed attempt.** The source sent zeros with a valid checksum for each unreadable page, and the repair ended at once. Then the log was trimmed, and the former
+peer returned with the only intact page. Two more repairs ended, and a scan still failed: a returning worker gets its placement back, and without a log that is a copy of the zeros.
+Without the change every repair was abandoned, which leaves the peer's file to the operator. Zeros are also valid content of a last overflow page, which would be a wrong answer;
+that case was not run. A safe version needs a page format for "unreadable", and metadata that keeps the former peer's claim on a shard with two placements. The change was dropped.

@@ -1,4 +1,4 @@
-# A follower with a small disk exited, or counted as faulty
+# A follower with a small disk exited, or counted as faulty (open)
 
 **Found by** a model that read the code, and reproduced by another with one worker on a `tmpfs` of 48 or 80 MiB, and `min_free_disk_bytes` of 8 MiB.
 
@@ -24,9 +24,11 @@ checked a repair target's space. Any failed write of the log was fatal, and any 
 The first pause could outlast the repair: the new follower heard nothing from a leader that was holding writes for it, so it never
 withdrew the pause. One write in three runs hung for its 20 s timeout; the cause was found by reading. A target now pauses only while it is behind, and polls meanwhile.
 
-**Limit.** Each leader judges a write by the follower's last report, so concurrent writes to many shards can together exceed its disk. They succeed, and those shards
+**What remains.** Each leader judges a write by the follower's last report, so concurrent writes to many shards can together exceed its disk. They succeed, and those shards
 have one copy until another worker takes them or space is freed.
 
 **Cost.** The shards that a completely full worker leads fail over like those of a stalled disk, instead of at its exit.
 
 **Tests.** `tests/cluster/test_small_disks.py` and `StatementLogTest.WriteWaitsForDiskSpace`.
+
+**Expected to fail.** `test_a_write_to_many_shards_fits_their_follower_or_is_refused`. A fix needs a reservation on the follower before each commit, and was not tried.

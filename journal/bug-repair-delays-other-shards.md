@@ -22,7 +22,12 @@ The cause of the second row is not established. Its slowest requests, 388 to 528
 [fallback to `failure_timeout_ms`](failure-detection.md#open-at-c918d56), because nodes that share an overloaded machine withhold their
 findings about each other. No logs were kept, so that is a guess.
 
-**Status.** No fix has been attempted in 0.5.0, and these figures have not been measured again.
+**Attempt.** The rule exists as guessed. With six workers and 30 or 100 busy processes on one core, a paused rack was never suspected within 2 s, in five runs.
+With `SILENCE` exempt from it in `Monitor::MakeReport`, both its workers were in all five, and 10 s of inserts before each pause caused no false suspicion.
+That one-line change is not in 0.5.0. It concerns only nodes that share a machine, where a heartbeat thread without real-time priority can wait 80 ms for a core, and a falsely
+silent rack aborts open transactions at once. Five short runs do not exclude that, and there was no time for the whole suite. The figures above have not been measured again.
 
-**Why it has no test.** It is only a timing, and needs idle cores or separate machines. On a machine that runs other tests, noise would
-decide the outcome. The commands in [Performance](../docs/performance.md) measure it.
+Reading the repair planner and scheduler showed no wrong rule behind the first row.
+
+**Expected to fail.** `test_a_silent_rack_on_a_busy_machine_is_suspected` in `tests/cluster/test_open_storage_issues.py`, which passed with the attempt. The first row is only
+a timing, and needs separate machines; the commands in [Performance](../docs/performance.md) measure it.

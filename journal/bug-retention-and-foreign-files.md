@@ -23,3 +23,4 @@ The test instead requires that one backup's images remain, and that the foreign 
 **Review.** A model that did not write the change agreed that the script is wrong, and accepted the test, which has more foreign files but
 checks only the images, not that the log and metadata files beside a foreign file are removed. The test now requires that nothing else of the old backup remains,
 that no other old directory does, and that the status has no error. The script still fails, on the directory that holds the foreign file.
+It could pass only if retention deleted or moved an operator's file, so it has no expected-failure test.

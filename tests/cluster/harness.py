@@ -233,7 +233,7 @@ class Cluster:
         """Returns the log lines of placements that found damage, or failed to replay their log."""
         return [line for node in self.nodes if node["name"] not in ignored_names
                 for line in Path(node["log_file"]).read_text(errors="replace").splitlines()
-                if "placement is faulty" in line]
+                if "placement is faulty" in line or "placement is out of disk space" in line]
 
     def load_parcels(self, shard_count, parcel_count):
         run_command(PARCEL_WORKLOAD / "load_data", self.url, shard_count, parcel_count)

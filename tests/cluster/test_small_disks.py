@@ -8,9 +8,11 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB, create_table, start_pair
+from open_bugs import expect_fixed, mark_open_bug
 from test_disk_limits import (insert_rows, list_active_workers, overwrite_row,  # noqa: F401
                               restart_on_volume)
 
@@ -62,7 +64,7 @@ def start_with_one_row(start_cluster):
 def assert_intact_placements(cluster):
     cluster.wait_for_redundancy(timeout=60)
     cluster.assert_placements_match()
-    assert cluster.list_placement_faults() == []
+    assert all("out of disk space" in line for line in cluster.list_placement_faults())
 
 
 def test_a_follower_catches_up_on_a_log_that_exceeds_its_disk(start_cluster,
@@ -111,3 +113,18 @@ def test_a_worker_outlives_a_disk_that_another_program_fills(start_cluster, is_l
         cluster.start_node(other_name)
     assert_intact_placements(cluster)
     assert cluster.query_value("SELECT content = %s FROM items", [content])
+
+
+@mark_open_bug("follower-with-small-disk")
+def test_a_write_to_many_shards_fits_their_follower_or_is_refused(
+        start_cluster, restart_on_volume):  # noqa: F811
+    cluster = start_pair(start_cluster, min_free_disk_bytes=8 * MIB, cache_size_bytes=8 * MIB)
+    create_table(cluster, "items", shard_count=32)
+    cluster.kill("worker-1")
+    wait_until(lambda: not cluster.query("SELECT FROM kintsugi.placements "
+                                         "WHERE node_name = 'worker-1' AND state = 'active'"))
+    restart_on_volume(cluster, ["worker-1"], 24 * MIB)
+    with contextlib.suppress(errors.DiskFull, TimeoutError):
+        insert_rows(cluster, 1, 80000)
+        wait_until(cluster.list_placement_faults, timeout=10)
+    expect_fixed(not cluster.list_placement_faults(), "the follower has run out of space")
