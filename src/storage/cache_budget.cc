@@ -14,13 +14,13 @@ constexpr uint64_t kMinShareBytes = 16 * kPageSize;
 void CacheBudget::AddConnection(SqliteConnection* connection) {
   const std::lock_guard lock(mutex_);
   if (connections_.size() == share_count_) ResizeShares(share_count_ + 1 + share_count_ / 4);
-  connections_.insert(connection);
+  positions_[connection] = connections_.insert(connections_.end(), connection);
   connection->SetCacheLimit(GetShareBytes());
 }
 
 void CacheBudget::RemoveConnection(SqliteConnection* connection) {
   const std::lock_guard lock(mutex_);
-  connections_.erase(connection);
+  if (const auto entry = positions_.extract(connection)) connections_.erase(entry.mapped());
   if (connections_.size() < share_count_ / 2) ResizeShares(connections_.size() + 1);
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <list>
 #include <mutex>
 
 namespace kintsugi::storage {
@@ -25,7 +26,10 @@ class CacheBudget {
   const uint64_t total_bytes_;
   const uint64_t max_share_bytes_;
   std::mutex mutex_;
-  absl::flat_hash_set<SqliteConnection*> connections_;
+  // Their order must not depend on addresses: a new limit reads and frees shared pages, which the
+  // simulator must repeat exactly.
+  std::list<SqliteConnection*> connections_;
+  absl::flat_hash_map<SqliteConnection*, std::list<SqliteConnection*>::iterator> positions_;
   // At least the number of connections. It changes in steps, because each change visits them all.
   uint64_t share_count_ = 1;
 };
