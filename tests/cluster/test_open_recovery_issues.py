@@ -59,10 +59,10 @@ def test_a_restore_that_can_neither_pin_nor_lock_keeps_its_backup(start_cluster,
         expect_fixed(restore.exception() is None, "the restore fails")
 
 
-@pytest.mark.parametrize("is_interrupted", [
-    False, pytest.param(True, marks=mark_open_bug("restored-expiry-starts-early"))])
-def test_expiry_of_a_legacy_dump_waits_for_its_last_key(start_cluster, is_interrupted):
-    cluster = start_cluster(coordinators=1, workers=1)
+@pytest.mark.parametrize("fault", [
+    None, "pause", pytest.param("disconnect", marks=mark_open_bug("restored-expiry-starts-early"))])
+def test_expiry_of_a_legacy_dump_waits_for_its_last_key(start_cluster, fault):
+    cluster = start_cluster(coordinators=3 if fault == "pause" else 1, workers=1)
     cluster.query("""
         CREATE TABLE accounts (id int PRIMARY KEY, at timestamptz)
             WITH (expire_column = at, expire_after = '1 minute');
@@ -79,9 +79,13 @@ def test_expiry_of_a_legacy_dump_waits_for_its_last_key(start_cluster, is_interr
     with cluster.connect() as connection:
         for statement in statements:
             connection.execute(statement)
-        if is_interrupted:
+        if fault == "disconnect":
             connection.close()
+        if fault == "pause":
+            cluster.pause("coordinator-1")
         with contextlib.suppress(TimeoutError):
-            wait_until(lambda: cluster.query("TABLE invoices") == [], 4)
+            wait_until(lambda: cluster.query("TABLE invoices", coordinator=-1) == [],
+                       10 if fault == "pause" else 4)
+        cluster.resume("coordinator-1")
         expect_fixed(cluster.query("TABLE invoices") == [(1,)], "a protected row has expired")
         cluster.query(last_key)

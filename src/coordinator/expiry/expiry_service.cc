@@ -89,8 +89,10 @@ Task<bool> ExpiryService::IsRestoreRunning(const catalog::Expiry& expiry) {
   if (time_us == 0 || ended_restore_times_us_.contains(time_us)) co_return false;
   rpc::SessionRequest request;
   request.set_backend_pid(expiry.restore_backend_pid());
+  // A SQL session outlives a pause or a partition of its coordinator.
   const Result<std::vector<SessionDirectory::Answer>> answers =
-      co_await context_.session_directory().SendRequest(context_, std::move(request), nullptr);
+      co_await context_.session_directory().SendRequest(context_, std::move(request), nullptr,
+                                                        /*includes_down=*/true);
   for (const SessionDirectory::Answer& answer : *answers) {
     if (!answer.status.ok()) co_return true;
     for (const rpc::SessionDescription& session : answer.response.sessions()) {
