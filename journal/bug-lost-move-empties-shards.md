@@ -28,3 +28,4 @@ It costs 8 bytes for each worker in each registration and its answer.
 **One deleted placement** (found by a model that tested the runbook independently). If the lost entries had moved only one placement, both listed ones looked alike, and `accept_data_loss` took the deleted one:
 only unlisted workers counted as holders of the newest copy. A listed one now does too (`test_a_loss_is_not_accepted_for_a_deleted_placement_whose_peer_is_complete`). By reading, that record also outlived its
 holder's disk, and then recommended an empty worker (`GenerationTest.WaitingShardForgetsNewestCopyThatIsGone`).
+Another model then called the function in the 3 s before the primary compares the logs. It now waits until the comparison covers every worker that is up, and the test no longer waits for that itself.

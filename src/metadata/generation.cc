@@ -170,6 +170,7 @@ State MakeNextGeneration(const State& previous, LogIndex index) {
     *recovery.mutable_last_kept_position() = previous.history_position;
   }
   recovery.clear_has_lost_sync();
+  recovery.clear_compared_process_ids();
   recovery.clear_unchecked_worker_ids();
   state.nodes.Visit([&](const Node& node) {
     if (node.role != NodeRole::kWorker || node.IsForgotten()) return;

@@ -60,6 +60,7 @@ Status StateMachine::ConfirmShards(const ShardConfirmations& confirmations) {
       ConfirmShard(confirmation);
     }
   }
+  *state_.loss_recovery.mutable_compared_process_ids() = confirmations.compared_process_ids();
   bool is_complete = true;
   state_.shards.Visit([&](const Shard& shard) { is_complete &= !shard.is_unconfirmed; });
   if (is_complete) state_.loss_recovery.clear_is_confirming_shards();

@@ -237,9 +237,8 @@ def test_a_loss_is_not_accepted_for_a_deleted_placement_whose_peer_is_complete(s
     [third] = set(cluster.get_node_names("worker")) - {first, second}
     lose_metadata(cluster, moves[0], lambda: wait_for_deletion(cluster, [first]),
                   "INSERT INTO items VALUES (2)", stopped_names=[third])
-    accept = "SELECT kintsugi.accept_data_loss(1, %s, confirm => %s)"
-    wait_until(lambda: "a worker that is down" in cluster.query_value(accept, [second, False]))
+    accept = "SELECT kintsugi.accept_data_loss(1, %s, confirm => true)"
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=f"{second} is up"):
-        cluster.query(accept, [first, True])
-    cluster.query(accept, [second, True])
+        cluster.query(accept, [first])
+    cluster.query(accept, [second])
     assert cluster.query_value("SELECT count(*) FROM items") == 2

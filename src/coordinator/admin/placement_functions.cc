@@ -22,6 +22,7 @@ namespace oid = types::oid;
 
 constexpr int kMaxRepairAttempts = 8;
 constexpr int64_t kRepairRetryDelayUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kComparisonPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
 
 Task<Result<RowBatch>> DeactivatePlacement(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Shard shard, FindShard(call, call.arguments[0]));
@@ -221,8 +222,28 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
                      loss);
 }
 
+// Whether Shard::newest_copy_node_id covers every worker that is up.
+bool AreLogsCompared(const Snapshot& snapshot) {
+  const auto& ids = snapshot.loss_recovery.compared_process_ids();
+  bool are_compared = true;
+  snapshot.nodes.Visit([&](const Node& node) {
+    are_compared &= node.role != NodeRole::kWorker || !node.is_up ||
+                    std::find(ids.begin(), ids.end(), node.process_id) != ids.end();
+  });
+  return are_compared;
+}
+
 Task<Result<RowBatch>> AcceptDataLoss(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Shard shard, FindShard(call, call.arguments[0]));
+  const bool was_unconfirmed = shard.is_unconfirmed;
+  while (shard.is_unconfirmed && !AreLogsCompared(*call.context.snapshot())) {
+    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kComparisonPollIntervalUs));
+    CO_ASSIGN_OR_RETURN(shard, FindShard(call, call.arguments[0]));
+  }
+  if (was_unconfirmed && !shard.IsBlocked()) {
+    co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                        "shard {} no longer waits for other workers", shard.id);
+  }
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[1], NodeRole::kWorker));
   CO_ASSIGN_OR_RETURN(std::string loss, DescribeLoss(*call.context.snapshot(), shard, node));
   loss += backup::DescribeTablesAtRisk(*call.context.snapshot()->catalog, shard.colocation_id);

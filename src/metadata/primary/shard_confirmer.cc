@@ -167,8 +167,13 @@ void ShardConfirmer::Tick() {
       *confirmations.add_shards() = *std::move(confirmation);
     }
   });
+  for (const auto& [node_id, inventory] : inventories_.by_node_id) {
+    confirmations.add_compared_process_ids(state.FindNode(node_id)->process_id);
+  }
+  const bool has_same_workers = std::ranges::equal(confirmations.compared_process_ids(),
+                                                   state.loss_recovery.compared_process_ids());
   // An empty command ends the confirmation, after an operator has resolved the last shard.
-  if (has_unconfirmed_shards && confirmations.shards().empty()) return;
+  if (has_unconfirmed_shards && confirmations.shards().empty() && has_same_workers) return;
   ticket_ = context_.Propose(std::move(command));
 }
 
