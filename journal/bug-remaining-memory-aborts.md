@@ -12,6 +12,7 @@
 | (2) Updates of scattered rows beside a snapshot. | A worker counted the change, and retained each chunk that it replaced. | It counts those chunks. |
 | (3) About 160 `SELECT`s that filtered a reference table by different columns aborted a coordinator, or both workers. | Each set of columns got a hash index that lived as long as the table. | The oldest are evicted. A statement pins those that it uses, and is charged for them once the cache is full. |
 | (3) 35 savepoints between scattered reference updates took 600 MiB, and other sessions were terminated for it. | Only the changed rows were charged. | The replaced chunks count toward the transaction's limit. |
+| (3) A `DELETE` with a subquery of 134 MB, after smaller ones, aborted the coordinator. | Its requests count as at most half of the node's limit, and only that much was checked against the process. | Six times a large request must fit, before its input is loaded; a check only after that still aborted. |
 
 With a limit of 64 MiB, which admits schemas of 128 MiB, ten kinds of table that were added until `54000` grew a worker by 78 to 125 MiB.
 In the tester's case, the coordinator with 120 snapshots now peaks at 541 MiB, and refuses nobody.

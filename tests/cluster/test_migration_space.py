@@ -157,6 +157,22 @@ def test_empty_indexes_that_do_not_fit_on_written_shards_are_refused(start_on_sm
     assert cluster.list_placement_faults() == []
 
 
+def test_unapplied_root_pages_of_all_groups_count_together(start_on_small_volumes):
+    cluster = start_on_small_volumes()
+    for group in range(3):
+        cluster.query(f"CREATE TABLE notes{group} (id int); SELECT create_distributed_table("
+                      f"'notes{group}', 'id', shard_count => 64, colocate_with => 'none')")
+        cluster.query(f"INSERT INTO notes{group} SELECT generate_series(1, 2000)")
+    wait_until(lambda: not cluster.query("SELECT FROM kintsugi.shards WHERE size_bytes = 0 "
+                                         "AND shard_id <> 1"), 30)
+    with pytest.raises(errors.DiskFull, match="the schema change needs"):
+        for index in range(36):
+            cluster.query(f"CREATE TABLE drafts{index} (id int);"
+                          + f"CREATE INDEX ON drafts{index} (id);" * 12
+                          + f"SELECT create_distributed_table('drafts{index}', 'id', "
+                          f"colocate_with => 'notes{index % 3}')")
+
+
 def test_a_schema_that_does_not_fit_on_unwritten_shards_fails_their_first_write(
         start_on_small_volumes):
     cluster = start_on_small_volumes()

@@ -397,6 +397,18 @@ def test_an_unsplit_write_is_charged_once(cluster):
     assert cluster.query_value("SELECT count(*) FROM items") == 11000
 
 
+def test_a_large_request_needs_room_in_the_process(cluster):
+    create_table(cluster, "items", shard_count=4)
+    cluster.query("CREATE TABLE numbers (id int);"
+                  "INSERT INTO numbers SELECT generate_series(1, 1500)")
+    cluster.query("INSERT INTO items VALUES (1, 'x')")
+    limit_growth(cluster, "coordinator-1", 500 * MIB)
+    with assert_refused(errors.OutOfMemory, "RLIMIT_DATA"):
+        cluster.query("DELETE FROM items WHERE content IN "
+                      "(SELECT lpad(id::text, 100000) FROM numbers)")
+    assert cluster.query_value("SELECT count(*) FROM items") == 1
+
+
 def fill_shard_schemas(cluster, definition, shard_count=32):
     cluster.query("CREATE TABLE depots (id int PRIMARY KEY);"
                   "SELECT create_reference_table('depots')")

@@ -7,6 +7,7 @@
 #include "coordinator/execution/advisory_lock_guard.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/table_locks.h"
+#include "coordinator/schema/request_memory.h"
 #include "types/array.h"
 #include "types/hash.h"
 #include "types/row.h"
@@ -22,6 +23,15 @@ std::optional<int> FindKeyInput(const sql::Step& step) {
       std::ranges::find(step.inputs, sql::RowSource::Kind::kShardKeys, &sql::RowSource::kind);
   if (input == step.inputs.end()) return std::nullopt;
   return input - step.inputs.begin();
+}
+
+int64_t SumResultBytes(std::span<const sql::RowSource> inputs, const auto& step_results) {
+  int64_t size_bytes = 0;
+  for (const sql::RowSource& input : inputs) {
+    if (input.kind != sql::RowSource::Kind::kStepResult) continue;
+    size_bytes += static_cast<int64_t>(step_results.at(input.index)->rows.size_bytes());
+  }
+  return size_bytes;
 }
 
 // The shard's leader would refuse such a write too, but only after receiving it.
@@ -132,6 +142,7 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
   CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
   ShardStatement statement;
   if (step.route != sql::Route::kPartitionedInput) {
+    CO_RETURN_IF_ERROR(CheckRequestMemory(SumResultBytes(step.inputs, results_)));
     statement.targets = ListTargets(step, *group);
     statement.key_input_index = FindKeyInput(step);
     if (SearchesKeys(step)) CO_RETURN_IF_ERROR(co_await SearchKeys(step, statement));
@@ -163,11 +174,8 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   const size_t first_shared_input = statement.partitioned_input == nullptr ? 0 : 1;
   {
     // FanOut charges the inputs only once they have been loaded.
-    int64_t input_bytes = 0;
-    for (const sql::RowSource& input : std::span(step.inputs).subspan(first_shared_input)) {
-      if (input.kind != sql::RowSource::Kind::kStepResult) continue;
-      input_bytes += static_cast<int64_t>(results_.at(input.index)->rows.size_bytes());
-    }
+    const int64_t input_bytes =
+        SumResultBytes(std::span(step.inputs).subspan(first_shared_input), results_);
     if (step.IsWrite()) CO_RETURN_IF_ERROR(CheckWriteInputSize(input_bytes));
     NodeMemoryCharge charge;
     CO_RETURN_IF_ERROR(charge.Resize(input_bytes));

@@ -246,19 +246,22 @@ Result<rpc::SpaceReservation> CheckSpaceWithRootPages(SchemaService& service,
   for (const auto& shard : reservation.shards())
     reserved_sizes[shard.shard_id()] = shard.size_bytes();
   ShardSizes checked_sizes = reserved_sizes;
+  bool has_growth = false;
   for (const catalog::ColocationGroup& group : new_stored->data().groups()) {
     const int64_t total_bytes = SumRootPageBytes(*new_stored, group.id(), options);
     const int64_t growth_bytes = total_bytes - SumRootPageBytes(*old_stored, group.id(), options);
-    if (growth_bytes <= 0) continue;
+    has_growth |= growth_bytes > 0;
     for (const ShardId id : service.ListShards(group.id())) {
       const auto file_bytes = static_cast<int64_t>(service.metadata().snapshot()->GetShardSize(id));
       if (file_bytes == 0) continue;
-      // An idle shard also lacks the pages of earlier changes that reserved none.
-      checked_sizes[id] += std::max(growth_bytes, total_bytes - file_bytes);
+      // An idle shard also lacks the pages of earlier changes that reserved none, in any group.
+      const int64_t missing_bytes = std::max(growth_bytes, total_bytes - file_bytes);
+      if (missing_bytes > 0) checked_sizes[id] += missing_bytes;
       if (growth_bytes >= kMinReservedRootPageBytes) reserved_sizes[id] += growth_bytes;
     }
   }
-  RETURN_IF_ERROR(CheckSpaceReservation(service, MakeReservation(checked_sizes)));
+  RETURN_IF_ERROR(
+      CheckSpaceReservation(service, has_growth ? MakeReservation(checked_sizes) : reservation));
   return MakeReservation(reserved_sizes);
 }
 
