@@ -12,6 +12,9 @@
 **Status.** We tried to reproduce only the second: 20 kills and restarts of a leader or follower, under four writers, all rejoined from the log. By design, a source copies if the
 target was faulty or damaged, if its log no longer reaches back, or if a replay would cost more. The missing digest of a migrated transaction is [fixed](bug-migrated-commit-not-compared.md).
 
+For the fourth, a model read the planner and the scheduler for a lost wake-up, and found none: a refused request replans its shard, and parked shards are retried every 5 s.
+A source waits 30 s for a target that does not answer, which would fit, but that is a guess.
+
 **Why they have no test.** None of the four observations has been reproduced, and their causes are unknown.
 
 ## While testing 0.5.0
