@@ -19,11 +19,24 @@ That missed an `UPDATE` to a valid key, an upsert, a cascade and a write in `WIT
 `UPDATE` that assigns the key would break Django, whose `save()` assigns every column. So the triggers of a deferrable key now report a `KeyEvent` under PostgreSQL's conditions, and the
 upgrade replaces those of 0.4. That costs one function call for each such row; it was not timed.
 
-**What remains.** PostgreSQL also queues an event if a transaction updates a row that it has already written, even with the same key. Triggers cannot tell that, and the coordinator knows only that
-there were two updates, which is also true of a valid loop over different rows. The cascade of a reference write to shards reports no event either, because it runs later. In both cases the schema change succeeds, and `COMMIT` runs the checks.
-docs/migrations.md lists the cases that only `COMMIT` validates.
+Later fixes, for cases that models found while testing those:
 
-**Cost.** A transaction block scans the table twice for a new constraint, and sorts it once more for a unique index.
+| case | cause | fix |
+|---|---|---|
+| `ALTER ... TYPE` of a reference table succeeded over orphans, and only `COMMIT` gave `23503`. | A statement that copied its table skipped the validation. | `CopyAndValidateTable` validates the copy. It skips the foreign keys that the statement leaves alone, whose violations may be deferred. |
+| So did a second conversion, and `int` to `bigint` over a deferred violation. | The rule was not new. | A statement for which PostgreSQL rewrites the table validates its rules again. |
+| So did any constraint after a table with rows was distributed. | The validation would have read the new shards. | It reads the plain shard (`PlanWithoutMoves`). |
+| No `55006` after a `COPY` into a self-referencing table. | `FinishCopy` recorded no events. | It does. |
+| None after the cascade of a reference write. | The cascade runs later. | A schema change and `SET CONSTRAINTS` run it first, and record its events. |
+| None after a second `UPDATE` of a row. | PostgreSQL queues an event for any row that the transaction has written. | In a transaction block, SQLite's row hook reports a hash of each written row's identity, if the table has a deferrable key. The coordinator keeps these. |
+
+**What remains.** The coordinator keeps 250,000 hashes, so a second `UPDATE` of a later row gives no `55006`. That check has nothing to find, and refusing every change after a larger update would
+break valid migrations. A `DELETE` of a reference row that shard rows reference succeeds in a transaction block, and the next write or `COMMIT` gets the `23503`. No fix of that was tried.
+docs/migrations.md lists the other cases that only `COMMIT` validates.
+
+**Expected to fail.** `tests/cluster/test_known_evaluation_differences.py` has both.
+
+**Cost.** The hashes take up to 16 bytes a row and key in responses, and 8 MB for a transaction. A transaction block scans the table twice for a new constraint, and sorts it once more for a unique index.
 That was not timed.
 
 **Test.** `test_the_statement_reports_a_violation` and `test_a_type_change_resets_the_mode_of_a_foreign_key` in
@@ -36,11 +49,6 @@ its violating row from another session, and keeps every assertion. The random te
 **A later race.** The random test once saw no error from the statement on a loaded machine. Any catalog change during the
 validation postponed a violation to `COMMIT`, and by our reading one came from the collector of dropped groups. Now only a change of
 a table that the migration involves does (`test_the_statement_reports_a_violation_beside_other_schema_changes`).
-
-**Expected to fail.** `test_alter_table_with_pending_checks_of_a_repeated_update_is_refused` in `tests/cluster/test_known_evaluation_differences.py`, and
-`test_alter_table_with_pending_checks_of_a_reference_cascade_is_refused` in `tests/cluster/test_open_residual_bugs.py`.
-A model that tested the fix found a third case, `test_alter_table_with_pending_checks_of_a_self_referencing_copy_is_refused`:
-by reading, `FinishCopy` records no events for a step that cannot be split. No fix was tried.
 
 **A lost mutation.** With this fix, the simulator no longer caught the removal of `staged_constraints_validated`. Its migrations wrote
 their own violating row, which the `ALTER TABLE` now reports. `interrupt_migrations` therefore ends with a script (`WriteBeforeStaging`)

@@ -23,5 +23,6 @@ Models saw these, and did not find their causes:
 
 - After a lost `TRUNCATE` and an unrelated `ADD COLUMN`, a read without the new column sometimes got `no such table`.
 - One of four catch-ups of a voter at 1 Mbit/s had not ended after 60 s, with no election.
-- Twice, `ALTER ... TYPE` on a reference table succeeded where PostgreSQL gives `23503` at once. In 108 similar cases no orphan was committed.
 - One run of 262 process tests stalled for 14 minutes beside an idle cluster, at a load average of 130.
+
+An `ALTER ... TYPE` of a reference table that lacked its `23503` was reproduced and [fixed](bug-constraints-checked-late-in-migrations.md).

@@ -37,8 +37,9 @@ Status MakeUndefinedSequenceError(catalog::ObjectId id) {
 
 Status CheckConcurrentDraws(const Snapshot& snapshot, const SequenceGuard& guard) {
   const SequenceCounter* counter = snapshot.sequences.Find(guard.sequence_id());
-  if (counter == nullptr || (counter->last_value == guard.copied_value() &&
-                             counter->is_called == guard.copied_is_called())) {
+  if (counter == nullptr ||
+      (!guard.has_unfinished_draws() && counter->last_value == guard.copied_value() &&
+       counter->is_called == guard.copied_is_called())) {
     return {};
   }
   const bool is_rewound = guard.is_descending() ? guard.assigned_value() >= counter->last_value

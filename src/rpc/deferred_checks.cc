@@ -45,11 +45,15 @@ Statement MakeCheckStatement(const DeferredCheck& check) {
   return statement;
 }
 
-void AddKeyEvent(const KeyEvent& event, std::vector<KeyEvent>* events) {
+KeyEvent& AddKeyEvent(const KeyEvent& event, std::vector<KeyEvent>* events) {
   const auto is_equal = [&](const KeyEvent& other) {
-    return other.constraint_id() == event.constraint_id() && other.table_id() == event.table_id();
+    return other.constraint_id() == event.constraint_id() && other.table_id() == event.table_id() &&
+           other.is_conditional() == event.is_conditional();
   };
-  if (absl::c_none_of(*events, is_equal)) events->push_back(event);
+  const auto match = absl::c_find_if(*events, is_equal);
+  if (match == events->end()) return events->emplace_back(event);
+  if (match->new_row_hashes_size() < kMaxTrackedRowCount) match->MergeFrom(event);
+  return *match;
 }
 
 }  // namespace kintsugi::rpc

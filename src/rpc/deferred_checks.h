@@ -12,6 +12,9 @@
 // constraint is deferred, the write returns a DeferredCheck instead of the error.
 namespace kintsugi::rpc {
 
+// Bounds the row hashes of the conditional KeyEvents of one statement, and of one transaction.
+inline constexpr int kMaxTrackedRowCount = 250'000;
+
 std::string RenderDeferrableMarker(uint32_t constraint_id, bool is_initially_deferred);
 
 // Requires a deferrable constraint.
@@ -23,6 +26,7 @@ std::optional<uint32_t> FindDeferredConstraint(const TransactionState& state, st
 Statement MakeCheckStatement(const DeferredCheck& check);
 
 // Appends `event` unless `events` has it.
-void AddKeyEvent(const KeyEvent& event, std::vector<KeyEvent>* events);
+// Returns the element that has it, which also gets its row hashes.
+KeyEvent& AddKeyEvent(const KeyEvent& event, std::vector<KeyEvent>* events);
 
 }  // namespace kintsugi::rpc

@@ -24,13 +24,35 @@ def expect_same_outcome(sides, statement):
 
 
 @expect_difference("constraints-checked-late-in-migrations")
-def test_alter_table_with_pending_checks_of_a_repeated_update_is_refused(sides):
+def test_alter_table_after_a_repeated_update_of_many_rows_is_refused(sides):
     for side in sides:
-        side.execute("CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children "
-                     "(parent_id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED);"
-                     "INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1)")
-        side.execute("BEGIN" + "; UPDATE children SET parent_id = 1" * 2)
+        side.execute("CREATE TABLE parents (id int PRIMARY KEY);"
+                     "CREATE TABLE children (id int, position int, amount int)")
+    # Each shard reports its share of the rows that a transaction tracks.
+    sides[0].execute("SELECT create_distributed_table('parents', 'id', shard_count => 100),"
+                     "create_distributed_table('children', 'id', colocate_with => 'parents')")
+    for side in sides:
+        side.execute("ALTER TABLE children ADD FOREIGN KEY (id) REFERENCES parents "
+                     "INITIALLY DEFERRED")
+        side.execute("INSERT INTO parents VALUES (1);"
+                     "INSERT INTO children SELECT 1, generate_series(1, 3000)")
+        side.execute("BEGIN; UPDATE children SET amount = 1 WHERE id = 1;"
+                     "UPDATE children SET amount = 2 WHERE id = 1 AND position = 3000")
     try:
         expect_same_outcome(sides, "ALTER TABLE children ADD note text")
+    finally:
+        sides[0].execute("ROLLBACK")
+
+
+@expect_difference("constraints-checked-late-in-migrations")
+def test_delete_of_a_referenced_reference_row_fails_at_once(sides):
+    for side in sides:
+        side.execute("CREATE TABLE rates (id int PRIMARY KEY); INSERT INTO rates VALUES (1)")
+    sides[0].execute("SELECT create_reference_table('rates')")
+    for side in sides:
+        side.execute("CREATE TABLE prices (id int REFERENCES rates); INSERT INTO prices VALUES (1)")
+        side.execute("BEGIN")
+    try:
+        expect_same_outcome(sides, "DELETE FROM rates")
     finally:
         sides[0].execute("ROLLBACK")

@@ -27,6 +27,22 @@ def test_waiting_session_is_shown(module_cluster, holding_statement, waiting_sta
         assert holder.execute(query) == []
 
 
+@pytest.mark.parametrize("statement, mode", [
+    ("TABLE items", "AccessShareLock"), ("SELECT FROM items FOR UPDATE", "RowShareLock"),
+    ("DELETE FROM items", "RowExclusiveLock"), ("CREATE INDEX ON items (value)", "ShareLock"),
+    ("DROP TABLE items", "AccessExclusiveLock")])
+def test_wait_for_a_table_has_the_mode_of_postgres(module_cluster, statement, mode):
+    module_cluster.query("DROP TABLE IF EXISTS items; CREATE TABLE items (value int)")
+    module_cluster.query("INSERT INTO items VALUES (0)")
+    with open_sessions(module_cluster, 2) as (holder, waiter):
+        holder.execute("BEGIN; ALTER TABLE items ADD note text; UPDATE items SET note = ''")
+        waiting_statement = waiter.start_statement(statement)
+        assert wait_until(lambda: holder.execute("SELECT mode FROM pg_locks WHERE NOT granted"),
+                          description="the wait") == [(mode,)]
+        holder.execute("ROLLBACK")
+        waiting_statement.result(30)
+
+
 @pytest.mark.parametrize("source, expected", [
     ("pg_locks WHERE locktype = 'advisory' OR NOT granted", [(1,)]),
     ("pg_locks WHERE 'advisory' = locktype AND pid = pg_backend_pid()", [(1,)]),

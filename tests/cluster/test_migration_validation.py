@@ -234,3 +234,50 @@ def test_a_check_covers_rows_written_before_the_table_is_locked(empty_cluster, c
     run_script(connection, DEPOTS + "BEGIN;\n ALTER TABLE parcels ADD CHECK (size < 3);\n", kind)
     empty_cluster.query("INSERT INTO parcels VALUES (3, 3)")
     assert get_sqlstate(connection, "INSERT INTO parcels VALUES (1, 1); COMMIT") == "23514"
+
+
+@pytest.mark.parametrize("kind", TABLE_KINDS)
+def test_a_type_change_reports_a_violation(empty_cluster, postgres_url, kind):
+    alter = "ALTER TABLE parcels ALTER"
+    attempts = "".join(f"BEGIN;\n {statements};\n ROLLBACK;\n" for statements in [
+        f"{alter} size TYPE int USING size + 1",
+        "ALTER TABLE depots ALTER code TYPE int USING code + 1",
+        f"{alter} weight TYPE int USING weight - 1",
+        f"{alter} weight TYPE int USING nullif(weight, 1)",
+        f"{alter} weight TYPE numeric, ADD CHECK (size > 1)",
+        f"{alter} weight TYPE numeric;\n {alter} weight TYPE numeric USING weight - 1",
+        f"{alter} size TYPE smallint;\n {alter} size TYPE int USING size + 1",
+        f"DELETE FROM depots;\n {alter} size TYPE bigint",
+        f"DELETE FROM depots;\n {alter} size TYPE smallint",
+        f"DELETE FROM depots;\n {alter} size TYPE int",
+        f"DELETE FROM depots;\n {alter} weight TYPE numeric",
+        "UPDATE parcels SET size = 9;\n ALTER TABLE depots ALTER code TYPE bigint"])
+    compare_script(empty_cluster, postgres_url, """
+        CREATE TABLE depots (id int, code int, PRIMARY KEY (id, code));
+        DISTRIBUTE depots;
+        CREATE TABLE parcels (id int, size int, weight int NOT NULL CHECK (weight > 0));
+        DISTRIBUTE parcels;
+        ALTER TABLE parcels ADD FOREIGN KEY (id, size) REFERENCES depots INITIALLY DEFERRED;
+        INSERT INTO depots VALUES (1, 1);
+        INSERT INTO parcels VALUES (1, 1, 1);
+    """ + attempts, kind)
+
+
+@pytest.mark.parametrize("kind", ["distributed", "reference"])
+def test_the_statement_reports_a_violation_after_a_distribution(empty_cluster, postgres_url, kind):
+    attempts = "".join(f"ALTER TABLE parcels ADD {rule};\n ROLLBACK TO attempt;\n" for rule in [
+        "CHECK (size < 2)", "CHECK (size < 3)", "UNIQUE (id)", "UNIQUE (id, size)",
+        "FOREIGN KEY (id) REFERENCES depots"])
+    compare_script(empty_cluster, postgres_url, f"""
+        CREATE TABLE depots (id int PRIMARY KEY);
+        CREATE TABLE parcels (id int, size int);
+        INSERT INTO depots VALUES (1);
+        INSERT INTO parcels VALUES (1, 1), (1, 2), (2, 2);
+        BEGIN;
+        DISTRIBUTE depots;
+        DISTRIBUTE parcels;
+        SAVEPOINT attempt;
+        {attempts}
+        COMMIT;
+        SELECT * FROM parcels;
+    """, kind)

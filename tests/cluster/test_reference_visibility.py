@@ -45,6 +45,24 @@ def test_no_read_shows_a_write_that_a_serving_coordinator_lacks(start_cluster, r
             cluster.resume(paused)
 
 
+@pytest.mark.parametrize("read", ["SELECT FROM pg_class WHERE relname = 'notes'",
+                                  "SELECT WHERE to_regclass('notes') IS NOT NULL"])
+def test_no_catalog_shows_a_table_that_a_serving_coordinator_lacks(start_cluster, read):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=2000)
+    primary = cluster.get_primary_name()
+    paused = next(name for name in cluster.get_node_names("coordinator") if name != primary)
+    with open_sessions(cluster, 2, primary) as (writer, reader):
+        cluster.pause(paused)
+        try:
+            writer.start_statement("CREATE TABLE notes (id int)")
+            wait_until(lambda: reader.execute(f"SELECT EXISTS ({read})") == [(True,)],
+                       description="the table")
+            assert reader.execute(
+                f"SELECT is_up FROM kintsugi.nodes WHERE node_name = '{paused}'") == [(False,)]
+        finally:
+            cluster.resume(paused)
+
+
 def copy_child(connection):
     with connection.cursor().copy("COPY items (id, rate_id) FROM STDIN") as copy:
         copy.write_row([2, 2])

@@ -1,8 +1,9 @@
 """ALTER SEQUENCE and setval in one transaction, beside sessions that draw values."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 
+import psycopg
 import pytest
 from psycopg import errors
 
@@ -148,4 +149,29 @@ def test_setval_after_a_change_without_a_new_counter_is_guarded_and_permanent(se
         migration.execute(SET_VALUE)
     application.execute("ROLLBACK")
     migration.execute(f"ROLLBACK; BEGIN; ALTER SEQUENCE order_ids {change}; {SET_VALUE}; ROLLBACK")
+    assert application.execute(INSERT).fetchone() == (2,)
+
+
+def test_each_session_has_its_own_cached_values(module_cluster, postgres_url):
+    def draw_values(connect):
+        with ExitStack() as stack:
+            # More sessions than a coordinator has SQL threads.
+            sessions = [stack.enter_context(connect()) for _ in range(12)]
+            sessions[0].execute("CREATE SEQUENCE cached_numbers CACHE 5")
+            draw = "SELECT nextval('cached_numbers') FROM generate_series"
+            return [session.execute(statement).fetchall()
+                    for statement in (f"{draw}(1, 1)", f"{draw}(1, 12)", f"{draw}(1, 2)",
+                                      f"{draw}(1, 5)", "SELECT last_value FROM cached_numbers")
+                    for session in sessions]
+
+    assert draw_values(module_cluster.connect) == draw_values(
+        lambda: psycopg.connect(postgres_url, autocommit=True))
+
+
+def test_a_change_beside_a_long_transaction_skips_no_value(sessions):
+    migration, application = sessions
+    migration.execute("ALTER SEQUENCE order_ids RESTART CACHE 1")
+    application.execute(f"BEGIN; {INSERT}")
+    migration.execute(f"{ALTER}; COMMIT")
+    application.execute("COMMIT")
     assert application.execute(INSERT).fetchone() == (2,)

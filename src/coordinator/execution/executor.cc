@@ -92,6 +92,13 @@ class Executor::Implementation {
     co_return confirmation.ok() || has_committed ? status : confirmation;
   }
 
+  // Call it after `run` has succeeded.
+  void QueueChecks(const sql::Plan& plan, const PlanRun& run, const catalog::Catalog& catalog) {
+    const rpc::TransactionState* modes = session.constraint_modes.get();
+    if (run.changed_row_count() > 0) session.queued_checks.RecordWrite(plan, catalog, modes);
+    session.queued_checks.RecordEvents(session.TakeKeyEvents(), catalog, modes);
+  }
+
   Status TranslateError(const Status& status, const catalog::Catalog& catalog) const {
     return ConvertMissingKeyError(session, sql::TranslateUniqueViolation(status, catalog));
   }
@@ -212,6 +219,7 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
     const Status status = co_await self.control.Admit(plan, catalog_version);
     if (!status.ok()) co_return self.control.FailStatement(status);
   }
+  self.session.host.ClearCatalogRead();
   if (!plan.index_zones.empty()) {
     const Status status = sql::CheckIndexZones(plan);
     if (!status.ok()) co_return self.control.FailStatement(status);
@@ -229,13 +237,8 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   Status status = co_await run.RunAllSteps(rows_sink);
   if (run.has_written() || self.session.UsesTransactionSnapshot()) self.control.RetainTables();
   if (self.NeedsConfirmation(plan, status)) status = co_await self.ConfirmOutcome(plan, status);
-  if (status.ok() && run.changed_row_count() > 0) {
-    self.session.queued_checks.RecordWrite(plan, *GetCatalog(),
-                                           self.session.constraint_modes.get());
-  }
-  if (status.ok() && self.session.shard_transaction != nullptr && run.has_written()) {
-    self.session.queued_checks.RecordEvents(self.session.shard_transaction->key_events(),
-                                            *GetCatalog(), self.session.constraint_modes.get());
+  if (status.ok() && (run.has_written() || run.changed_row_count() > 0)) {
+    self.QueueChecks(plan, run, *GetCatalog());
   }
   if (status.ok()) co_return plan.counted_step ? run.changed_row_count() : client_sink.row_count();
   if (run.has_written() || run.has_called_routine() || client_sink.row_count() > 0) {
@@ -252,14 +255,12 @@ Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
   CO_RETURN_IF_ERROR(
       co_await self.session.context.WaitUntilServing(&self.session.statement.cancellation()));
   CO_ASSIGN_OR_RETURN(DdlContext context, self.MakeDdlContext(role_id, session_role_id));
-  if (const Status status =
-          self.session.queued_checks.AdmitStatement(*statement.node, *GetCatalog());
-      !status.ok()) {
-    co_return self.control.FailStatement(status);
-  }
   Result<DdlResult> result =
       co_await self.session.schema_transaction.ExecuteDdl(std::move(statement), std::move(context));
   if (!result.ok()) co_return self.control.FailStatement(result.status());
+  if (!result->rewritten_table_name.empty()) {
+    self.session.queued_checks.RecordRewrite(result->rewritten_table_name);
+  }
   if (!self.session.is_in_transaction)
     CO_RETURN_IF_ERROR(co_await self.control.CommitTransaction());
   co_return result;
@@ -303,16 +304,14 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   self.session.SetWaitingForClient(false);
   Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = sql::CheckIndexZones(self.copy->plan);
+  self.session.TakeKeyEvents();  // As in Execute.
   if (status.ok()) status = co_await self.WriteAndCommitCopy();
   if (self.NeedsConfirmation(self.copy->plan, status))
     status = co_await self.ConfirmOutcome(self.copy->plan, status);
   self.failed_copy_row_index = co_await self.copy->run.FindFailedCopyRow(status);
   status = self.TranslateError(ConvertCatalogChange(status), *GetCatalog());
   const uint64_t row_count = self.copy->run.changed_row_count();
-  if (status.ok() && row_count > 0) {
-    self.session.queued_checks.RecordWrite(self.copy->plan, *GetCatalog(),
-                                           self.session.constraint_modes.get());
-  }
+  if (status.ok()) self.QueueChecks(self.copy->plan, self.copy->run, *GetCatalog());
   self.copy.reset();
   if (!status.ok()) co_return self.control.FailStatement(status);
   co_return row_count;
@@ -344,8 +343,9 @@ Task<Status> Executor::SetConstraints(std::vector<catalog::ObjectId> constraint_
                                       bool is_deferred) {
   TransactionControl& control = implementation_->control;
   const TransactionControl::StatementScope scope(control);
+  const Status status = co_await control.SetConstraints(constraint_ids, is_deferred);
+  // That may have run cascades, which queue checks.
   if (!is_deferred) implementation_->session.queued_checks.Remove(constraint_ids, *GetCatalog());
-  const Status status = co_await control.SetConstraints(std::move(constraint_ids), is_deferred);
   co_return status.ok()
       ? status
       : control.FailStatement(ConvertMissingKeyError(implementation_->session, status));
@@ -425,7 +425,16 @@ bool Executor::HasPrivateSequence() const {
   });
 }
 
-void Executor::DiscardSequenceValues() { implementation_->session.sequences = {}; }
+void Executor::DiscardSequenceValues() {
+  implementation_->session.sequences = {};
+  implementation_->session.sequence_blocks.clear();
+}
+
+void Executor::RecordUnfinishedDraws(std::span<const catalog::ObjectId> sequence_ids) {
+  for (const catalog::ObjectId id : sequence_ids) {
+    implementation_->session.schema_transaction.RecordUnfinishedDraws(id);
+  }
+}
 
 const SequenceValues& Executor::sequence_values() const {
   return implementation_->session.sequences;

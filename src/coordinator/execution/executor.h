@@ -142,6 +142,8 @@ class Executor {
   bool HasPrivateSequence() const;
   // DISCARD SEQUENCES.
   void DiscardSequenceValues();
+  // See SchemaTransaction::RecordUnfinishedDraws.
+  void RecordUnfinishedDraws(std::span<const catalog::ObjectId> sequence_ids);
   const SequenceValues& sequence_values() const;
   // Continues with the values of a session from another loop. Later values are drawn after them.
   void ImportSequenceValues(SequenceValues values);

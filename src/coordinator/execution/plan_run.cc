@@ -287,6 +287,15 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
   if (schema_transaction.is_active() && schema_transaction.ReadsPrivateReferences(step)) {
     schema_transaction.AttachReferenceChange(statement);
   }
+  if (session_.is_in_transaction && step.IsWrite()) {
+    const catalog::CatalogPtr private_catalog = schema_transaction.GetPrivateCatalog();
+    const catalog::Catalog& catalog =
+        private_catalog ? *private_catalog : *session_.context.snapshot()->catalog;
+    QueuedChecks::TrackRows(step.written_table_id, catalog, statement);
+    for (const sql::RowChange& change : plan_.row_changes) {
+      QueuedChecks::TrackRows(change.table_id, catalog, statement);
+    }
+  }
   session_.FillContext(*statement.mutable_context());
   // A CHECK constraint must not see an earlier clock than the step that computed its row.
   const int64_t clock_offset_us = plan_.steps.size() == 1 ? 0 : session_.statement.GetElapsedUs();

@@ -95,6 +95,8 @@ class PlanRun final : private SchemaGuard {
   bool ReadsReferenceTables() const;
   // Whether the result may show a reference write that another coordinator does not show yet.
   bool MayShowUnconfirmedWrite() const;
+  // ReferenceVisibility::FindUnconfirmedIndex for the tables, and for the catalog if it was read.
+  metadata::LogIndex FindUnconfirmedIndex() const;
   Task<Status> CatchUpWithWorkers();
   Task<Status> ConfirmReferenceReads();
   bool CanRestart() const;

@@ -119,15 +119,22 @@ bool PlanRun::ReadsReferenceTables() const {
   });
 }
 
+metadata::LogIndex PlanRun::FindUnconfirmedIndex() const {
+  const ReferenceVisibility& visibility = session_.context.reference_visibility();
+  const metadata::LogIndex index = visibility.FindUnconfirmedIndex(plan_.tables);
+  if (!session_.host.HasReadCatalog() || session_.host.RunsWithoutLease(plan_)) return index;
+  return std::max(index, visibility.FindUnconfirmedCatalogIndex());
+}
+
 bool PlanRun::MayShowUnconfirmedWrite() const {
   const ReferenceVisibility& visibility = session_.context.reference_visibility();
-  if (!ReadsReferenceTables()) return visibility.FindUnconfirmedIndex(plan_.tables) != 0;
+  if (!ReadsReferenceTables()) return FindUnconfirmedIndex() != 0;
   // The commit that follows waits for all coordinators itself.
   if (!session_.is_in_transaction && changed_row_count_ != 0 &&
       plan_.steps[*plan_.counted_step].route == sql::Route::kReferenceWrite) {
     return false;
   }
-  return (visibility.IsBehindWorkers() || visibility.FindUnconfirmedIndex(plan_.tables) != 0) &&
+  return (visibility.IsBehindWorkers() || FindUnconfirmedIndex() != 0) &&
          KINTSUGI_SAFETY_RULE("reference_reads_confirmed");
 }
 
@@ -143,7 +150,7 @@ Task<Status> PlanRun::ConfirmReferenceReads() {
     CO_RETURN_IF_ERROR(co_await CatchUpWithWorkers());
   }
   ReferenceVisibility& visibility = session_.context.reference_visibility();
-  metadata::LogIndex index = visibility.FindUnconfirmedIndex(plan_.tables);
+  metadata::LogIndex index = FindUnconfirmedIndex();
   if (snapshot_ != nullptr) index = std::min(index, snapshot_->metadata().index);
   co_return co_await visibility.ConfirmIndex(index, &session_.statement.cancellation());
 }
@@ -172,6 +179,7 @@ Task<Status> PlanRun::PrepareRestart() {
   snapshot_ = nullptr;
   statement_snapshot_.reset();
   changed_row_count_ = 0;
+  session_.TakeKeyEvents();  // Their writes are undone.
   if (session_.shard_transaction != nullptr) {
     CO_RETURN_IF_ERROR(
         co_await session_.shard_transaction->RollBackStatement(&session_.statement.cancellation()));

@@ -60,10 +60,67 @@ void QueuedChecks::RecordWrite(const sql::Plan& plan, const catalog::Catalog& ca
 void QueuedChecks::RecordEvents(std::span<const rpc::KeyEvent> events,
                                 const catalog::Catalog& catalog,
                                 const rpc::TransactionState* modes) {
+  if (events.empty()) return;
+  DiscardUndoneRows();
   for (const rpc::KeyEvent& event : events) {
     const catalog::Table* table = catalog.FindTable(event.table_id());
     const catalog::TableConstraint key = catalog.FindConstraint(event.constraint_id());
-    if (table != nullptr && key.table != nullptr) Record(*table, key, modes);
+    if (table == nullptr || key.table == nullptr) continue;
+    if (!event.is_conditional() || UpdatesWrittenRow(*table, event)) Record(*table, key, modes);
+  }
+  for (const rpc::KeyEvent& event : events) AddWrittenRows(event);
+}
+
+void QueuedChecks::DiscardUndoneRows() {
+  if (written_rows_ == nullptr) written_rows_ = std::make_shared<WrittenRows>();
+  std::vector<uint64_t>& hashes = written_rows_->ordered_hashes;
+  for (; hashes.size() > written_row_count_; hashes.pop_back()) {
+    written_rows_->hashes.erase(hashes.back());
+  }
+}
+
+bool QueuedChecks::UpdatesWrittenRow(const catalog::Table& table,
+                                     const rpc::KeyEvent& event) const {
+  const bool is_rewritten = rewritten_table_names_.contains(table.name());
+  return std::ranges::any_of(event.old_row_hashes(), [&](uint64_t hash) {
+    return is_rewritten || written_rows_->hashes.contains(hash);
+  });
+}
+
+void QueuedChecks::AddWrittenRows(const rpc::KeyEvent& event) {
+  constexpr size_t kBytesPerRow = 32;
+  const size_t row_count =
+      std::min<size_t>(written_row_count_ + event.new_row_hashes_size(), rpc::kMaxTrackedRowCount);
+  // A missing row only lets a schema change succeed, which is no reason to fail the write.
+  if (!written_rows_->charge.Resize(row_count * kBytesPerRow).ok()) return;
+  for (const uint64_t hash : event.new_row_hashes()) {
+    if (written_row_count_ == row_count || !written_rows_->hashes.insert(hash).second) continue;
+    written_rows_->ordered_hashes.push_back(hash);
+    ++written_row_count_;
+  }
+}
+
+void QueuedChecks::TrackRows(TableId table_id, const catalog::Catalog& catalog,
+                             rpc::Statement& write) {
+  const catalog::Table* table = catalog.FindTable(table_id);
+  if (table == nullptr || std::ranges::count(write.transaction_state().tracked_keys(), table_id,
+                                             &rpc::TrackedKey::table_id) != 0) {
+    return;
+  }
+  const auto key_count =
+      std::ranges::count_if(table->constraints(), &catalog::Constraint::is_deferrable);
+  for (const catalog::Constraint& constraint : table->constraints()) {
+    if (!constraint.is_deferrable()) continue;
+    rpc::TrackedKey& key = *write.mutable_transaction_state()->add_tracked_keys();
+    key.set_constraint_id(constraint.id());
+    key.set_table_id(table_id);
+    key.set_table_name(catalog::GetPhysicalTableName(table_id));
+    for (const catalog::ColumnId id : constraint.column_ids()) {
+      key.add_column_names(catalog::GetPhysicalColumnName(id));
+    }
+    const catalog::ColocationGroup* group = catalog.FindGroup(table->colocation_id());
+    const uint32_t shard_count = group != nullptr ? std::max(group->shard_count(), 1U) : 1;
+    key.set_max_row_count(1 + rpc::kMaxTrackedRowCount / shard_count / key_count);
   }
 }
 
@@ -100,6 +157,10 @@ Status QueuedChecks::AdmitStatement(const pg_query::Node& statement,
 
 void QueuedChecks::ApplyRename(const pg_query::RenameStmt& statement) {
   const std::string& table_name = statement.relation().relname();
+  if (statement.subname().empty()) {
+    rewritten_table_names_.erase(statement.newname());
+    if (rewritten_table_names_.erase(table_name) != 0) RecordRewrite(statement.newname());
+  }
   for (Check check : std::exchange(checks_, {})) {
     if (statement.subname().empty()) {
       if (check.written_table_name == table_name) check.written_table_name = statement.newname();

@@ -129,6 +129,7 @@ Task<> ReferenceVisibility::WaitForCoordinators(metadata::LogIndex index, Status
                                                 Promise<> finished) {
   status = co_await metadata_.WaitUntilAppliedEverywhere(index);
   if (status.ok()) {
+    confirmed_index_ = std::max(confirmed_index_, index);
     absl::erase_if(unconfirmed_indexes_, [&](const auto& entry) { return entry.second <= index; });
   }
   finished.Set();

@@ -19,7 +19,8 @@ bool MayRevealRows(const Status& status);
 // Makes the reads of reference tables on one SQL loop linearizable. Each node shows a reference
 // write as soon as it has applied it. So a statement that may have seen a write ends only once
 // every coordinator has applied that write, as the writing statement does. The same holds
-// for new tables, and for the shard rows of a commit that also changes the metadata.
+// for new tables, for the system catalogs, and for the shard rows of a commit that also changes the
+// metadata.
 class ReferenceVisibility {
  public:
   ReferenceVisibility(metadata::Client& metadata, const ShardClient& shard_client)
@@ -38,6 +39,10 @@ class ReferenceVisibility {
   metadata::LogIndex FindUnconfirmedIndex(std::span<const sql::TableAccess> tables) const;
   // The same for one table.
   metadata::LogIndex FindUnconfirmedIndex(TableId table_id) const;
+  // The same for the catalog.
+  metadata::LogIndex FindUnconfirmedCatalogIndex() const {
+    return catalog_index_ > confirmed_index_ ? catalog_index_ : metadata::LogIndex{0};
+  }
   // Waits until all coordinators have applied `index`. Fails with 40001 after request_timeout_ms.
   Task<Status> ConfirmIndex(metadata::LogIndex index, Cancellation* cancellation);
   // Whether, within the last `duration_us`, shards may have had the rows of a cascade whose change
@@ -53,7 +58,8 @@ class ReferenceVisibility {
   // As of the last OnMetadataChanged().
   std::shared_ptr<const storage::ReferenceSnapshot> references_;
   catalog::CatalogPtr catalog_;
-  metadata::LogIndex catalog_index_ = 0;  // At which this loop first saw `catalog_`.
+  metadata::LogIndex catalog_index_ = 0;    // At which this loop first saw `catalog_`.
+  metadata::LogIndex confirmed_index_ = 0;  // The highest that ConfirmIndex() has confirmed.
   uint64_t session_id_ = 0;
   // By table: an index at or after its last change, until that is confirmed.
   absl::flat_hash_map<TableId, metadata::LogIndex> unconfirmed_indexes_;

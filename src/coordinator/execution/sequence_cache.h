@@ -17,14 +17,23 @@ namespace kintsugi::coordinator {
 
 // One event loop's sequence values. It reserves exactly the values that are asked for, those of
 // concurrent statements in one command, so that they are consecutive across sessions as in
-// PostgreSQL. Under sustained demand, or with CACHE above 1, it reserves blocks instead.
+// PostgreSQL. Under sustained demand it reserves blocks instead. With CACHE above 1, each session
+// gets blocks of its own.
 class SequenceCache {
  public:
+  // The unused values that CACHE has given to one session of this loop.
+  struct SessionBlock {
+    metadata::SequenceBlock values;
+    uint64_t discard_count = 0;  // The Entry's, before the values were reserved.
+  };
+
   explicit SequenceCache(metadata::Client& metadata);
 
   Task<Result<std::vector<int64_t>>> DrawValues(catalog::ObjectId sequence_id, uint64_t value_count,
+                                                SessionBlock& session_block,
                                                 Cancellation* cancellation);
-  // Makes later calls of DrawValues() return only values that are reserved from now on.
+  // Makes later calls of DrawValues() return only values that are reserved from now on, or are in a
+  // SessionBlock.
   void DiscardReservedValues(catalog::ObjectId sequence_id);
 
  private:
@@ -32,6 +41,8 @@ class SequenceCache {
     Demand(EventLoop& loop, uint64_t count) : value_count(count), finished(loop) {}
 
     const uint64_t value_count;
+    uint64_t surplus_count = 0;  // The size that `surplus` should have.
+    metadata::SequenceBlock surplus;
     bool discards_block = false;
     std::vector<int64_t> values;
     Status status;
@@ -44,6 +55,7 @@ class SequenceCache {
     catalog::Sequence options;
     std::deque<std::shared_ptr<Demand>> demands;
     bool is_reserving = false;
+    uint64_t discard_count = 0;  // Raising it discards each SessionBlock.
 
     // Reservations since `window_start_us`, and the block size that their rate has led to.
     int64_t window_start_us = 0;

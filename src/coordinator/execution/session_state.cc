@@ -48,8 +48,8 @@ Task<Result<std::vector<int64_t>>> SessionState::DrawSequenceValues(catalog::Obj
   Task<Result<std::vector<int64_t>>> draw =
       schema_transaction.HasSequenceCounter(sequence_id)
           ? schema_transaction.DrawSequenceValues(sequence_id, value_count)
-          : context.sequence_cache().DrawValues(sequence_id, value_count,
-                                                &statement.cancellation());
+          : context.sequence_cache().DrawValues(
+                sequence_id, value_count, sequence_blocks[sequence_id], &statement.cancellation());
   Result<std::vector<int64_t>> values = co_await draw;
   if (values.ok() && !values->empty()) {
     sequences.current_values[sequence_id] = values->back();

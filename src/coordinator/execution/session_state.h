@@ -7,8 +7,10 @@
 #include "catalog/catalog.h"
 #include "coordinator/execution/cluster_snapshot.h"
 #include "coordinator/execution/executor.h"
+#include "coordinator/execution/lock_modes.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/execution/queued_checks.h"
+#include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/shard_transaction.h"
 #include "coordinator/execution/statement_execution.h"
 #include "coordinator/execution/statement_host.h"
@@ -24,6 +26,11 @@ struct SessionState {
   bool UsesTransactionSnapshot() const { return settings.is_repeatable_read && is_in_transaction; }
   // Begins the transaction on shards if necessary.
   ShardTransaction& GetShardTransaction();
+  // See ShardTransaction::TakeKeyEvents.
+  std::vector<rpc::KeyEvent> TakeKeyEvents() const {
+    return shard_transaction != nullptr ? shard_transaction->TakeKeyEvents()
+                                        : std::vector<rpc::KeyEvent>();
+  }
   // A transaction that waits for its client is idle, and loses its locks to waiters after a time.
   void SetWaitingForClient(bool is_waiting);
   // Draws a new random seed.
@@ -44,6 +51,8 @@ struct SessionState {
   std::unique_ptr<ShardTransaction> shard_transaction;            // Null before the first write.
   std::shared_ptr<const rpc::TransactionState> constraint_modes;  // Null before SET CONSTRAINTS.
   QueuedChecks queued_checks;
+  // The strongest mode of the transaction's schema changes, or that of a reference write.
+  TableLockMode schema_lock_mode = TableLockMode::kRowExclusive;
   // Of a REPEATABLE READ transaction, from its first query on.
   std::unique_ptr<ClusterSnapshot> transaction_snapshot;
   // Why that snapshot was released before the transaction's end, if it was.
@@ -52,6 +61,7 @@ struct SessionState {
   metadata::SessionId lock_session_id = 0;
 
   SequenceValues sequences;
+  std::map<catalog::ObjectId, SequenceCache::SessionBlock> sequence_blocks;
 };
 
 }  // namespace kintsugi::coordinator

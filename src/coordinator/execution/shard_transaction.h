@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "common/ids.h"
@@ -68,8 +69,8 @@ class ShardTransaction {
   const std::vector<PendingCheck>& pending_checks() const { return pending_checks_; }
   // Removes those that are due at the end of the statement: see is_statement_batch in data.proto.
   std::vector<PendingCheck> TakeStatementChecks();
-  // Those of the writes since BeginStatement().
-  const std::vector<rpc::KeyEvent>& key_events() const { return key_events_; }
+  // Removes and returns those of the writes since BeginStatement().
+  std::vector<rpc::KeyEvent> TakeKeyEvents() { return std::exchange(key_events_, {}); }
 
   // Aborts the transaction on these shards alone, which releases their locks. Requires that no
   // savepoint includes a write to them.

@@ -24,6 +24,9 @@ class StatementHost {
   // Route::kRoutine, for one input row. Returns the routine's rows.
   virtual Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
                                              std::span<const types::ValueView> arguments) = 0;
+  // Whether a system relation or a host function has shown the schema since ClearCatalogRead().
+  virtual bool HasReadCatalog() const { return false; }
+  virtual void ClearCatalogRead() {}
   // Whether the plan runs even without a session lease.
   virtual bool RunsWithoutLease(const sql::Plan& /*plan*/) const { return false; }
   // The session's advisory locks outlive the result, which is null if there are none.

@@ -135,11 +135,17 @@ void TransactionControl::DescribeWaits(rpc::WaitGraph& graph) const {
     AddWaitEdge(static_cast<WaitVertex>(id), process_id, graph);
   }
   std::vector<metadata::LockId> blocking_ids;
+  TableLockMode lock_mode = session_.schema_lock_mode;
   if (waiting_plan_ != nullptr) {
+    for (const sql::TableAccess& access : waiting_plan_->tables) {
+      if (locks.ListBlockingLocks({&access, 1}, tables_, operation_id).empty()) continue;
+      lock_mode = GetTableLockMode(*waiting_plan_, access);
+    }
     blocking_ids = locks.ListBlockingLocks(waiting_plan_->tables, tables_, operation_id);
   } else if (shards_.awaited_operations()) {
     blocking_ids = ListOperationLocks(*session_.context.snapshot(), shards_.awaited_operations());
   }
+  statement.set_table_lock_mode(FormatTableLockMode(lock_mode));
   for (const metadata::LockId id : blocking_ids) {
     AddWaitEdge(process_id, static_cast<WaitVertex>(id), graph);
   }
@@ -153,6 +159,7 @@ void TransactionControl::EndTransaction() {
   session_.schema_transaction.Reset();
   session_.constraint_modes = nullptr;
   session_.queued_checks = {};
+  session_.schema_lock_mode = TableLockMode::kRowExclusive;
   savepoints_.clear();
   ReleaseTables(0);
 }

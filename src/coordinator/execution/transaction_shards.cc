@@ -108,8 +108,22 @@ std::set<catalog::ObjectId> TransactionShards::ListDeferredConstraints() const {
 }
 
 void TransactionShards::RecordKeyEvents(std::span<const rpc::KeyEvent> events,
-                                        const catalog::Catalog& catalog) {
-  session_.queued_checks.RecordEvents(events, catalog, session_.constraint_modes.get());
+                                        const catalog::Catalog& catalog,
+                                        const rpc::TransactionState& modes) {
+  session_.queued_checks.RecordEvents(events, catalog, &modes);
+}
+
+void TransactionShards::TrackRows(const catalog::Table& child, const catalog::Catalog& catalog,
+                                  rpc::Statement& cascade) const {
+  QueuedChecks::TrackRows(child.id(), catalog, cascade);
+}
+
+std::vector<rpc::KeyEvent> TransactionShards::TakeKeyEvents() { return session_.TakeKeyEvents(); }
+
+Status TransactionShards::AdmitSchemaChange(const pg_query::Node& statement,
+                                            const catalog::Catalog& catalog) {
+  session_.schema_lock_mode = std::max(session_.schema_lock_mode, GetTableLockMode(statement));
+  return session_.queued_checks.AdmitStatement(statement, catalog);
 }
 
 std::optional<int64_t> TransactionShards::GetStatementIdleUs() const {

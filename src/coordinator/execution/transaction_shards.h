@@ -28,8 +28,13 @@ class TransactionShards final : public SessionShards {
   Task<Status> MigrateParticipant(ShardId shard_id) override;
   void RenumberConstraintModes(const ObjectIdMap& new_ids) override;
   std::set<catalog::ObjectId> ListDeferredConstraints() const override;
-  void RecordKeyEvents(std::span<const rpc::KeyEvent> events,
-                       const catalog::Catalog& catalog) override;
+  void RecordKeyEvents(std::span<const rpc::KeyEvent> events, const catalog::Catalog& catalog,
+                       const rpc::TransactionState& modes) override;
+  void TrackRows(const catalog::Table& child, const catalog::Catalog& catalog,
+                 rpc::Statement& cascade) const override;
+  std::vector<rpc::KeyEvent> TakeKeyEvents() override;
+  Status AdmitSchemaChange(const pg_query::Node& statement,
+                           const catalog::Catalog& catalog) override;
   std::optional<int64_t> GetStatementIdleUs() const override;
   void SetBusy(bool is_busy) override;
   Task<Status> CommitDurably() override;

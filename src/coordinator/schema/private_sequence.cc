@@ -43,6 +43,7 @@ metadata::SequenceGuard PrivateSequence::MakeGuard(const catalog::Sequence& sequ
   const auto [lowest, highest] = assigned_bounds.value();
   guard.set_assigned_value(sequence.increment() < 0 ? highest : lowest);
   guard.set_is_descending(sequence.increment() < 0);
+  guard.set_has_unfinished_draws(has_unfinished_draws);
   return guard;
 }
 

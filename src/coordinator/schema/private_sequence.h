@@ -37,6 +37,7 @@ struct PrivateSequence {
   // The published counter at the transaction's first change of the sequence, advanced by its own
   // later calls. Null after CREATE.
   std::shared_ptr<metadata::SequenceCounter> known_counter;
+  bool has_unfinished_draws = false;  // See metadata::SequenceGuard.
   // No change has started a new counter, so setval takes effect at once, as in PostgreSQL.
   bool is_published = false;
 };

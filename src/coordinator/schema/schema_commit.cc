@@ -19,6 +19,7 @@
 #include "io/future.h"
 #include "io/long_work.h"
 #include "sql/ddl/change_plan.h"
+#include "sql/ddl/foreign_key.h"
 #include "sql/ddl/staged_tables.h"
 #include "storage/execution/database.h"
 
@@ -72,15 +73,49 @@ class SchemaCommit {
   Task<Result<bool>> ValidateLastEdit(const EditedCatalog* previous, const EditedCatalog& edited) {
     snapshot_ = service_.metadata().snapshot();
     ddl::ChangePlan previous_plan;
-    if (previous != nullptr) {
-      draft_ = previous->draft;
-      AnalyzeDraft();
-      previous_plan = MakePlan();
-    }
-    draft_ = edited.draft;
+    if (previous != nullptr) previous_plan = PlanWithoutMoves(previous->draft);
+    return RunValidations(ddl::ListNewValidations(previous_plan, PlanWithoutMoves(edited.draft)));
+  }
+
+  Task<Result<bool>> ValidateObjects(ddl::Draft draft, const std::set<catalog::ObjectId>& ids) {
+    snapshot_ = service_.metadata().snapshot();
+    std::vector<ddl::Validation> validations =
+        ddl::ListNewValidations({}, PlanWithoutMoves(std::move(draft)));
+    std::erase_if(validations, [&](const ddl::Validation& validation) {
+      return !ids.contains(validation.rule_id.object_id);
+    });
+    return RunValidations(std::move(validations));
+  }
+
+ private:
+  // Until the commit, a table that was distributed with rows has them on the plain shard.
+  ddl::ChangePlan PlanWithoutMoves(ddl::Draft draft) {
+    draft_ = std::move(draft);
     AnalyzeDraft();
-    const std::vector<ddl::Validation> validations =
-        ddl::ListNewValidations(previous_plan, MakePlan());
+    ddl::ChangePlan plan = MakePlan();
+    if (plan.moves.empty()) return plan;
+    for (catalog::Table& table : *draft_.catalog.mutable_tables()) {
+      const catalog::Table* stored_table = snapshot_->catalog->FindTable(table.id());
+      if (stored_table == nullptr ||
+          std::ranges::count(plan.moves, table.id(), &ddl::TableMove::table_id) == 0) {
+        continue;
+      }
+      table.set_kind(stored_table->kind());
+      table.set_colocation_id(stored_table->colocation_id());
+      table.clear_distribution_column_id();
+    }
+    AnalyzeDraft();
+    plan = MakePlan();
+    std::erase_if(plan.validations, [this](const ddl::Validation& validation) {
+      const auto [table, key] = new_catalog_->FindConstraint(validation.rule_id.object_id);
+      return table != nullptr && key->kind() == catalog::CONSTRAINT_FOREIGN_KEY &&
+             ddl::ForeignKey(*new_catalog_, *table, *key).GetScope() ==
+                 ddl::ForeignKey::Scope::kUnenforceable;
+    });
+    return plan;
+  }
+
+  Task<Result<bool>> RunValidations(std::vector<ddl::Validation> validations) {
     if (validations.empty()) co_return false;
     CO_ASSIGN_OR_RETURN(const ReferenceSnapshotPtr references, MakeChangedReferences());
     for (const ddl::Validation& validation : validations) {
@@ -94,7 +129,6 @@ class SchemaCommit {
     co_return true;
   }
 
- private:
   bool AreInvolvedTablesUnchanged() const {
     const catalog::Catalog& current = *service_.metadata().snapshot()->catalog;
     return std::ranges::all_of(lock_set_.schema_table_ids, [&](TableId id) {
@@ -536,6 +570,13 @@ Task<Result<bool>> ValidateLastEdit(SchemaService& service, SchemaLocks& locks,
                                     const EditedCatalog* previous, const EditedCatalog& edited) {
   SchemaCommit commit(service, locks, interruption, std::move(request));
   co_return co_await commit.ValidateLastEdit(previous, edited);
+}
+
+Task<Result<bool>> ValidateObjects(SchemaService& service, SchemaLocks& locks,
+                                   Interruption& interruption, SchemaCommitRequest request,
+                                   ddl::Draft draft, std::set<catalog::ObjectId> object_ids) {
+  SchemaCommit commit(service, locks, interruption, std::move(request));
+  co_return co_await commit.ValidateObjects(std::move(draft), object_ids);
 }
 
 Task<Status> CommitSchemaEdits(SchemaService& service, SchemaLocks& locks,

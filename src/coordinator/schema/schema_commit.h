@@ -49,4 +49,9 @@ Task<Result<bool>> ValidateLastEdit(SchemaService& service, SchemaLocks& locks,
                                     Interruption& interruption, SchemaCommitRequest request,
                                     const EditedCatalog* previous, const EditedCatalog& edited);
 
+// The same for all rules of these tables, indexes and constraints that the commit would validate.
+Task<Result<bool>> ValidateObjects(SchemaService& service, SchemaLocks& locks,
+                                   Interruption& interruption, SchemaCommitRequest request,
+                                   sql::ddl::Draft draft, std::set<catalog::ObjectId> object_ids);
+
 }  // namespace kintsugi::coordinator

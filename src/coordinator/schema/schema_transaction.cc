@@ -70,12 +70,17 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
                  std::bind_front(&Implementation::MayBeReferenced, this))) {
     CO_RETURN_IF_ERROR(co_await ApplyRemovals());
   }
-  CO_RETURN_IF_ERROR(edit_memory_.ReserveCopies(GetCatalog()->data()));
+  const catalog::CatalogPtr old_catalog = GetCatalog();
+  if (edit.statement.has_value()) {
+    CO_RETURN_IF_ERROR(owner_.shards_->AdmitSchemaChange(*edit.statement->node, *old_catalog));
+  }
+  CO_RETURN_IF_ERROR(edit_memory_.ReserveCopies(old_catalog->data()));
   edit.context = MakeEditContext(context);
   State state = GetState();
   EditedCatalog edited = state.edited_catalog != nullptr ? *state.edited_catalog : StartEditing();
   auto earlier_restarts = std::exchange(edited.draft.sequence_restarts, {});
   edited.draft.configured_sequences.clear();
+  edited.draft.has_rewrite = false;
   DdlResult result;
   CO_ASSIGN_OR_RETURN(result.notices, edit.ApplyTo(&edited.draft, &edited.allocated_ids));
   if (edit.statement.has_value()) {
@@ -91,9 +96,16 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   // SET ROLE and later edits keep the role's id.
   const bool needs_pinned_ids = edit.CreatesRole() && context.is_in_transaction_block;
   const bool needs_validation = edit.MayAddRules() && context.is_in_transaction_block;
+  std::string altered_name;
+  if (needs_validation)
+    altered_name = edit.statement->node->alter_table_stmt().relation().relname();
+  const bool has_rewrite = edited.draft.has_rewrite;
+  if (has_rewrite) result.rewritten_table_name = altered_name;
+  std::set<catalog::ObjectId> revalidated_ids;
   ObjectIdMap reset_ids;
   for (const catalog::ObjectId id : std::exchange(edited.draft.recreated_constraint_ids, {})) {
     reset_ids[id] = 0;
+    if (has_rewrite) revalidated_ids.insert(id);
   }
   owner_.shards_->RenumberConstraintModes(reset_ids);
   const std::shared_ptr<const EditedCatalog> previous = state.edited_catalog;
@@ -101,7 +113,11 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   state.edited_catalog = Seal(std::move(edited));
   SetState(std::move(state));
   if (needs_pinned_ids) CO_RETURN_IF_ERROR(co_await PinIds());
-  if (const TableId table_id = FindUnmigratableTable()) {
+  const TableId table_id = FindUnmigratableTable();
+  if ((has_rewrite || table_id != 0) && GetCatalog()->FindTable(altered_name) != nullptr) {
+    Task<Status> validation = CopyAndValidateTable(altered_name, old_catalog, revalidated_ids);
+    CO_RETURN_IF_ERROR(co_await validation);
+  } else if (table_id != 0) {
     CO_RETURN_IF_ERROR(co_await CopyTable(table_id));
   } else if (needs_validation) {
     const std::shared_ptr<const EditedCatalog> current = GetState().edited_catalog;

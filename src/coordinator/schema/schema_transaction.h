@@ -39,6 +39,7 @@ struct DdlResult {
   std::string command_tag;
   std::vector<Error> notices;
   std::vector<catalog::ObjectId> altered_sequence_ids;  // Only published ones.
+  std::string rewritten_table_name;  // Empty unless PostgreSQL would have written its rows anew.
 };
 
 struct ReferenceWriteResult {
@@ -112,6 +113,9 @@ class SchemaTransaction {
   Task<Result<std::vector<int64_t>>> DrawSequenceValues(catalog::ObjectId sequence_id,
                                                         uint64_t value_count);
   Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);
+
+  // Follows an ALTER SEQUENCE whose wait for the transactions that have drawn values has timed out.
+  void RecordUnfinishedDraws(catalog::ObjectId sequence_id);
 
   // Returns a check that a shard has deferred, for the copies that have since replaced its tables.
   rpc::DeferredCheck RenumberCheck(rpc::DeferredCheck check) const;

@@ -224,15 +224,56 @@ Task<Status> SchemaTransaction::Implementation::RecreateTruncatedTables() {
   }
 }
 
+std::set<catalog::ObjectId> SchemaTransaction::Implementation::ListDeferredConstraints() const {
+  std::set<catalog::ObjectId> ids = ListDeferredReferenceConstraints();
+  for (const catalog::ObjectId id : owner_.shards_->ListDeferredConstraints()) {
+    ids.insert(GetCurrentId(GetState().replaced_ids, id));
+  }
+  return ids;
+}
+
+Task<Status> SchemaTransaction::Implementation::CopyAndValidateTable(
+    std::string table_name, catalog::CatalogPtr old_catalog,
+    std::set<catalog::ObjectId> recreated_ids) {
+  catalog::CatalogPtr catalog = GetCatalog();
+  const std::set<catalog::ObjectId> deferred_ids = ListDeferredConstraints();
+  // By the names of the table and the key, which the copy keeps: whether a check is deferred.
+  std::map<std::pair<std::string, std::string>, bool> changed_keys;
+  for (const auto [child, key] : ListForeignKeys(*catalog, catalog->FindTable(table_name)->id())) {
+    const catalog::Constraint* old_key = old_catalog->FindConstraint(key->id()).constraint;
+    if (old_key == nullptr || old_key->is_not_valid() || recreated_ids.contains(key->id())) {
+      changed_keys[{child->name(), key->name()}] = deferred_ids.contains(key->id());
+    }
+  }
+  if (const TableId id = FindUnmigratableTable()) CO_RETURN_IF_ERROR(co_await CopyTable(id));
+  CO_RETURN_IF_ERROR(Rebase());
+  catalog = GetCatalog();
+  const catalog::Table* table = catalog->FindTable(table_name);
+  if (table == nullptr) co_return MakeConcurrentSchemaChangeError();
+  ddl::Draft draft = GetState().edited_catalog->draft;
+  std::set<catalog::ObjectId> object_ids = {table->id()};
+  for (const catalog::Index& index : table->indexes()) object_ids.insert(index.id());
+  for (const catalog::Constraint& constraint : table->constraints()) {
+    if (constraint.has_check()) object_ids.insert(constraint.id());
+  }
+  for (const auto [child, key] : ListForeignKeys(*catalog, table->id())) {
+    const auto entry = changed_keys.find({child->name(), key->name()});
+    if (entry == changed_keys.end()) continue;
+    object_ids.insert(key->id());
+    if (entry->second) draft.revalidated_constraint_ids.insert(key->id());
+  }
+  Task<Result<bool>> validation = ValidateObjects(
+      service_, locks_, interruption, MakeCommitRequest(), std::move(draft), std::move(object_ids));
+  const Result<bool> is_validated = co_await validation;
+  co_return is_validated.status();
+}
+
 // The commit validates the other foreign keys of a copied table.
 Status SchemaTransaction::Implementation::CheckDeferredChecksSurvive(TableId table_id) const {
   const EditedCatalog& edited = *GetState().edited_catalog;
   const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
   const std::set<catalog::ObjectId> reference_ids = ListDeferredReferenceConstraints();
-  std::set<catalog::ObjectId> deferred_ids = reference_ids;
-  for (const catalog::ObjectId id : owner_.shards_->ListDeferredConstraints()) {
-    deferred_ids.insert(GetCurrentId(GetState().replaced_ids, id));
-  }
+  const std::set<catalog::ObjectId> deferred_ids = ListDeferredConstraints();
   for (const catalog::TableConstraint& key : ListForeignKeys(*edited.result, table_id)) {
     const catalog::ObjectId id = key.constraint->id();
     if (!key.constraint->is_not_valid() || !deferred_ids.contains(id) ||

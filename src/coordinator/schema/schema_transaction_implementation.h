@@ -132,6 +132,13 @@ class SchemaTransaction::Implementation {
   void RecordReplacedIds(const EditedCatalog& edited, const catalog::Catalog& stored_catalog,
                          TableId table_id);
   Task<Status> CopyTable(TableId table_id);
+  // The foreign keys, under their current ids, for which any write has deferred a check.
+  std::set<catalog::ObjectId> ListDeferredConstraints() const;
+  // Follows an ALTER TABLE of `old_catalog` that rewrites the table or needs a copy of it. Makes
+  // that copy, and validates the table's rules. Of the older foreign keys, whose violations may be
+  // deferred, it validates only `recreated_ids`.
+  Task<Status> CopyAndValidateTable(std::string table_name, catalog::CatalogPtr old_catalog,
+                                    std::set<catalog::ObjectId> recreated_ids);
   Task<Status> CopyShardRows(ColocationId source_group_id, catalog::Table target,
                              std::string query);
   Status AddReferenceRows(const catalog::Table& table, std::string_view rows);

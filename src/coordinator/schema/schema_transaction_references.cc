@@ -23,6 +23,22 @@ bool IsDeferred(const catalog::Catalog& catalog, const rpc::TransactionState& mo
          rpc::IsDeferred(modes, constraint.id(), constraint.is_initially_deferred());
 }
 
+// Whether the removal's cascade may write a table on either side of a deferrable key that
+// `is_checked` selects.
+bool MayQueueCheck(const catalog::Catalog& catalog, const KeyRemoval& removal,
+                   const std::function<bool(catalog::ObjectId)>& is_checked) {
+  if (!IsCascading(catalog, removal)) return false;
+  const TableId child_id = catalog.FindConstraint(removal.constraint_id).table->id();
+  for (const TableId id : sql::ddl::FindConnectedTables(catalog, catalog, {child_id})) {
+    const catalog::Table& table = *catalog.FindTable(id);
+    if (table.kind() == catalog::TABLE_REFERENCE) continue;
+    for (const catalog::Constraint& key : table.constraints()) {
+      if (key.is_deferrable() && is_checked(key.id())) return true;
+    }
+  }
+  return false;
+}
+
 Task<Status> RunRemovalOnShard(SessionShards* shards, const RemovalStatements* statements,
                                ShardId shard_id) {
   CO_ASSIGN_OR_RETURN(const bool is_found, co_await SearchShard(*shards, shard_id, *statements));
@@ -50,7 +66,7 @@ Task<Result<ReferenceWriteResult>> SchemaTransaction::Implementation::WriteRefer
   state.base_references = std::move(base);
   state.references = outcome.references;
   CO_RETURN_IF_ERROR(AddEffect(std::move(outcome.effect), std::move(state)));
-  owner_.shards_->RecordKeyEvents(outcome.result.key_events, *catalog);
+  owner_.shards_->RecordKeyEvents(outcome.result.key_events, *catalog, modes);
   co_return ReferenceWriteResult{std::move(outcome.result.rows), outcome.result.row_count,
                                  outcome.result.changed_row_count};
 }
@@ -80,7 +96,13 @@ Task<Status> SchemaTransaction::Implementation::CheckConstraints(ConstraintFilte
   const bool has_cascade = HasRemoval(GetState().applied_effect_count, [this](const auto& removal) {
     return IsCascading(*GetCatalog(), removal);
   });
-  if (!HasRemoval(0, is_due) && !(has_cascade && stage_.HasParticipants())) co_return Status();
+  const bool may_queue_check =
+      HasRemoval(GetState().applied_effect_count, [&](const auto& removal) {
+        return MayBeReferenced(removal) && MayQueueCheck(*GetCatalog(), removal, is_checked);
+      });
+  if (!HasRemoval(0, is_due) && !may_queue_check && !(has_cascade && stage_.HasParticipants())) {
+    co_return Status();
+  }
   CO_RETURN_IF_ERROR(co_await ApplyRemovals());
   co_return co_await RunRemovals(0, is_due);
 }
@@ -254,12 +276,20 @@ Task<Status> SchemaTransaction::Implementation::RunRemovals(size_t first_index,
     });
     if (removals.empty()) continue;
     const size_t visible_count = removals.front().is_deferred ? effect_count : index + 1;
-    const std::map<ColocationId, RemovalStatements> statements =
+    std::map<ColocationId, RemovalStatements> statements =
         CompileRemovals(*catalog, removals, MergeEffects(GetEffects().first(visible_count)),
                         effects_[index].context);
+    for (const KeyRemoval& removal : removals) {
+      const catalog::Table& child = *catalog->FindConstraint(removal.constraint_id).table;
+      owner_.shards_->TrackRows(child, *catalog, statements.at(child.colocation_id()).action);
+    }
+    // Any earlier events are those of a schema change's writes, which queue none in PostgreSQL.
+    owner_.shards_->TakeKeyEvents();
     for (const auto& entry : statements) {
       CO_RETURN_IF_ERROR(co_await RunRemovalsInGroup(entry.first, entry.second));
     }
+    owner_.shards_->RecordKeyEvents(owner_.shards_->TakeKeyEvents(), *catalog,
+                                    effects_[index].constraint_modes);
   }
   co_return Status();
 }

@@ -120,6 +120,10 @@ bool SchemaTransaction::HasSequenceCounter(catalog::ObjectId sequence_id) const 
   return IsPrivateSequence(sequence_id) || (is_active() && state_->sequences.contains(sequence_id));
 }
 
+void SchemaTransaction::RecordUnfinishedDraws(catalog::ObjectId sequence_id) {
+  state_->sequences.at(sequence_id)->has_unfinished_draws = true;
+}
+
 bool SchemaTransaction::IsPrivateSequence(catalog::ObjectId sequence_id) const {
   if (!is_active() || state_->edited_catalog == nullptr) return false;
   const EditedCatalog& edited = *state_->edited_catalog;

@@ -10,6 +10,7 @@
 #include "catalog/catalog.h"
 #include "coordinator/schema/schema_service.h"
 #include "coordinator/schema/shard_runner.h"
+#include "sql/parser.h"
 
 namespace kintsugi::coordinator {
 
@@ -31,9 +32,18 @@ class SessionShards : public ShardRunner {
   virtual void RenumberConstraintModes(const ObjectIdMap& new_ids) = 0;
   // The foreign keys whose violations writes on shards have deferred.
   virtual std::set<catalog::ObjectId> ListDeferredConstraints() const = 0;
-  // For the events of a reference write, under `catalog`.
+  // For the events of a reference write or of its cascade, under `catalog` and the write's `modes`.
   virtual void RecordKeyEvents(std::span<const rpc::KeyEvent> events,
-                               const catalog::Catalog& catalog) = 0;
+                               const catalog::Catalog& catalog,
+                               const rpc::TransactionState& modes) = 0;
+  // Makes `cascade` report the rows of `child` that it writes: see QueuedChecks::TrackRows.
+  virtual void TrackRows(const catalog::Table& child, const catalog::Catalog& catalog,
+                         rpc::Statement& cascade) const = 0;
+  // Removes and returns the events of the writes on shards.
+  virtual std::vector<rpc::KeyEvent> TakeKeyEvents() = 0;
+  // See QueuedChecks::AdmitStatement.
+  virtual Status AdmitSchemaChange(const pg_query::Node& statement,
+                                   const catalog::Catalog& catalog) = 0;
   // See StatementExecution::GetIdleUs.
   virtual std::optional<int64_t> GetStatementIdleUs() const = 0;
   // See ShardTransaction::SetBusy.

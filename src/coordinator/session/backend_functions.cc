@@ -140,11 +140,17 @@ Task<Status> AppendLockWaits(SessionContext& session, RowBatch& locks) {
   for (const SessionDirectory::Answer& answer : answers) {
     if (!answer.status.ok()) session.SendWarning(kWarningCode, DescribeFailure(answer));
     auto lock_types = FindLockWaits(answer.response.wait_graph());
+    std::map<int32_t, std::string_view> table_lock_modes;
+    for (const rpc::WaitGraph::Statement& statement : answer.response.wait_graph().statements()) {
+      table_lock_modes[statement.process_id()] = statement.table_lock_mode();
+    }
     for (const Description& backend : answer.response.sessions()) {
       const std::string_view type = lock_types[backend.backend_pid()];
       if (type.empty()) continue;
       rows.Add({type, nullptr, nullptr, nullptr, backend.backend_pid(),
-                KeepIf(type == "transactionid", "ShareLock"), false});
+                type == "transactionid" ? Cell("ShareLock")
+                                        : KeepIfNotEmpty(table_lock_modes[backend.backend_pid()]),
+                false});
     }
   }
   const RowBatch waits = rows.TakeRows();

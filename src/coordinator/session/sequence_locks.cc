@@ -13,18 +13,11 @@ namespace {
 constexpr int64_t kDrainTimeoutUs = 3 * kMicrosecondsPerSecond;
 
 Task<> DrainSequences(metadata::Client& metadata, std::vector<catalog::ObjectId> ids,
-                      Status& status) {
+                      bool& is_drained) {
   Task<Result<metadata::LockHandle>> drain =
-      metadata.AcquireLocks(metadata::LOCK_DRAIN, ids, kDrainTimeoutUs);
-  if (const Result<metadata::LockHandle> handle = co_await drain; handle.ok()) co_return;
-  for (const catalog::ObjectId id : ids) {
-    const Result<metadata::SequenceBlock> block = co_await metadata.ReserveSequenceValues(id, 1);
-    if (block.ok()) continue;
-    status = MakeError(sqlstate::kSerializationFailure,
-                       "could not serialize the change of a sequence that is in use: {}",
-                       block.status().error().message);
-    break;
-  }
+      metadata.AcquireLocks(metadata::LOCK_DRAIN, std::move(ids), kDrainTimeoutUs);
+  const Result<metadata::LockHandle> handle = co_await drain;
+  is_drained = handle.ok();
 }
 
 Task<> PassBarrier(metadata::Client& metadata, Status& status) {
@@ -54,22 +47,24 @@ Task<Status> SequenceLocks::SyncCounters(Cancellation& cancellation) {
   co_return status;
 }
 
-Task<Status> SequenceLocks::DrainAlteredSequences(std::vector<catalog::ObjectId> ids,
-                                                  Cancellation& cancellation) {
-  if (ids.empty()) co_return Status();
+Task<Result<bool>> SequenceLocks::DrainAlteredSequences(std::vector<catalog::ObjectId> ids,
+                                                        Cancellation& cancellation) {
+  if (ids.empty()) co_return true;
   // The transaction sees its own rows, so it does not wait for itself.
   std::vector<sql::TableAccess> own_accesses;
   for (const TableLocks::HeldTable held : holder_)
     own_accesses.push_back({.table_id = held.table_id});
   Release();
-  Status status;
+  bool is_drained = false;
   const Promise<> finished(context_.loop());
   TaskScope scope;
-  scope.Spawn(ForwardResult(DrainSequences(context_.metadata(), std::move(ids), status), finished));
+  scope.Spawn(
+      ForwardResult(DrainSequences(context_.metadata(), std::move(ids), is_drained), finished));
   const Status wait_status = co_await WaitForSignal(finished, &cancellation);
   std::ignore = context_.table_locks().TryAcquire(own_accesses, holder_, /*own_operation_id=*/0,
                                                   /*uses_snapshot=*/false);
-  co_return wait_status.ok() ? status : wait_status;
+  CO_RETURN_IF_ERROR(wait_status);
+  co_return is_drained;
 }
 
 }  // namespace kintsugi::coordinator

@@ -32,10 +32,9 @@ class SequenceLocks {
   Task<Status> SyncCounters(Cancellation& cancellation);
 
   // For the published sequences `ids`, makes all coordinators drop their
-  // blocks and waits for the other transactions that have drawn. If that takes long, it moves the
-  // counters instead, as a draw would.
-  Task<Status> DrainAlteredSequences(std::vector<catalog::ObjectId> ids,
-                                     Cancellation& cancellation);
+  // blocks and waits for the other transactions that have drawn. Returns false if that takes long.
+  Task<Result<bool>> DrainAlteredSequences(std::vector<catalog::ObjectId> ids,
+                                           Cancellation& cancellation);
 
  private:
   LoopContext& context_;

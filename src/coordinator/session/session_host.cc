@@ -23,6 +23,20 @@ bool HasNull(std::span<const ValueView> values) {
   return std::any_of(values.begin(), values.end(), [](ValueView value) { return value.is_null(); });
 }
 
+// The views for monitoring must answer while a coordinator is silent.
+bool ShowsSchema(const Relation& relation) {
+  const std::string_view name = relation.definition.name;
+  if (relation.schema.oid == kKintsugiSchema.oid) return name == "tables";
+  return name != "pg_locks" && name != "pg_settings";
+}
+
+bool ShowsSchema(std::string_view function_name) {
+  constexpr std::string_view kPrefixes[] = {"has_", "pg_get_", "pg_table_", "reg", "to_reg"};
+  return function_name.ends_with("_description") ||
+         std::ranges::any_of(kPrefixes,
+                             [&](auto prefix) { return function_name.starts_with(prefix); });
+}
+
 }  // namespace
 
 SystemContext SessionHost::GetSystemContext(bool uses_snapshot) const {
@@ -55,6 +69,7 @@ Task<Result<RowBatch>> SessionHost::ReadSystemRelation(uint32_t relation_id) {
     co_return sql::MakeUnsupportedError(
         "reading a sequence as a table in a transaction that has created or restarted one");
   }
+  if (ShowsSchema(*FindSystemRelation(relation_id))) has_read_catalog_ = true;
   Result<RowBatch> rows =
       co_await ReadSystemRows(relation_id, GetSystemContext(), session_.context);
   if (rows.ok() && relation_id == kLocksRelationOid) {
@@ -67,6 +82,7 @@ Result<Value> SessionHost::Call(std::string_view name, std::span<const ValueView
   if (name == kClockFunction) {
     return Value::Integer(types::ConvertUnixToTimestamp(session_.context.loop().GetWallTimeUs()));
   }
+  if (ShowsSchema(name)) has_read_catalog_ = true;
   // Definitions match the rows of the system relations, and names resolve as in statements.
   return CallHostFunction(name, arguments, GetSystemContext(name.ends_with("def")));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <span>
 #include <string_view>
 
@@ -19,6 +20,8 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Task<Result<RowBatch>> ReadSystemRelation(uint32_t relation_id) override;
   Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
                                      std::span<const types::ValueView> arguments) override;
+  bool HasReadCatalog() const override { return has_read_catalog_; }
+  void ClearCatalogRead() override { has_read_catalog_.store(false, std::memory_order_relaxed); }
   bool RunsWithoutLease(const sql::Plan& plan) const override;
   std::shared_ptr<void> ShareAdvisoryLocks() override;
   int32_t GetProcessId() const override;
@@ -52,6 +55,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Status CheckSequenceAccess(int64_t sequence_id, uint32_t any_of_privileges) const;
 
   SessionContext& session_;
+  std::atomic<bool> has_read_catalog_ = false;  // Call() may run on a background thread.
   Function<void(size_t, uint64_t)> step_observer_;
 };
 

@@ -63,9 +63,10 @@ Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatem
                                                            session.settings.session_role_id()));
   if (session.executor.is_in_transaction() && may_alter_sequence) {
     const Timer timeout = session.StartPreparationTimeout();
-    Task<Status> drain = session.sequence_locks.DrainAlteredSequences(
-        std::move(result.altered_sequence_ids), session.preparation_cancellation);
-    CO_RETURN_IF_ERROR(co_await drain);
+    Task<Result<bool>> drain = session.sequence_locks.DrainAlteredSequences(
+        result.altered_sequence_ids, session.preparation_cancellation);
+    CO_ASSIGN_OR_RETURN(const bool is_drained, co_await drain);
+    if (!is_drained) session.executor.RecordUnfinishedDraws(result.altered_sequence_ids);
   }
   for (const Error& notice : result.notices) {
     const bool is_warning = !notice.sqlstate.empty() && notice.sqlstate.starts_with("01");

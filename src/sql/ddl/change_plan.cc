@@ -336,6 +336,7 @@ class ChangePlanner {
     return !constraint.is_not_valid() &&
            (old_constraint == nullptr || old_constraint->is_not_valid() ||
             old_constraint->check().sql() != constraint.check().sql() ||
+            draft_.revalidated_constraint_ids.contains(constraint.id()) ||
             HasConvertedColumn(table, GetSpan(constraint.column_ids())) ||
             (parent != nullptr &&
              HasConvertedColumn(*parent, GetSpan(constraint.referenced_column_ids()))));

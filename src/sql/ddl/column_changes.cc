@@ -68,10 +68,11 @@ bool IsWidening(types::Type source, types::Type target) {
           (source.typmod & kScaleMask) == (target.typmod & kScaleMask));
 }
 
-bool IsDateOrTimestamp(types::Oid type) {
-  return type == types::oid::kDate || type == types::oid::kTimestamp ||
-         type == types::oid::kTimestamptz;
+bool IsTimestamp(types::Oid type) {
+  return type == types::oid::kTimestamp || type == types::oid::kTimestamptz;
 }
+
+bool IsDateOrTimestamp(types::Oid type) { return type == types::oid::kDate || IsTimestamp(type); }
 
 pg_query::Node MakeCast(const pg_query::Node& operand, const pg_query::TypeName& type_name) {
   pg_query::Node cast;
@@ -242,6 +243,9 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
   if (is_converted || !IsWidening(GetColumnType(*column), type)) {
     column->set_conversion_count(column->conversion_count() + 1);
   }
+  // In UTC, PostgreSQL converts between the two timestamp types in place.
+  editor.draft().has_rewrite |= is_converted ? !IsTimestamp(old_type) || !IsTimestamp(type.oid)
+                                             : IsIntegerType(type.oid) && type.oid != old_type;
   column->set_type_oid(type.oid);
   column->set_type_modifier(type.typmod);
   if (column->has_default_value())

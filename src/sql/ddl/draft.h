@@ -53,6 +53,10 @@ struct Draft {
   std::map<catalog::ObjectId, rpc::StatementContext> check_contexts;
   // The foreign keys that PostgreSQL would create again, which resets their SET CONSTRAINTS modes.
   std::set<catalog::ObjectId> recreated_constraint_ids;
+  // Whether PostgreSQL would rewrite the table for a change of type, and so validate those keys.
+  bool has_rewrite = false;
+  // Foreign keys that need a validation although neither they nor their values have changed.
+  std::set<catalog::ObjectId> revalidated_constraint_ids;
   // Unchanged tables that the result depends on.
   std::set<TableId> dependency_table_ids;
   // The next value of each restarted sequence.

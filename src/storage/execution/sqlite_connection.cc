@@ -198,17 +198,17 @@ int SqliteConnection::InstallCallbacks() {
     NoteSchemaChange();
     sqlite3_rollback_hook(
         handle(), [](void* connection) { GetConnection(connection).NoteSchemaChange(); }, this);
-    sqlite3_preupdate_hook(
-        handle(),
-        [](void* connection, sqlite3*, int operation, const char*, const char* table,
-           sqlite3_int64 old_row_id, sqlite3_int64 new_row_id) {
-          if (StatementRun* run = GetConnection(connection).current_run()) {
-            RowChange change{operation, table, old_row_id, new_row_id};
-            run->HandleRowChange(change);
-          }
-        },
-        this);
   }
+  sqlite3_preupdate_hook(
+      handle(),
+      [](void* connection, sqlite3*, int operation, const char*, const char* table,
+         sqlite3_int64 old_row_id, sqlite3_int64 new_row_id) {
+        if (StatementRun* run = GetConnection(connection).current_run()) {
+          RowChange change{operation, table, old_row_id, new_row_id};
+          run->HandleRowChange(change);
+        }
+      },
+      this);
   int code = sqlite3_create_function(
       handle(), "kintsugi_defer", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS, this,
       [](sqlite3_context* call, int argument_count, sqlite3_value** arguments) {

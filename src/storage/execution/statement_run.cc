@@ -433,6 +433,10 @@ ReadMode StatementRun::HandlePageRead() {
 
 void StatementRun::HandleRowChange(RowChange& change) {
   if (!row_hook_status_.ok() || missing_page_number_ != 0) return;
+  // A coordinator's database is neither logged nor compared.
+  if (connection_.vfs().writer() == nullptr &&
+      statement_.transaction_state().tracked_keys().empty())
+    return;
   row_hook_status_ = RecordRowChange(change);
 }
 
@@ -460,9 +464,43 @@ Status StatementRun::RecordRowChange(RowChange& change) {
   ++change_count_;
   has_only_inserted_ &= change.operation == SQLITE_INSERT;
   meter_.Charge(kWorkPerRow);
+  for (const rpc::TrackedKey& key : statement_.transaction_state().tracked_keys()) {
+    RETURN_IF_ERROR(TrackRowChange(key, change));
+  }
   if (!resolves_changes_) return {};
   if (!change_resolver_) change_resolver_ = std::make_unique<ChangeResolver>(connection_);
   return change_resolver_->AddChange(change);
+}
+
+Status StatementRun::TrackRowChange(const rpc::TrackedKey& key, const RowChange& change) {
+  if (change.operation == SQLITE_DELETE || key.table_name() != change.table_name) return {};
+  rpc::KeyEvent empty_event;
+  empty_event.set_constraint_id(key.constraint_id());
+  empty_event.set_table_id(key.table_id());
+  empty_event.set_is_conditional(true);
+  rpc::KeyEvent& event = rpc::AddKeyEvent(empty_event, &result_->key_events);
+  if (std::cmp_greater_equal(event.new_row_hashes_size(), key.max_row_count())) return {};
+  const TableLayout* table = nullptr;
+  const int code =
+      connection_.table_layouts().Find(connection_.handle(), change.table_name, &table);
+  if (ExecuteOutcome outcome{}; code != SQLITE_OK) {
+    return connection_.TranslateError(code, &outcome);
+  }
+  const auto hash_identity = [&](int64_t row_id, const RowChange::Values& values) {
+    // The salt tells apart the equal row ids of different shards.
+    uint64_t hash = HashStoredValue(options_.random_salt, types::ValueView::Text(key.table_name()));
+    for (const int index : table->key_indexes) hash = HashStoredValue(hash, values[index]);
+    return HashStoredValue(hash, types::ValueView::Integer(row_id));
+  };
+  event.add_new_row_hashes(hash_identity(change.new_row_id, change.new_values));
+  const auto is_null = [&](const std::string& name) {
+    const size_t index = std::ranges::find(table->column_names, name) - table->column_names.begin();
+    return index >= change.new_values.size() || change.new_values[index].is_null();
+  };
+  if (change.operation == SQLITE_UPDATE && std::ranges::none_of(key.column_names(), is_null)) {
+    event.add_old_row_hashes(hash_identity(change.old_row_id, change.old_values));
+  }
+  return {};
 }
 
 bool StatementRun::CheckControlStatus(Status status) {

@@ -86,6 +86,8 @@ class StatementRun {
   void Deactivate();
   bool MaySkipTriggers() const;
   Status RecordRowChange(RowChange& change);
+  // Adds the change to the conditional rpc::KeyEvent of `key`.
+  Status TrackRowChange(const rpc::TrackedKey& key, const RowChange& change);
   // Returns true if the statement must be interrupted.
   bool ChargeWork(int64_t instruction_count);
 
