@@ -303,7 +303,8 @@ def test_old_metadata_does_not_exhaust_another_coordinator(start_cluster, write,
         cluster.query(f"CREATE TABLE defaults{index} (body text DEFAULT {LARGE_CONSTANT})")
     with contextlib.ExitStack() as stack, assert_growth_below(cluster, "worker-1", 250 * MIB):
         readers = [stack.enter_context(contextlib.closing(
-            cluster.connect(1, user="guest", password="secret"))) for _ in range(80)]
+            cluster.connect(1, user="guest", password="secret"))) for _ in range(120)]
+        limit_growth(cluster, "coordinator-2", 500 * MIB)
         with assert_growth_below(cluster, "coordinator-2", 400 * MIB):
             for index, reader in enumerate(readers):
                 cluster.query(write.format(index))
@@ -443,9 +444,10 @@ def test_the_schemas_of_reads_are_refused_only_near_the_resource_limit(cluster, 
     fill_shard_schemas(cluster, f"CHECK ({{0}} IN {tuple(range(30))})", shard_count=4)
     cluster.query("INSERT INTO items VALUES (1, repeat('x', 1000))")
     limit_growth(cluster, "worker-1", 900 * MIB)
-    start_unfinished_reads(cluster, connect, 8)
-    cluster.query(query)
-    start_unfinished_reads(cluster, connect, 60)
+    with assert_growth_below(cluster, "worker-1", 900 * MIB):
+        start_unfinished_reads(cluster, connect, 8)
+        cluster.query(query)
+        start_unfinished_reads(cluster, connect, 60)
     assert cluster.query_value("SELECT id FROM items WHERE id = 1") == 1
 
 
