@@ -469,6 +469,25 @@ def test_the_indexes_of_reference_rows_are_evicted(cluster, connect):
             connection.execute(" UNION ALL ".join(queries[:120]))
 
 
+def test_old_reference_versions_do_not_multiply_their_indexes(cluster, connect):
+    columns = [f"value{index}" for index in range(16)]
+    cluster.query(f"CREATE TABLE depots (id int, {' int, '.join(columns)} int);"
+                  "SELECT create_reference_table('depots')")
+    insert = f"INSERT INTO depots SELECT n{', n' * 16} FROM generate_series(%s::int, %s::int) n"
+    cluster.query(insert, [1, 100])
+    connection = connect()
+    for first, second in itertools.combinations(columns, 2):
+        connection.execute(f"SELECT id FROM depots WHERE {first} = 7 AND {second} = 7")
+    cluster.query(insert, [101, 7000])
+    with assert_growth_below(cluster, "coordinator-1", 200 * MIB):
+        for row_id in range(7001, 7041):
+            connection.execute(insert, [row_id, row_id])
+            reader = connect()
+            reader.execute(BEGIN_SNAPSHOT)
+            assert reader.execute("SELECT id FROM depots WHERE value14 = %s AND value15 = %s",
+                                  [row_id, row_id]).fetchall() == [(row_id,)]
+
+
 def test_the_reference_rows_of_savepoints_are_charged(cluster, connect):
     cluster.query("CREATE TABLE depots (id int, content text);"
                   "SELECT create_reference_table('depots')")

@@ -125,10 +125,12 @@ void ReferenceIndex::NoteChangedRow(const RowView* old_row, const RowView& new_r
   }
 }
 
-bool ReferenceIndex::FinishChanges() {
-  if (additions_.size() > kMaxAdditionCount) return false;
+bool ReferenceIndex::FinishChanges(size_t* total_addition_count) {
+  if (*total_addition_count + additions_.size() > kMaxAdditionCount) return false;
   std::ranges::sort(additions_);
   additions_.erase(std::unique(additions_.begin(), additions_.end()), additions_.end());
+  additions_.shrink_to_fit();
+  *total_addition_count += additions_.size();
   return true;
 }
 

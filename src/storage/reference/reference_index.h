@@ -63,7 +63,8 @@ class ReferenceIndex {
   // For a copy that is not shared yet. `old_row` is null for an insert.
   void NoteChangedRow(const RowView* old_row, const RowView& new_row);
   // Call it after the last change. Returns false if so many keys changed that it must be dropped.
-  bool FinishChanges();
+  // The indexes of one version share that limit, and count their entries in `total_addition_count`.
+  bool FinishChanges(size_t* total_addition_count);
 
  private:
   struct Base {

@@ -131,6 +131,7 @@ int64_t ReferenceSnapshot::MeasureUnsharedBytes(const ReferenceSnapshot& other) 
   for (const auto& [table_id, table] : tables_) {
     const ReferenceTable* other_table = other.FindTable(table_id);
     if (table.get() == other_table) continue;
+    size_bytes += static_cast<int64_t>(table->GetIndexAdditionBytes());
     for (size_t index = 0; index < table->chunks().size(); ++index) {
       const auto& chunk = table->chunks()[index];
       // Most chunks keep their index, which avoids the search.

@@ -47,7 +47,9 @@ std::shared_ptr<const ReferenceTable> ReferenceTable::Apply(std::span<const Chan
       changes = {end, changes.end()};
     }
   }
-  std::erase_if(table->indexes_, [](const auto& index) { return !index->FinishChanges(); });
+  std::erase_if(table->indexes_, [&](const auto& index) {
+    return !index->FinishChanges(&table->index_addition_count_);
+  });
   return table;
 }
 

@@ -25,6 +25,10 @@ class ReferenceTable {
   uint64_t GetMaxRowId() const { return last_row_ids_.empty() ? 0 : last_row_ids_.back(); }
   uint64_t row_count() const { return row_count_; }
   uint64_t size_bytes() const { return size_bytes_; }
+  // The part of the indexes that no other version shares.
+  size_t GetIndexAdditionBytes() const {
+    return index_addition_count_ * sizeof(ReferenceIndex::Entry);
+  }
   const RowChunks& chunks() const { return chunks_; }
   // Fails like ReferenceIndex::GetBuckets().
   Result<PinnedIndex> PinIndex(const ColumnIndexes& columns) const;
@@ -43,6 +47,7 @@ class ReferenceTable {
   std::vector<uint64_t> last_row_ids_;  // Of each chunk.
   uint64_t row_count_ = 0;
   uint64_t size_bytes_ = 0;
+  size_t index_addition_count_ = 0;
   mutable std::mutex mutex_;
   mutable std::vector<std::shared_ptr<ReferenceIndex>> indexes_;
 };
