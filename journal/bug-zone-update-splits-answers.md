@@ -17,7 +17,8 @@ clients would retry that without end if duplicates prevent the rebuild.
 
 **Cost.** Such a table takes no inserts from the update of its zone until the rebuild ends, or until an operator has deleted the duplicates.
 
-**Tests.** `tests/cluster/test_time_zone_files.py`. The test of the rebuild now also waits through `55000`.
+**Tests.** `tests/cluster/test_time_zone_files.py`. The test of the rebuild now also waits through `55000`. The finder's script inserts
+right after a restart, so it passes only if the rebuild comes first, and otherwise gets that refusal and stores nothing.
 
 **A wrong guess.** The known issues said that checks and indexes keep the old rules after an update. An expected-failure test of that passed: a check uses
 the current rules at once, and so does a query on an indexed expression (`test_checks_and_reads_follow_new_rules_that_old_rows_violate`). Only

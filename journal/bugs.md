@@ -47,11 +47,11 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D40: damage at the end of a metadata file passed for a torn write](bug-verify-accepts-damaged-backup-tail.md)
 - [D41 and H25: retention deleted foreign files, or stopped at one](bug-retention-and-foreign-files.md)
 - [D42: a lost TRUNCATE ran after the recovery](bug-lost-truncate-runs-later.md)
-- [D43: a lost move emptied shards (open)](bug-lost-move-empties-shards.md)
-- [D44: a table counted as never written, and serial values repeated (open)](bug-metadata-loss-forgets-inserts.md)
+- [D43: a lost move emptied shards](bug-lost-move-empties-shards.md)
+- [D44: a table counted as never written, and serial values repeated](bug-metadata-loss-forgets-inserts.md)
 - [D45: a voter that was declared lost returned and served another history](bug-lost-voter-keeps-other-history.md)
 - [D46: a restore filled a new table with a lost table's rows](bug-backup-mixes-shard-ids.md)
-- [D47: shards ahead of the catalog refused everything, then answered wrongly (open)](bug-shards-ahead-of-catalog.md)
+- [D47: shards ahead of the catalog refused everything, then answered wrongly](bug-shards-ahead-of-catalog.md)
 - [D48: workers kept lost reference rows](bug-workers-keep-lost-reference-rows.md)
 - [D49: a non-voting coordinator aborted after a declared loss](bug-non-voter-aborts-after-loss.md)
 - [D50: a timed restore silently lacked up to 5 s after a clock ran ahead (open)](bug-timed-restore-after-fast-clock.md)
@@ -116,7 +116,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [C7: A read-only query quarantines healthy placements](bug-query-faults-healthy-placements.md)
 - [C8: Concurrent CREATE VIEW, or a replayed CREATE SEQUENCE, crashes the coordinator](bug-replayed-ddl-crashes-coordinator.md)
 - [C9: An open snapshot fills the disk with log](bug-snapshot-fills-disk.md)
-- [C10: One idle placement pins a worker's whole log (open)](bug-idle-placement-pins-log.md)
+- [C10: One idle placement pins a worker's whole log](bug-idle-placement-pins-log.md)
 - [C11: ADD PRIMARY KEY succeeds and then fills the disk](bug-table-rewrite-fills-disk.md)
 - [C12: open cursors exhausted a coordinator's memory](bug-cursors-exhaust-memory.md)
 - [C13: savepoints copied all parameters](bug-savepoints-copy-settings.md)
@@ -181,17 +181,20 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [A conversion or an expression index that does not fit commits, and stops the shard](bug-growing-migration-stops-shard.md)
 - [A conversion that reads a new, dropped column stores NULL](bug-conversion-reads-dropped-new-column.md)
 - [A coordinator that lags by milliseconds skips a TRUNCATE](bug-lagging-coordinator-skips-truncate.md)
+- [A copy whose rename was not durable replaced a placement's log](bug-failed-install-is-adopted.md)
 - [A delayed statement sees a replaced reference table as empty](bug-delayed-statement-reads-replaced-reference-table.md)
 - [A delayed write follows the next holder of its locks](bug-delayed-write-follows-next-lock-holder.md)
 - [A drain broke the backup's log chain](bug-drain-breaks-backup-chain.md)
 - [A dump with over 900 MiB of one table on one shard did not load](bug-dump-of-large-shard-does-not-load.md)
+- [A duplicate key got the error of an index expression](bug-index-expression-precedes-duplicate.md)
 - [A failed copy removed the old file after one read error](bug-install-removes-unreadable-file-early.md)
 - [A failed schema step makes an undamaged placement faulty](bug-simulated-placement-faults.md)
 - [A flipped bit in a backup record's version is reported as another format](bug-damaged-version-field.md)
+- [A follower with a small disk exited, or counted as faulty (open)](bug-follower-with-small-disk.md)
 - [A graceful stop after a mass write stopped the shard (open)](bug-handover-after-mass-write.md)
 - [A key that one statement changes twice cascades only once](bug-key-changed-twice-cascades-once.md)
 - [A lagging coordinator took retention for a fault of the backup](bug-retention-fails-lagging-coordinator.md)
-- [A large reference write ends the lease of one slow coordinator (open)](bug-slow-coordinator-loses-lease.md)
+- [A large reference write ends the lease of one slow coordinator](bug-slow-coordinator-loses-lease.md)
 - [A large reference write on a slow link deposes the primary](bug-large-reference-write-deposes-primary.md)
 - [A large upsert must fit in a statement's memory (open)](bug-large-upsert-must-fit-in-memory.md)
 - [A migration commits a validated CHECK that a prepared row violates](bug-check-misses-prepared-row.md)
@@ -199,7 +202,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [A migration loses the delayed first write of a shard](bug-migration-misses-delayed-first-write.md)
 - [A migration whose indexes do not fit gets 40001](bug-full-disk-in-migration-gives-40001.md)
 - [A new backup waited at the old rate](bug-backup-keeps-old-rate-limit.md)
-- [A parallel restore of `INSERT` statements deadlocks (open)](bug-parallel-restore-deadlocks.md)
+- [A parallel restore of `INSERT` statements deadlocks](bug-parallel-restore-deadlocks.md)
 - [A prepared transaction is never resolved while its deciding shard answers slowly](bug-slow-deciding-shard-never-answers.md)
 - [A read that needs over 8 MiB misses acknowledged writes of its snapshot](bug-large-read-loses-snapshot-writes.md)
 - [A reference write after FOR UPDATE got 40P01 without a deadlock](bug-row-lock-gives-false-deadlock.md)
@@ -210,10 +213,13 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [A rollback to 0.4.0 made the next upgrade mark healthy placements as damaged](bug-rollback-invalidates-checksum-files.md)
 - [A schema change aborted a transaction that had cascaded to its table](bug-cascade-takes-no-table-lock.md)
 - [A schema change of a lost table stopped its shard](bug-schema-change-of-lost-table-stops-shard.md)
+- [A schema step that failed on restored rows stopped every table of its shard](bug-failed-step-stops-shard.md)
 - [A second `setval` hid a migration's repeated sequence values](bug-sequence-repeats-after-second-setval.md)
 - [A session sees a cascade, and then the old reference row](bug-cascade-precedes-its-reference-write.md)
 - [A shard row is visible before the reference row or table of its transaction](bug-shard-row-precedes-its-metadata.md)
-- [A slow transfer of reference rows deactivates a worker's followers (open)](bug-reference-transfer-deactivates-followers.md)
+- [A shortage of descriptors makes placements faulty at a restart or a repair](bug-descriptor-shortage-faults-loading-placements.md)
+- [A simulator seed was not reproducible](bug-cache-budget-order-is-nondeterministic.md)
+- [A slow transfer of reference rows deactivates a worker's followers](bug-reference-transfer-deactivates-followers.md)
 - [A snapshot misses a transaction that the client has seen through another coordinator](bug-snapshot-misses-observed-commit.md)
 - [A stalled client held a reference table's lock indefinitely](bug-stalled-client-holds-reference-lock.md)
 - [A statement that version 0.3 logged could not be replayed](bug-old-statements-do-not-replay.md)
@@ -223,32 +229,39 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [A transaction that overwrites its rows fills the disk](bug-transaction-entry-fills-disk.md)
 - [A wait for a reservation closed a cycle that no detector saw](bug-reservation-closes-a-cycle.md)
 - [A write whose request takes over 5 s to reach its worker never succeeds](bug-slow-upload-taken-for-silence.md)
+- [After a declared loss, `remove_worker` gave up the only intact copy](bug-removal-beside-absent-peer.md)
 - [After a recovery without a voter, shards did not fail over from a dead worker](bug-generation-blocks-failover.md)
 - [An advisory lock was released while its holder's commit was in flight](bug-advisory-lock-released-before-commit.md)
 - [An obsolete incarnation blocked the election after one fault](bug-obsolete-incarnation-blocks-election.md)
 - [COPY into a self-referencing reference table gets a false 23503](bug-reference-copy-refuses-forward-references.md)
 - [Compaction broke a schema history of version 0.3](bug-compaction-breaks-old-history.md)
-- [Constraints and old snapshots still abort nodes (open)](bug-remaining-memory-aborts.md)
+- [Constraints and old snapshots aborted nodes](bug-remaining-memory-aborts.md)
 - [Coordinators with old disks added points to the backup](bug-old-coordinator-disk-corrupts-backup.md)
+- [Each version of a reference table copies entries of all its indexes, and a node aborts](bug-reference-versions-copy-index-entries.md)
 - [Equal subqueries did not match in GROUP BY, DISTINCT and ORDER BY](bug-equal-subqueries-do-not-match.md)
 - [Four checks that had been loosened](bug-loosened-lock-checks.md)
 - [K12: a transaction that was prepared across a migration had no effect digest](bug-migrated-commit-not-compared.md)
-- [Lost schema changes left rows that contradict the catalog (open)](bug-lost-widening-serves-invalid-values.md)
+- [Lost schema changes left rows that contradict the catalog](bug-lost-widening-serves-invalid-values.md)
 - [Memory and disk space that no limit counts](bug-uncharged-memory-and-space.md)
 - [Memory that sessions and shards multiply aborted nodes](bug-multiplied-memory.md)
 - [Migrations count on the same free space, and fill the disk](bug-migrations-share-free-space.md)
 - [Migrations get a false 23514 from a check that reads the clock](bug-check-validated-in-another-context.md)
+- [New shard files take the descriptors that checkpoints need, and writes hang](bug-new-files-take-last-descriptors.md)
 - [ON CONFLICT DO NOTHING failed on the index expression of a skipped row](bug-do-nothing-evaluates-skipped-row.md)
 - [One fast clock made expiry delete live rows](bug-one-fast-clock-expires-live-rows.md)
+- [Reads and deletes of unwritten shards get `53100` (open)](bug-unwritten-shards-need-space.md)
+- [Sequences had other gaps than in PostgreSQL](bug-sequence-gaps-differ.md)
 - [Short statements that expand to large values abort nodes](bug-expanded-values-exhaust-memory.md)
 - [Small differences in statements that clients send](bug-client-statement-differences.md)
 - [The cascades of one reference write run in another order than in PostgreSQL](bug-reference-cascades-run-in-wrong-order.md)
 - [The log is trimmed by one segment in each poll](bug-log-is-trimmed-one-segment-at-a-time.md)
 - [The refresh of a CHECK installed its new rule without validation](bug-refresh-skips-check-validation.md)
+- [The system catalogs showed a table that another coordinator lacked](bug-catalog-shows-unconfirmed-change.md)
 - [Three nested subqueries could fail with `54001`](bug-parser-stack-overflow.md)
 - [W36: the last digit of `power`, `exp` and `ln` of a `numeric`](bug-numeric-last-digit.md)
 - [\w within brackets matched no letter if case was ignored](bug-word-class-in-brackets.md)
 - [`ALTER SEQUENCE` read a stale counter](bug-alter-sequence-reads-stale-counter.md)
 - [`FOR UPDATE` of a small table stopped the writes of its whole co-location group](bug-unfiltered-row-lock-takes-shards.md)
-- [nextval beside a set-returning call lacks PostgreSQL's gaps (open)](bug-nextval-beside-set-returning-call.md)
+- [nextval beside a set-returning call lacked PostgreSQL's gaps](bug-nextval-beside-set-returning-call.md)
 - [pg_dump exits 0 with the effects of a later conversion or TRUNCATE](bug-snapshot-sees-later-conversion.md)
+- [pg_locks had no mode for a wait for a table](bug-lock-wait-has-no-mode.md)
