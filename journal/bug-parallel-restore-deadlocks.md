@@ -18,3 +18,5 @@ passes it on and continues.
 evicted writes. Putting the lock among the schema locks: an idle holder would be aborted, even if its keys differ.
 
 **Test.** `tests/cluster/test_parallel_restore.py`.
+
+**A further cost.** A model that tested the fix showed that two such loads which also take one advisory lock can now deadlock. That is detected, and one gets `40P01`.

@@ -235,6 +235,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [An obsolete incarnation blocked the election after one fault](bug-obsolete-incarnation-blocks-election.md)
 - [COPY into a self-referencing reference table gets a false 23503](bug-reference-copy-refuses-forward-references.md)
 - [Compaction broke a schema history of version 0.3](bug-compaction-breaks-old-history.md)
+- [Concurrent scans get `53200` (open)](bug-concurrent-scans-are-refused.md)
 - [Constraints and old snapshots aborted nodes](bug-remaining-memory-aborts.md)
 - [Coordinators with old disks added points to the backup](bug-old-coordinator-disk-corrupts-backup.md)
 - [Each version of a reference table copies entries of all its indexes, and a node aborts](bug-reference-versions-copy-index-entries.md)

@@ -14,7 +14,6 @@ namespace {
 
 const ShrinkableLimit<uint64_t> kPartSizeBytes("reader.part_size_bytes", 256 << 10, 128);
 constexpr uint64_t kReplayBatchBytes = 1 << 20;
-constexpr int64_t kMinCheckedSchemaBytes = 256 << 10;
 
 }  // namespace
 
@@ -34,7 +33,7 @@ struct SnapshotReads::Read {
       has_damaged_log = records.status().HasCode(sqlstate::kDataCorrupted);
       view_status = records.ok() ? AdmitWork(0) : records.status();
       if (view_status.ok()) view_status = view->Advance(*records);
-      if (view->is_complete() && !AdmitSchema()) return;
+      if (view->is_complete() && !ChargeSchema()) return;
       // A long scan must not pin the log, which only the event loop can release.
       if (!view->is_complete() || is_long) return;
     }
@@ -58,9 +57,8 @@ struct SnapshotReads::Read {
     has_part = true;
   }
   // Each view parses the whole schema. A refusal becomes the read's last part.
-  bool AdmitSchema() {
-    if (view->database().MeasureSchemaBytes() < kMinCheckedSchemaBytes) return true;
-    Status status = CheckProcessMemory(0);
+  bool ChargeSchema() {
+    Status status = schema_memory.Resize(view->database().MeasureSchemaBytes());
     if (status.ok()) return true;
     view->Reset();
     part = {};
@@ -80,6 +78,7 @@ struct SnapshotReads::Read {
 
   std::shared_ptr<const storage::ReferenceSnapshot> references;
   std::optional<PrivateView> view;
+  NodeMemoryCharge schema_memory;
   Status view_status;
   bool has_damaged_log = false;
   bool is_long = false;  // Otherwise it runs with a budget, ahead of long work.

@@ -240,5 +240,7 @@ def test_a_loss_is_not_accepted_for_a_deleted_placement_whose_peer_is_complete(s
     accept = "SELECT kintsugi.accept_data_loss(1, %s, confirm => true)"
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=f"{second} is up"):
         cluster.query(accept, [first])
+    wait_until(lambda: "a worker that is down" in cluster.query_value(
+        "SELECT kintsugi.accept_data_loss(1, %s)", [second]))
     cluster.query(accept, [second])
     assert cluster.query_value("SELECT count(*) FROM items") == 2

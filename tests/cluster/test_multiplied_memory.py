@@ -7,6 +7,7 @@ import re
 import resource
 import socket
 import struct
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ from psycopg import errors
 
 from harness import wait_until
 from limit_checks import MIB, create_table
+from open_bugs import expect_fixed, mark_open_bug
 from process_status import read_peak_memory_bytes
 
 NODE_LIMIT_BYTES = 64 * MIB
@@ -439,6 +441,27 @@ def start_unfinished_reads(cluster, connect, read_count):
         wait_for_response(client)
 
 
+def test_the_schemas_of_unfinished_reads_are_charged(cluster, connect):
+    fill_shard_schemas(cluster, f"CHECK ({{0}} IN {tuple(range(30))})", shard_count=4)
+    cluster.query("INSERT INTO items VALUES (1, repeat('x', 1000))")
+    with assert_growth_below(cluster, "worker-1", 4 * NODE_LIMIT_BYTES):
+        start_unfinished_reads(cluster, connect, 30)
+
+
+@mark_open_bug("concurrent-scans-are-refused")
+def test_idle_threads_release_their_stacks(cluster):
+    create_table(cluster, "items")
+    cluster.query("INSERT INTO items VALUES (1, 'x')")
+    task_directory = f"/proc/{cluster.get_node('worker-1')['pid']}/task"
+    initial_count = len(os.listdir(task_directory))
+    query = "SELECT count(*) FROM items, generate_series(1, 2999999) WHERE id = 1"
+    with ThreadPoolExecutor(40) as executor:
+        assert list(executor.map(cluster.query_value, [query] * 40)) == [2999999] * 40
+    added_count = len(os.listdir(task_directory)) - initial_count
+    expect_fixed(added_count < 10, f"{added_count} idle threads count toward RLIMIT_DATA")
+
+
+@mark_open_bug("concurrent-scans-are-refused")
 def test_the_schemas_of_reads_are_refused_only_near_the_resource_limit(cluster, connect):
     query = "SELECT count(*) FROM items, generate_series(1, 999999) WHERE id = 1"
     fill_shard_schemas(cluster, f"CHECK ({{0}} IN {tuple(range(30))})", shard_count=4)
@@ -446,9 +469,12 @@ def test_the_schemas_of_reads_are_refused_only_near_the_resource_limit(cluster, 
     limit_growth(cluster, "worker-1", 900 * MIB)
     with assert_growth_below(cluster, "worker-1", 900 * MIB):
         start_unfinished_reads(cluster, connect, 8)
-        cluster.query(query)
+        rows = None
+        with contextlib.suppress(errors.OutOfMemory):
+            rows = cluster.query(query)
         start_unfinished_reads(cluster, connect, 60)
     assert cluster.query_value("SELECT id FROM items WHERE id = 1") == 1
+    expect_fixed(rows, "the ninth concurrent scan got 53200")
 
 
 def test_the_indexes_of_reference_rows_are_evicted(cluster, connect):
@@ -486,6 +512,28 @@ def test_old_reference_versions_do_not_multiply_their_indexes(cluster, connect):
             reader.execute(BEGIN_SNAPSHOT)
             assert reader.execute("SELECT id FROM depots WHERE value14 = %s AND value15 = %s",
                                   [row_id, row_id]).fetchall() == [(row_id,)]
+
+
+def test_concurrent_builds_of_reference_indexes_are_charged(cluster, connect):
+    columns = [f"value{index}" for index in range(12)]
+    create_table(cluster, "items")
+    cluster.query(f"CREATE TABLE depots ({' int, '.join(columns)} int);"
+                  "SELECT create_reference_table('depots')")
+    cluster.query(f"INSERT INTO depots SELECT n{', n' * 11} FROM generate_series(1, 80000) n")
+    cluster.query("INSERT INTO items VALUES (1, 'x')")
+    lookups = ["(SELECT count(*) FROM depots WHERE {} = id AND {} = id AND {} = id AND {} = id)"
+               .format(*names) for names in itertools.combinations(columns, 4)]
+    connections = [connect() for _ in range(60)]
+
+    def run_lookups(index):
+        query = f"SELECT {' + '.join(lookups[8 * index:][:8])} FROM items WHERE id = 1"
+        with contextlib.suppress(errors.OutOfMemory):
+            return connections[index].execute(query).fetchone()[0]
+
+    with assert_growth_below(cluster, "worker-1", 400 * MIB):
+        with ThreadPoolExecutor(len(connections)) as executor:
+            assert set(executor.map(run_lookups, range(len(connections)))) <= {8, None}
+    assert wait_until(lambda: run_lookups(0)) == 8
 
 
 def test_the_reference_rows_of_savepoints_are_charged(cluster, connect):

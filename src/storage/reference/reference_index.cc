@@ -15,6 +15,8 @@ namespace {
 // Each version of the table copies them.
 const ShrinkableLimit<size_t> kMaxAdditionCount("reference_index.max_addition_count", 8192, 2);
 constexpr uint64_t kBuildWorkPerRow = 2;
+// Two entries and up to two bucket offsets.
+constexpr uint64_t kBuildBytesPerRow = 2 * (sizeof(ReferenceIndex::Entry) + sizeof(uint32_t));
 constexpr int64_t kOverheadBytes = 1024;
 
 // May return false for equal keys.
@@ -95,6 +97,12 @@ Result<std::shared_ptr<const ReferenceIndex::Buckets>> ReferenceIndex::GetBucket
   if (!base_->is_built) RETURN_IF_ERROR(AdmitWork(base_->row_count * kBuildWorkPerRow));
   std::unique_lock lock(base_->mutex);
   if (base_->is_built) return base_->buckets;
+  NodeMemoryCharge build_memory;
+  // Work without an account has no memory limit, and must not fail.
+  if (MemoryAccount::GetCurrent() != nullptr) {
+    RETURN_IF_ERROR(AdmitMemory(0));  // For the indexes that the statement has pinned so far.
+    RETURN_IF_ERROR(build_memory.Resize(base_->row_count * kBuildBytesPerRow));
+  }
   std::shared_ptr<const Buckets> buckets = base_->buckets = base_->Build();
   base_->is_built = true;
   lock.unlock();
