@@ -216,6 +216,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [A schema step that failed on restored rows stopped every table of its shard](bug-failed-step-stops-shard.md)
 - [A second `setval` hid a migration's repeated sequence values](bug-sequence-repeats-after-second-setval.md)
 - [A session sees a cascade, and then the old reference row](bug-cascade-precedes-its-reference-write.md)
+- [A session's sequence state differs after an error or an `ALTER SEQUENCE` (open)](bug-sequence-state-after-error-or-alter.md)
 - [A shard row is visible before the reference row or table of its transaction](bug-shard-row-precedes-its-metadata.md)
 - [A shortage of descriptors makes placements faulty at a restart or a repair](bug-descriptor-shortage-faults-loading-placements.md)
 - [A simulator seed was not reproducible](bug-cache-budget-order-is-nondeterministic.md)

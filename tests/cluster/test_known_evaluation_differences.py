@@ -56,3 +56,21 @@ def test_delete_of_a_referenced_reference_row_fails_at_once(sides):
         expect_same_outcome(sides, "DELETE FROM rates")
     finally:
         sides[0].execute("ROLLBACK")
+
+
+@expect_difference("sequence-state-after-error-or-alter")
+def test_any_alter_sequence_discards_the_cached_values(sides):
+    for side in sides:
+        side.execute("CREATE SEQUENCE cached CACHE 10")
+        side.execute("SELECT nextval('cached')")
+        side.execute("ALTER SEQUENCE cached NO CYCLE")
+    expect_same_outcome(sides, "SELECT nextval('cached')")
+
+
+@expect_difference("sequence-state-after-error-or-alter")
+def test_currval_has_the_last_value_of_a_failed_statement(sides):
+    for side in sides:
+        side.execute("CREATE SEQUENCE bounded MAXVALUE 3")
+        with pytest.raises(psycopg.errors.SequenceGeneratorLimitExceeded):
+            side.execute("SELECT nextval('bounded') FROM generate_series(1, 5)")
+    expect_same_outcome(sides, "SELECT currval('bounded')")
