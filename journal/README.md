@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one decision: the problem, the attempts and their numbers. The files on single bugs have [their own index](bugs.md).
+Each file records one decision: the problem, the attempts and their numbers. The files on single bugs have [their own index](bugs/README.md).
 
 | file | subject |
 |---|---|

@@ -14,5 +14,5 @@ each other, which must be 0 in both systems. Each job has its own cluster, and a
 | with those of fc628cb | `evaluation`, seeds 1000 to 1116, and `general`, seeds 5000000 to 5000156: over 30,000 and 60,000 statements | No difference |
 
 The suite found no new bug. It was written after the fixes by the model that made them, and it measures no time, so it missed
-the [quadratic `RETURNING`](bug-returning-order.md) that one of them caused. No seed on 0.4.0 made a placement faulty, so only
-[its own test](bug-named-query-not-replayed.md) is known to reach that bug.
+the [quadratic `RETURNING`](bugs/returning-order.md) that one of them caused. No seed on 0.4.0 made a placement faulty, so only
+[its own test](bugs/named-query-not-replayed.md) is known to reach that bug.

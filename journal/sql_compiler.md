@@ -28,7 +28,7 @@ administrative functions are steps, so that nothing waits inside SQLite.
 **Flat SQLite text.** SQLite's parser stack holds 100 entries. Each SELECT that cannot be merged with its
 parent becomes an entry of a WITH clause, so 50 nested FROM subqueries compile. Expression subqueries
 still nest: 9 levels of `IN (SELECT ...)` or 30 of function calls work, and one more fails with `54001`. Deep subqueries
-were [hoisted later](bug-parser-stack-overflow.md).
+were [hoisted later](bugs/parser-stack-overflow.md).
 
 **Literals as parameters, without parsing.** The options were to parse every simple query, to
 normalize with `pg_query_normalize` (which parses too), or to scan. Replacing literals by `$n` in the text

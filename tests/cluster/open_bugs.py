@@ -10,7 +10,7 @@ class OpenBugError(AssertionError):
 def mark_open_bug(journal_name, is_strict=False):
     """With is_strict, a pass fails the test. Most of these bugs are races, which may pass."""
     return pytest.mark.xfail(raises=OpenBugError, strict=is_strict,
-                             reason=f"journal/bug-{journal_name}.md")
+                             reason=f"journal/bugs/{journal_name}.md")
 
 
 def expect_fixed(condition, description):

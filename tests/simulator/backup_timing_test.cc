@@ -147,7 +147,7 @@ TEST_F(BackupTimingTest, TimeBeforeDropIsRestorableAfterLongOutage) {
   EXPECT_TRUE(Execute("SELECT 1 FROM kintsugi.shards WHERE shard_id > 1").rows.empty());
 }
 
-// Expected to fail: journal/bug-timed-restore-after-fast-clock.md.
+// Expected to fail: journal/bugs/timed-restore-after-fast-clock.md.
 TEST_F(BackupTimingTest, ShortLeadInALegacyBackupIsReported) {
   std::vector<int64_t> times_us;
   for (int round = 0; round < 5; ++round) {

@@ -1,6 +1,6 @@
 // Limits the old catalogs and reference rows that sessions retain. No coordinator can refuse a new
 // version, so the holders of old ones must release them. See
-// journal/bug-remaining-memory-aborts.md.
+// journal/bugs/remaining-memory-aborts.md.
 
 #include <algorithm>
 

@@ -387,7 +387,7 @@ TEST(RaftTest, StopNoticeConfirmsNothingAfterProcessThatStoredNoEntry) {
   EXPECT_FALSE(ElectsWithReplacedNoticeHolder(/*has_old_disk=*/true, /*keeps_start_count=*/true));
 }
 
-// Expected to fail: journal/bug-duplicate-voter.md.
+// Expected to fail: journal/bugs/duplicate-voter.md.
 TEST(RaftTest, StopNoticeOfEarlierProcessConfirmsNoRolledBackDisk) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ElectsWithReplacedNoticeHolder(/*has_old_disk=*/true)),
                           "ElectsWith");

@@ -1,269 +1,0 @@
-# Bugs
-
-Each file says who found a bug, its cause, the fix or why it is open, and its test. The README lists the [open ones](../README.md#known-issues).
-The testers were models. The ids are those of the list of bugs that they found in 0.4.0.
-
-## Lost data
-
-- [D1: updates under `FOR UPDATE` were lost](bug-lost-update-under-row-lock.md)
-- [D2: `COMMIT` released row locks before it published a reference write](bug-row-lock-released-before-reference-write.md)
-- [D3: a WITH that inserts a child before its parent could not be replayed](bug-named-query-not-replayed.md)
-- [D4: A migration that renames, copies and drops loses concurrent writes](bug-migration-copy-loses-writes.md)
-- [D5: A column conversion that passed validation stops its shard for good](bug-conversion-stops-shard.md)
-- [D6: `DROP TABLE` discarded commit decisions](bug-drop-table-discards-commit-decision.md)
-- [D7: COMMIT applies statements to objects that they never named](bug-commit-resolves-names-again.md)
-- [D8: COMMIT empties a table whose colocate_with partner was renamed](bug-colocated-table-emptied-at-commit.md)
-- [D9: A TRUNCATE that waited for a migration empties another table](bug-waiting-truncate-empties-renamed-table.md)
-- [D10: TRUNCATE in a transaction fires foreign key actions](bug-truncate-fires-foreign-keys.md)
-- [D11: create_reference_table of a never-written table loses rows beside an insert](bug-new-reference-table-loses-insert.md)
-- [D12: a reference write was retried without its locks](bug-reference-write-retried-without-locks.md)
-- [D13: pg_dump exits 0 with no rows for a table that a migration has copied](bug-snapshot-reads-copied-table-as-empty.md)
-- [D14: `INTERVAL $1 DAY` was zero, and `PASSWORD $1` erased the password](bug-parser-patches.md)
-- [D15: a constant on one side of a FULL JOIN filtered later joins](bug-full-join-leaks-constant.md)
-- [D16: a write sorted each aggregate by its own argument](bug-write-sorts-each-aggregate.md)
-- [D17: a prepared statement kept a stale plan on another SQL thread](bug-stale-plan-after-session-migration.md)
-- [D18: One waiting write beside `RETURNING` traffic takes a shard down for good](bug-stored-results-outgrow-shard-state.md)
-- [D19: A `DELETE` corrupts a one-column table on both placements](bug-delete-corrupts-one-column-table.md)
-- [D20: a backup with large reference tables could not be restored](bug-restore-refuses-large-reference-tables.md)
-- [D21: the time just before `DROP TABLE` could not be restored](bug-drop-table-truncates-archived-log.md)
-- [D22: a timed restore silently omitted acknowledged writes](bug-timed-restore-omits-acknowledged-writes.md)
-- [D23: expiry deleted rows during `pg_restore` (open)](bug-restored-expiry-starts-early.md)
-- [D24: `accept_data_loss` erases an intact log when its checkpoint fails](bug-failed-checkpoint-discards-log.md)
-- [D25: Repair erases a copy before its replacement exists](bug-repair-erases-copy-before-replacement.md)
-- [D26: A missing or old shard file is served as the truth](bug-missing-shard-file-is-served.md)
-- [D27: A follower's old disk goes unnoticed](bug-follower-rollback-is-undetected.md)
-- [D28: Known damage is forgotten](bug-known-damage-is-forgotten.md)
-- [D29: One start with a wrong or unmounted directory deletes the last copy](bug-wrong-directory-deletes-last-copy.md)
-- [D29: a refused start with a wrong directory distrusted intact placements](bug-refused-start-distrusts-placements.md)
-- [D30: a coordinator with another cluster's directory overwrote the metadata](bug-foreign-coordinator-directory.md)
-- [D31: empty coordinators started a second cluster beside the first (open)](bug-second-cluster.md)
-- [D32: a coordinator read and deleted rows on another cluster's workers](bug-foreign-workers.md)
-- [D33: two processes of one voter's name gave two primaries (open)](bug-duplicate-voter.md)
-- [D34: a failed declare_coordinator_lost stayed in effect](bug-failed-declaration-keeps-waiver.md)
-- [D35: restoring a deciding shard aborted an acknowledged transaction on intact shards](bug-restored-deciding-shard-aborts-participants.md)
-- [D36, D37 and W20: `restore_shard` ignored metadata that depended on the lost writes](bug-restore-shard-and-later-metadata.md)
-- [D38: One reverted page is served, and then overwrites the good copy (open)](bug-reverted-page-is-served.md)
-- [D39: Another shard's file or page is accepted](bug-foreign-shard-file-is-accepted.md)
-- [D40: damage at the end of a metadata file passed for a torn write](bug-verify-accepts-damaged-backup-tail.md)
-- [D41 and H25: retention deleted foreign files, or stopped at one](bug-retention-and-foreign-files.md)
-- [D42: a lost TRUNCATE ran after the recovery](bug-lost-truncate-runs-later.md)
-- [D43: a lost move emptied shards](bug-lost-move-empties-shards.md)
-- [D44: a table counted as never written, and serial values repeated](bug-metadata-loss-forgets-inserts.md)
-- [D45: a voter that was declared lost returned and served another history](bug-lost-voter-keeps-other-history.md)
-- [D46: a restore filled a new table with a lost table's rows](bug-backup-mixes-shard-ids.md)
-- [D47: shards ahead of the catalog refused everything, then answered wrongly](bug-shards-ahead-of-catalog.md)
-- [D48: workers kept lost reference rows](bug-workers-keep-lost-reference-rows.md)
-- [D49: a non-voting coordinator aborted after a declared loss](bug-non-voter-aborts-after-loss.md)
-- [D50: a timed restore silently lacked up to 5 s after a clock ran ahead (open)](bug-timed-restore-after-fast-clock.md)
-- [D51: Both disks of a shard are rolled back, and the coordinators restart too (open)](bug-rollback-of-both-disks-and-coordinators.md)
-- [D52: a sole coordinator with an old disk reused history (open)](bug-sole-coordinator-old-disk.md)
-- [D53: retention deleted files under a running restore (open)](bug-retention-under-running-restore.md)
-- [D54: a worker's death hung `restore_cluster`, and one unavailable shard freezes the restore point](bug-restore-and-lost-workers.md)
-- [D55: Distribution can fill the disk, and schema changes have no memory limit](bug-schema-changes-without-memory-limit.md)
-- [D56: A snapshot read does not report a damaged log record](bug-damaged-log-record-not-reported.md)
-- [D56: State mismatches after concurrent schema changes](bug-state-after-concurrent-schema-changes.md)
-
-## Wrong answers
-
-- [W1: min and max over a moving frame were wrong from about 430 rows](bug-moving-min-max.md)
-- [W2: the references of one WITH query got different rows](bug-with-references-get-different-rows.md)
-- [W3: calls over one window saw its peers in different orders](bug-window-peer-order.md)
-- [W4: after constant folding, a subquery's aggregate aggregated the outer query](bug-aggregate-moves-to-outer-query.md)
-- [W5: a row subquery took its fields from different rows](bug-row-subquery-mixes-rows.md)
-- [W6: `nextval` repeated values after `ALTER SEQUENCE` and `setval`](bug-sequence-repeats-after-setval.md)
-- [W7: `nextval` kept the old options after `ALTER SEQUENCE`](bug-altered-sequence-keeps-options.md)
-- [W8: A cascade writes a reference key that an open transaction deleted](bug-cascade-writes-deleted-reference-key.md)
-- [W9: Converting a foreign key's column beside a delete leaves an orphan](bug-converted-foreign-key-misses-delete.md)
-- [W10: A table copy drops deferred checks](bug-table-copy-drops-deferred-check.md)
-- [W11: Two first loads with TRUNCATE both keep their rows](bug-first-reloads-keep-both-loads.md)
-- [W12: A reference table's CHECK is validated in the year 2000, and in UTC](bug-reference-check-validated-without-context.md)
-- [W13: a protocol-level cursor read as of its first fetch](bug-portal-snapshot-at-first-fetch.md)
-- [W14: reads of reference tables went backwards](bug-reference-read-goes-backwards.md)
-- [W15: two kinds of statement read reference tables outside their snapshot](bug-reference-reads-outside-snapshot.md)
-- [W16: a one-shard join saw a session's writes out of order](bug-join-sees-writes-out-of-order.md)
-- [W17: a second process of a coordinator's name ended the first one's session](bug-second-process-ends-session.md)
-- [W18: a rolling change of session_lease_ms or read_proof gave stale reads](bug-lease-settings-differ.md)
-- [W19: a replaced sole leader served stale reads during accept_data_loss and restore_shard](bug-replaced-sole-leader-serves.md)
-- [W21: WHERE random() < p over a join kept all rows or none](bug-volatile-condition-tested-once.md)
-- [W22: volatile calls ran too often or too seldom](bug-volatile-call-counts.md)
-- [W23: a subquery in LIMIT was hidden from the planner](bug-limit-subquery-hidden.md)
-- [W24: a literal template gave the next statement a wrong order](bug-template-keeps-volatile-keys-separate.md)
-- [W25: after a `tzdata` update, shards and unique indexes followed different rules](bug-zone-update-splits-answers.md)
-- [W26: foreign keys, indexes and checks of version 0.3 gave wrong results](bug-definitions-of-an-earlier-version.md)
-- [W27: `verify_placements()` reads no index](bug-verification-ignores-indexes.md)
-- [W28: Constraint modes and late validation differ from PostgreSQL (open)](bug-constraints-checked-late-in-migrations.md)
-- [W29: a row IN a correlated subquery failed if an index applied](bug-correlated-row-in.md)
-- [W30: lag over a RANGE frame failed in a write](bug-range-window-in-write.md)
-- [W31: A backfill of a table without a primary key fails with XX000](bug-backfill-gets-internal-error.md)
-- [W32: errors came from rows or shards that the statement never reads](bug-errors-from-unread-rows.md)
-- [W33: one shortage of descriptors made a node reject all named zones](bug-descriptor-shortage-loses-zones.md)
-- [W34, H21: `NOWAIT` and expiry aborted idle transactions](bug-nowait-aborts-idle-holder.md)
-- [W34: a function with side effects ran for rows that the query never reads](bug-routine-runs-for-unread-rows.md)
-- [W35: catalog functions gave other answers than PostgreSQL](bug-catalog-function-differences.md)
-- [W35: small differences in settings and the protocol](bug-session-differences.md)
-- [W36: small differences in values, input, formatting and regular expressions](bug-small-value-differences.md)
-- [W37: RETURNING rows came out of input order](bug-returning-order.md)
-- [W38: SQLite's unexamined differences hid two faults](bug-unexamined-sqlite-differences.md)
-
-## Security holes and crashes
-
-- [C1: A role that a transaction created turns into another session's role](bug-new-role-becomes-another-role.md)
-- [C2: a coordinator that missed a change accepted old passwords and revoked roles](bug-stale-login.md)
-- [C3: a restart brought back a replaced admin password](bug-restart-restores-admin-password.md)
-- [C4: constraint errors showed stored rows to a role without `SELECT`](bug-error-detail-uses-wrong-role.md)
-- [C5: one `gen_random_uuid()` value gave away the others](bug-predictable-uuids.md)
-- [C6: a subquery that two comparisons shared crashed the coordinator](bug-shared-subquery-crashes-coordinator.md)
-- [C7: A read-only query quarantines healthy placements](bug-query-faults-healthy-placements.md)
-- [C8: Concurrent CREATE VIEW, or a replayed CREATE SEQUENCE, crashes the coordinator](bug-replayed-ddl-crashes-coordinator.md)
-- [C9: An open snapshot fills the disk with log](bug-snapshot-fills-disk.md)
-- [C10: One idle placement pins a worker's whole log](bug-idle-placement-pins-log.md)
-- [C11: ADD PRIMARY KEY succeeds and then fills the disk](bug-table-rewrite-fills-disk.md)
-- [C12: open cursors exhausted a coordinator's memory](bug-cursors-exhaust-memory.md)
-- [C13: savepoints copied all parameters](bug-savepoints-copy-settings.md)
-- [C14: Short writes, paused scans and unsplit writes exceed every memory limit](bug-worker-memory-exceeds-limits.md)
-- [C15: Workers abort under `RLIMIT_AS`, and fault placements under `RLIMIT_NOFILE`](bug-workers-ignore-resource-limits.md)
-- [C16: A returning worker gets a shard that does not fit](bug-returning-worker-gets-too-large-shard.md)
-- [C17: two sequence privileges that PostgreSQL does not give](bug-sequence-privileges.md)
-- [C18: the deployment steps left all traffic in plaintext](bug-plaintext-by-default.md)
-- [C19: parameters leaked to a pool's next client, and between tenants](bug-settings-leak-between-clients.md)
-
-## Hangs, outages and other broken promises
-
-- [H1: A migration with a backfill, SET NOT NULL and CREATE INDEX never commits](bug-backfill-and-index-migration-hangs.md)
-- [H2: one coordinator's full disk blocks repairs, schema changes and reference writes](bug-full-coordinator-disk-blocks-metadata.md)
-- [H3: a deadlock through a multi-shard statement was not detected](bug-deadlock-through-prepared-write.md)
-- [H4: after a change of leader, reads waited behind another statement's lock wait](bug-reads-wait-behind-waiting-statement.md)
-- [H5: slow name lookups stopped failover and repair](bug-slow-name-lookup-stops-failover.md)
-- [H6 and H7: a leader that loses the primary, or all coordinators, is not replaced](bug-leader-without-coordinators.md)
-- [H8: a hung disk blocks a shard without a failover](bug-hung-disk-blocks-shard.md)
-- [H9: a worker never rejoined with over 256 MiB of reference rows](bug-worker-cannot-rejoin-with-large-reference-tables.md)
-- [H10: requests for a shard or for several keys starved](bug-wide-locks-starve.md)
-- [H11: a row lock and a reference table's lock deadlocked forever](bug-row-lock-and-reference-lock-deadlock.md)
-- [H12: a reference cascade ignored `lock_timeout`, and deadlocked with single statements](bug-cascade-ignores-lock-timeout.md)
-- [H13: a coordinator whose session had expired kept key locks for 33 s](bug-expired-coordinator-keeps-key-locks.md)
-- [H14: nodes did not find a peer that was replaced at a new address](bug-stale-addresses.md)
-- [H15: two voters were chosen on one machine](bug-two-voters-on-one-machine.md)
-- [H16: a shard that cannot serve shows as available](bug-unserved-shard-shows-as-available.md)
-- [H17: One bad bit in a sole placement's index blocks its repair (open)](bug-damaged-page-blocks-repair.md)
-- [H18: a load into very many shards deactivates healthy placements](bug-copy-into-many-shards-fails-over.md)
-- [H19: a dead coordinator and one unavailable shard block healthy shards (open)](bug-dead-coordinator-blocks-healthy-shards.md)
-- [H20: advisory locks within their limit deposed the primary](bug-advisory-lock-traffic-deposes-primary.md)
-- [H21: expiry stalled on NULL keys and on a failing action](bug-expiry-stalls.md)
-- [H21: expiry stayed off after a partial restore (open)](bug-expiry-off-after-partial-restore.md)
-- [H22: unrestorable times were reported as restorable](bug-restore-time-in-archive-gap.md)
-- [H23: one damaged metadata copy of three failed a restore](bug-damaged-metadata-copy-blocks-restore.md)
-- [H24: a restore locked out the new administrator, and dropped its memberships](bug-restore-and-admin-role.md)
-- [H25: a hung directory blocked a backup to another](bug-hung-backup-directory.md)
-- [H26: a placement that is rebuilt in its peer's rack stays there](bug-placement-stays-in-peer-rack.md)
-- [H27: A nearly full worker never rejoins](bug-nearly-full-worker-never-rejoins.md)
-- [H28: a duplicate worker evicted the running one after a change of primary](bug-duplicate-worker-evicts-running-one.md)
-- [H29: drains and rebalances that do not end right](bug-drains-and-rebalance.md)
-- [H30: reference writes wait for readers, dumps and unrelated transactions](bug-reference-writes-wait-for-others.md)
-- [H31: timeouts did not end metadata commits, or started again](bug-timeouts-ignored-or-restarted.md)
-- [H32: a cancel or a disconnect missed its statement, or hit the next one](bug-cancel-misses-its-statement.md)
-- [H33: a deadlock through an advisory lock took 30 s](bug-advisory-lock-deadlock-undetected.md)
-- [H34: dumps that failed, did not load, or loaded with another layout](bug-dumps-that-do-not-load.md)
-- [H35: create_distributed_table refuses wide rows](bug-distribution-refuses-wide-rows.md)
-- [H36: A migration ends other tables' snapshots, and its timeout defeats a savepoint](bug-migration-ends-snapshots-and-savepoints.md)
-- [H37: TLS files passed `--check-config`, and gave an unusable cluster](bug-tls-settings-fail-late.md)
-- [H38: `COPY` errors named no line, and an oversized message reset the connection](bug-copy-line-and-oversized-message.md)
-- [H39: a huge FOLLOWING offset never ended](bug-large-following-offset.md)
-- [H40: a second voter's restart stops the cluster (fixed for SIGTERM; no safe fix for a crash)](bug-second-voter-restart-stops-cluster.md)
-- [H41: healthy workers are suspected, and a starved worker flaps (open)](bug-false-suspicion-and-flapping.md)
-- [H42: repair and long work delay other shards (open)](bug-repair-delays-other-shards.md)
-- [H43: unexplained observations (open)](bug-unexplained-observations.md)
-
-## Found later, in 0.4.0 or in the fixes
-
-- [A cascade from a reference table commits orphans](bug-reference-cascade-leaves-orphan.md)
-- [A cascade from a reference table evaluates the child's CHECK in UTC](bug-reference-cascade-ignores-time-zone.md)
-- [A compaction that is due during a large log entry aborts the worker](bug-compaction-during-large-entry.md)
-- [A conversion or an expression index that does not fit commits, and stops the shard](bug-growing-migration-stops-shard.md)
-- [A conversion that reads a new, dropped column stores NULL](bug-conversion-reads-dropped-new-column.md)
-- [A coordinator that lags by milliseconds skips a TRUNCATE](bug-lagging-coordinator-skips-truncate.md)
-- [A copy whose rename was not durable replaced a placement's log](bug-failed-install-is-adopted.md)
-- [A delayed statement sees a replaced reference table as empty](bug-delayed-statement-reads-replaced-reference-table.md)
-- [A delayed write follows the next holder of its locks](bug-delayed-write-follows-next-lock-holder.md)
-- [A drain broke the backup's log chain](bug-drain-breaks-backup-chain.md)
-- [A dump with over 900 MiB of one table on one shard did not load](bug-dump-of-large-shard-does-not-load.md)
-- [A duplicate key got the error of an index expression](bug-index-expression-precedes-duplicate.md)
-- [A failed copy removed the old file after one read error](bug-install-removes-unreadable-file-early.md)
-- [A failed schema step makes an undamaged placement faulty](bug-simulated-placement-faults.md)
-- [A flipped bit in a backup record's version is reported as another format](bug-damaged-version-field.md)
-- [A follower with a small disk exited, or counted as faulty (open)](bug-follower-with-small-disk.md)
-- [A graceful stop after a mass write stopped the shard (open)](bug-handover-after-mass-write.md)
-- [A key that one statement changes twice cascades only once](bug-key-changed-twice-cascades-once.md)
-- [A lagging coordinator took retention for a fault of the backup](bug-retention-fails-lagging-coordinator.md)
-- [A large reference write ends the lease of one slow coordinator](bug-slow-coordinator-loses-lease.md)
-- [A large reference write on a slow link deposes the primary](bug-large-reference-write-deposes-primary.md)
-- [A large upsert must fit in a statement's memory (open)](bug-large-upsert-must-fit-in-memory.md)
-- [A migration commits a validated CHECK that a prepared row violates](bug-check-misses-prepared-row.md)
-- [A migration loses a write that has outlived its table locks](bug-migration-misses-outstanding-writes.md)
-- [A migration loses the delayed first write of a shard](bug-migration-misses-delayed-first-write.md)
-- [A migration whose indexes do not fit gets 40001](bug-full-disk-in-migration-gives-40001.md)
-- [A new backup waited at the old rate](bug-backup-keeps-old-rate-limit.md)
-- [A parallel restore of `INSERT` statements deadlocks](bug-parallel-restore-deadlocks.md)
-- [A prepared transaction is never resolved while its deciding shard answers slowly](bug-slow-deciding-shard-never-answers.md)
-- [A read that needs over 8 MiB misses acknowledged writes of its snapshot](bug-large-read-loses-snapshot-writes.md)
-- [A reference write after FOR UPDATE got 40P01 without a deadlock](bug-row-lock-gives-false-deadlock.md)
-- [A restore forgot that a sequence needs `setval`](bug-restore-drops-sequence-guard.md)
-- [A restore into a pending commit brought back the old admin password, or showed half a cascade](bug-restore-of-pending-operations.md)
-- [A restore to a time just before a schema change fails with XX001](bug-restore-fails-at-migrated-commit.md)
-- [A returning leader's lost writes were joined to the restored shard's in the backup](bug-backup-joins-two-histories.md)
-- [A rollback to 0.4.0 made the next upgrade mark healthy placements as damaged](bug-rollback-invalidates-checksum-files.md)
-- [A schema change aborted a transaction that had cascaded to its table](bug-cascade-takes-no-table-lock.md)
-- [A schema change of a lost table stopped its shard](bug-schema-change-of-lost-table-stops-shard.md)
-- [A schema step that failed on restored rows stopped every table of its shard](bug-failed-step-stops-shard.md)
-- [A second `setval` hid a migration's repeated sequence values](bug-sequence-repeats-after-second-setval.md)
-- [A session sees a cascade, and then the old reference row](bug-cascade-precedes-its-reference-write.md)
-- [A session's sequence state differs after an error or an `ALTER SEQUENCE` (open)](bug-sequence-state-after-error-or-alter.md)
-- [A shard row is visible before the reference row or table of its transaction](bug-shard-row-precedes-its-metadata.md)
-- [A shortage of descriptors makes placements faulty at a restart or a repair](bug-descriptor-shortage-faults-loading-placements.md)
-- [A simulator seed was not reproducible](bug-cache-budget-order-is-nondeterministic.md)
-- [A slow transfer of reference rows deactivates a worker's followers](bug-reference-transfer-deactivates-followers.md)
-- [A snapshot misses a transaction that the client has seen through another coordinator](bug-snapshot-misses-observed-commit.md)
-- [A stalled client held a reference table's lock indefinitely](bug-stalled-client-holds-reference-lock.md)
-- [A statement that version 0.3 logged could not be replayed](bug-old-statements-do-not-replay.md)
-- [A step of the wall clock turned off the retry of running statements](bug-clock-step-disables-retry.md)
-- [A stopping leader made a deadlock that probes could not see](bug-handover-holds-awaited-transaction.md)
-- [A subquery of `pg_settings` beside `set_config` showed the old value](bug-system-relation-misses-earlier-call.md)
-- [A transaction that overwrites its rows fills the disk](bug-transaction-entry-fills-disk.md)
-- [A wait for a reservation closed a cycle that no detector saw](bug-reservation-closes-a-cycle.md)
-- [A write whose request takes over 5 s to reach its worker never succeeds](bug-slow-upload-taken-for-silence.md)
-- [After a declared loss, `remove_worker` gave up the only intact copy](bug-removal-beside-absent-peer.md)
-- [After a recovery without a voter, shards did not fail over from a dead worker](bug-generation-blocks-failover.md)
-- [An advisory lock was released while its holder's commit was in flight](bug-advisory-lock-released-before-commit.md)
-- [An obsolete incarnation blocked the election after one fault](bug-obsolete-incarnation-blocks-election.md)
-- [COPY into a self-referencing reference table gets a false 23503](bug-reference-copy-refuses-forward-references.md)
-- [Compaction broke a schema history of version 0.3](bug-compaction-breaks-old-history.md)
-- [Concurrent scans get `53200` (open)](bug-concurrent-scans-are-refused.md)
-- [Constraints and old snapshots aborted nodes](bug-remaining-memory-aborts.md)
-- [Coordinators with old disks added points to the backup](bug-old-coordinator-disk-corrupts-backup.md)
-- [Each version of a reference table copies entries of all its indexes, and a node aborts](bug-reference-versions-copy-index-entries.md)
-- [Equal subqueries did not match in GROUP BY, DISTINCT and ORDER BY](bug-equal-subqueries-do-not-match.md)
-- [Four checks that had been loosened](bug-loosened-lock-checks.md)
-- [K12: a transaction that was prepared across a migration had no effect digest](bug-migrated-commit-not-compared.md)
-- [Lost schema changes left rows that contradict the catalog](bug-lost-widening-serves-invalid-values.md)
-- [Memory and disk space that no limit counts](bug-uncharged-memory-and-space.md)
-- [Memory that sessions and shards multiply aborted nodes](bug-multiplied-memory.md)
-- [Migrations count on the same free space, and fill the disk](bug-migrations-share-free-space.md)
-- [Migrations get a false 23514 from a check that reads the clock](bug-check-validated-in-another-context.md)
-- [New shard files take the descriptors that checkpoints need, and writes hang](bug-new-files-take-last-descriptors.md)
-- [ON CONFLICT DO NOTHING failed on the index expression of a skipped row](bug-do-nothing-evaluates-skipped-row.md)
-- [One fast clock made expiry delete live rows](bug-one-fast-clock-expires-live-rows.md)
-- [Reads and deletes of unwritten shards get `53100` (open)](bug-unwritten-shards-need-space.md)
-- [Sequences had other gaps than in PostgreSQL](bug-sequence-gaps-differ.md)
-- [Short statements that expand to large values abort nodes](bug-expanded-values-exhaust-memory.md)
-- [Small differences in statements that clients send](bug-client-statement-differences.md)
-- [The cascades of one reference write run in another order than in PostgreSQL](bug-reference-cascades-run-in-wrong-order.md)
-- [The log is trimmed by one segment in each poll](bug-log-is-trimmed-one-segment-at-a-time.md)
-- [The refresh of a CHECK installed its new rule without validation](bug-refresh-skips-check-validation.md)
-- [The system catalogs showed a table that another coordinator lacked](bug-catalog-shows-unconfirmed-change.md)
-- [Three nested subqueries could fail with `54001`](bug-parser-stack-overflow.md)
-- [W36: the last digit of `power`, `exp` and `ln` of a `numeric`](bug-numeric-last-digit.md)
-- [\w within brackets matched no letter if case was ignored](bug-word-class-in-brackets.md)
-- [`ALTER SEQUENCE` read a stale counter](bug-alter-sequence-reads-stale-counter.md)
-- [`FOR UPDATE` of a small table stopped the writes of its whole co-location group](bug-unfiltered-row-lock-takes-shards.md)
-- [nextval beside a set-returning call lacked PostgreSQL's gaps](bug-nextval-beside-set-returning-call.md)
-- [pg_dump exits 0 with the effects of a later conversion or TRUNCATE](bug-snapshot-sees-later-conversion.md)
-- [pg_locks had no mode for a wait for a table](bug-lock-wait-has-no-mode.md)
