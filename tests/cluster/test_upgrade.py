@@ -12,7 +12,7 @@ from upgrade_fixture import (BACKUP_DIRECTORY, FIXTURE_DIRECTORY, RULES_ARCHIVE,
                              FixturePorts, extract_archive, read_tables)
 
 
-@pytest.fixture(params=["0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.3.0", "0.4.0", "0.5.0"])
 def old_cluster(request):
     """A stopped cluster with a fixture's files, and the rows that it must have."""
     cluster = Cluster(workers=3, ports=FixturePorts())
@@ -201,7 +201,7 @@ def test_data_of_a_killed_earlier_version_is_whole_and_writable(old_cluster):
     assert_placements_are_intact(cluster)
 
 
-@pytest.mark.parametrize("old_cluster", ["0.4.0"], indirect=True)
+@pytest.mark.parametrize("old_cluster", ["0.4.0", "0.5.0"], indirect=True)
 def test_backup_of_an_earlier_version_restores_and_continues(old_cluster, start_cluster):
     cluster, expected_tables = old_cluster
     point = json.loads((cluster.directory / "restore_point.json").read_text())

@@ -109,6 +109,26 @@ ADDED_LOGGED_STATEMENTS = [
     "input (charge_id, invoice_id, amount) RETURNING invoice_id) "
     "INSERT INTO invoices SELECT DISTINCT invoice_id FROM added",
 ]
+# The MIGRATED_ tables and statements are in the fixtures from 0.5.0 on.
+MIGRATED_TABLES = ("routes", "stops")
+MIGRATED_CHECKPOINTED_STATEMENTS = [
+    "CREATE SEQUENCE route_ids CACHE 20",
+    "CREATE TABLE routes (id bigint PRIMARY KEY DEFAULT nextval('route_ids'), distance int, "
+    "note text, obsolete int)",
+    "SELECT create_distributed_table('routes', 'id', colocate_with => 'parcels')",
+    # A row of 1,100 bytes needs an overflow page.
+    "INSERT INTO routes (distance, note) SELECT n, repeat('r', 1100) FROM generate_series(1, 30) n",
+    "ALTER TABLE routes DROP COLUMN obsolete",
+]
+MIGRATED_LOGGED_STATEMENTS = [
+    # One transaction changes the schema and the rows.
+    "CREATE TABLE stops (id bigint, city text);"
+    "SELECT create_distributed_table('stops', 'id', colocate_with => 'parcels');"
+    "ALTER TABLE stops ADD FOREIGN KEY (id) REFERENCES routes DEFERRABLE INITIALLY DEFERRED;"
+    "ALTER TABLE routes ALTER distance TYPE numeric USING distance * 1.5;"
+    "ALTER TABLE routes RENAME note TO description;"
+    "INSERT INTO stops SELECT id, 'city ' || id FROM routes",
+]
 # Each writes all shards of `parcels`, and they share no key.
 COMMITTED_KEYS = tuple(range(1, 13))
 ABORTED_KEYS = tuple(range(13, 25))
@@ -226,17 +246,20 @@ def create_fixture():
     cluster = Cluster(workers=3, ports=FixturePorts(), admin_password="fixture-password",
                       cluster_secret="fixture-cluster-secret", cache_size_bytes=64 << 20)
     has_backup = version != "0.3.0"
-    tables = TABLES + ADDED_TABLES * has_backup
+    has_migrations = version not in ("0.3.0", "0.4.0")
+    tables = TABLES + ADDED_TABLES * has_backup + MIGRATED_TABLES * has_migrations
     try:
         write_checkpointed_data(cluster, CHECKPOINTED_STATEMENTS + (
-            ADDED_CHECKPOINTED_STATEMENTS if has_backup else STATEMENTS_OF_0_3))
+            ADDED_CHECKPOINTED_STATEMENTS if has_backup else STATEMENTS_OF_0_3
+        ) + MIGRATED_CHECKPOINTED_STATEMENTS * has_migrations)
         if has_backup:
             # A repair would replace the log entry that the follower cannot replay.
             cluster.query("SELECT kintsugi.pause_repairs()")
             cluster.query("SELECT kintsugi.start_backup(%s)", [str(BACKUP_DIRECTORY)])
             cluster.query("SELECT kintsugi.wait_for_backup()")
         shard_files = read_shard_files(cluster)
-        for sql in LOGGED_STATEMENTS + ADDED_LOGGED_STATEMENTS * has_backup:
+        for sql in (LOGGED_STATEMENTS + ADDED_LOGGED_STATEMENTS * has_backup
+                    + MIGRATED_LOGGED_STATEMENTS * has_migrations):
             cluster.query(sql)
         if has_backup:
             record_restore_point(cluster, tables)
