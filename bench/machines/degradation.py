@@ -12,23 +12,37 @@ from contextlib import AbstractContextManager
 from functools import partial
 from pathlib import Path
 
-from local_nodes import find_nodes, stop_nodes
+from local_nodes import find_nodes, signal_nodes, stop_nodes
 from machine import Machine
 from packet_delay import delay_packets
-from packet_filter import accept_node_packets, drop_node_packets
+from packet_filter import PacketFilter
 
 BUSY_PROCESSES_PER_CORE = 16
 RESTART_INTERVAL_SECONDS = 3
 BLOCK_CGROUP = Path("/sys/fs/cgroup/blkio/kintsugi-bench")
 
+Condition = Callable[[Machine], AbstractContextManager[None]]
+
 
 @contextlib.contextmanager
-def lose_packets(machine: Machine, percent: int, hooks: tuple[str, ...]) -> Iterator[None]:
-    drop_node_packets(machine, percent, hooks)
+def lose_packets(machine: Machine, percent: float, hooks: tuple[str, ...] = ("input", "output"),
+                 spares_clients: bool = False) -> Iterator[None]:
+    packet_filter = PacketFilter(machine)
+    packet_filter.drop_packets(percent, hooks, spares_clients)
     try:
         yield
     finally:
-        accept_node_packets()
+        packet_filter.accept_packets()
+
+
+@contextlib.contextmanager
+def pause_nodes(machine: Machine) -> Iterator[None]:
+    nodes = find_nodes(machine.directory)
+    signal_nodes(nodes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        signal_nodes(nodes, signal.SIGCONT)
 
 
 @contextlib.contextmanager
@@ -82,8 +96,8 @@ def run_fault_commands(_machine: Machine) -> Iterator[None]:
         subprocess.run(os.environ["KINTSUGI_RESTORE_COMMAND"], shell=True, check=True)
 
 
-CONDITIONS: dict[str, Callable[[Machine], AbstractContextManager[None]]] = {
-    "loss": partial(lose_packets, percent=10, hooks=("input", "output")),
+CONDITIONS: dict[str, Condition] = {
+    "loss": partial(lose_packets, percent=10),
     "inbound-loss": partial(lose_packets, percent=10, hooks=("input",)),
     "inbound-cut": partial(lose_packets, percent=100, hooks=("input",)),
     "delay": partial(delay_packets, delay_seconds=0.15),

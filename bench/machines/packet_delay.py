@@ -27,8 +27,9 @@ DESTINATION_ADDRESS = slice(16, 20)  # In an IPv4 header.
 POLL_SECONDS = 0.001
 
 
-def run_ip_commands(commands: list[str]) -> None:
-    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+def run_ip_commands(commands: list[str], *options: str) -> None:
+    subprocess.run(["ip", *options, "-batch", "-"], input="\n".join(commands), text=True,
+                   check=True)
 
 
 def forward_packets(descriptor: int, delay_seconds: float, is_stopped: threading.Event) -> None:

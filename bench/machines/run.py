@@ -18,6 +18,7 @@ from detection import compare_false_suspicion, compare_faults
 from hardware import measure_hardware
 from machine import Machine, Report
 from memory_limit import limit_memory
+from noise import run_noise
 from placements import check_placements
 from reference import run_reference_scenario
 from target import run_target_scenario
@@ -29,7 +30,7 @@ STEPS: dict[str, Callable[..., Report | None]] = {
     "rebalance": rebalance_cluster, "stop": stop_cluster, "erase": erase_cluster,
     "limit-memory": limit_memory, "reference": run_reference_scenario,
     "faults": compare_faults, "false-suspicion": compare_false_suspicion,
-    "target": run_target_scenario,
+    "target": run_target_scenario, "noise": run_noise,
 }
 
 

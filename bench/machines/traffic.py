@@ -12,7 +12,7 @@ from degradation import CONDITIONS
 from generators import run_generators
 from local_nodes import find_nodes, signal_nodes
 from machine import Machine, Report
-from packet_filter import accept_node_packets, drop_node_packets
+from packet_filter import PacketFilter
 from timeline import Timeline, record_timeline
 from usage import Counters, UsageSample, summarize_rates
 
@@ -103,15 +103,18 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
     samples = []
     timelines: dict[str, Timeline] = {}
     conditions = contextlib.ExitStack()
+    packet_filter = PacketFilter(machine)
     try:
         for prefix in run_generators(client, options, report_file, prefixes):
             machine.barrier.gather_values()
             if prefix == FIRST_SECOND_LINE:
                 timelines = conditions.enter_context(record_timeline(nodes))
             elif prefix == FAULT_LINE and cut and victims:
-                drop_node_packets(machine)
+                packet_filter.drop_packets()
                 if heal_after:
-                    threading.Timer(float(heal_after), accept_node_packets).start()
+                    timer = threading.Timer(float(heal_after), packet_filter.accept_packets)
+                    timer.start()
+                    conditions.callback(timer.cancel)
             elif prefix == FAULT_LINE and is_degraded:
                 conditions.enter_context(CONDITIONS[condition](machine))
             elif prefix == FAULT_LINE:
@@ -122,7 +125,7 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
         if not heal_after:
             signal_nodes(victims, signal.SIGKILL)
         if cut and victims:
-            accept_node_packets()
+            packet_filter.accept_packets()
     usage = {
         window: summarize_usage(machine, machine.barrier.gather_values(end.compute_rates(start)))
         for window, start, end in zip(windows, samples, samples[1:])}
