@@ -2,8 +2,16 @@ JOBS ?= $(shell nproc)
 BUILD_DIRECTORY ?= build
 export JOBS
 
+CTEST = ctest --parallel $(JOBS) --output-on-failure --timeout 1800
+SANITIZERS_asan = address,undefined
+SANITIZERS_tsan = thread
+# GCC 12's sanitizers cannot map their shadow memory under recent kernels' address randomization.
+WITH_SANITIZERS = UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1 \
+                  setarch --addr-no-randomize
+
 .PHONY: build demo lint test unit-test cluster-test sanitizer-test package format clean \
-        fuzz-test test-packages
+        fuzz-test test-packages test-build \
+        $(foreach name,asan tsan,$(name)-build $(name)-unit-test $(name)-cluster-test)
 
 build:
 	@scripts/install_packages scripts/packages.txt
@@ -12,32 +20,39 @@ build:
 demo: build
 	$(BUILD_DIRECTORY)/kintsugi demo
 
+# The process tests have the machine to themselves, since a starved node looks like a failed one.
 test:
-	$(MAKE) unit-test
-	$(MAKE) cluster-test
-	$(MAKE) lint
-	$(MAKE) sanitizer-test
-	$(MAKE) fuzz-test
+	$(MAKE) --jobs --output-sync unit-test lint asan-unit-test tsan-unit-test fuzz-test
+	$(MAKE) cluster-test asan-cluster-test tsan-cluster-test
 
 test-packages:
 	@scripts/install_packages scripts/packages.txt scripts/test_packages.txt
 
-unit-test: test-packages
+test-build: test-packages
 	scripts/build $(BUILD_DIRECTORY) '' all
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --timeout 1800
+
+unit-test: test-build
+	$(CTEST) --test-dir $(BUILD_DIRECTORY)
 
 cluster-test: test-packages build
 	scripts/run_pytest $(BUILD_DIRECTORY)/kintsugi $(PYTEST_ARGUMENTS)
 
-lint: test-packages build
+lint: test-build
 	scripts/lint $(BUILD_DIRECTORY)
 
-sanitizer-test: test-packages
-	scripts/test_with_sanitizers build-asan address,undefined
-	scripts/test_with_sanitizers build-tsan thread
+sanitizer-test: asan-unit-test asan-cluster-test tsan-unit-test tsan-cluster-test
+
+asan-build tsan-build: %-build: test-packages
+	scripts/build build-$* $(SANITIZERS_$*) all
+
+asan-unit-test tsan-unit-test: %-unit-test: %-build
+	$(WITH_SANITIZERS) $(CTEST) --test-dir build-$* --label-exclude no_sanitizers
+
+asan-cluster-test tsan-cluster-test: %-cluster-test: %-build
+	$(WITH_SANITIZERS) scripts/run_pytest build-$*/kintsugi -m sanitizers --cores-per-process=4
 
 fuzz-test: test-packages
-	FUZZ_OPTIONS='-seed=1 -runs=20000' scripts/run_fuzzers build-fuzz 30
+	FUZZ_OPTIONS='-seed=1 -runs=20000' scripts/run_fuzzers build-fuzz 120
 
 package: build
 	scripts/build_package $(BUILD_DIRECTORY)
