@@ -16,11 +16,11 @@ struct Leaderships {
 std::vector<Leaderships> CountLeaderships(const metadata::Snapshot& snapshot) {
   std::vector<Leaderships> workers;
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
-    if (shard.leader.node_id >= workers.size()) workers.resize(shard.leader.node_id + 1);
-    Leaderships& worker = workers[shard.leader.node_id];
+    if (shard.leader().node_id >= workers.size()) workers.resize(shard.leader().node_id + 1);
+    Leaderships& worker = workers[shard.leader().node_id];
     worker.digest += HashLeadership(shard.id, shard.leader_epoch);
     ++worker.shard_count;
-    if (shard.is_restoring) ++worker.restoring_count;
+    if (shard.IsRestoring()) ++worker.restoring_count;
   });
   return workers;
 }

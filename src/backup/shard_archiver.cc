@@ -4,6 +4,7 @@
 
 #include "backup/archive_job.h"
 #include "backup/progress.h"
+#include "rpc/members.h"
 
 namespace kintsugi::backup {
 namespace {
@@ -37,7 +38,8 @@ void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
   for (const rpc::ShardConfig& config : update.shards()) {
     unlisted_shard_ids.erase(config.shard_id());
     const bool is_led =
-        config.leader_node_id() == host_.cluster().own_node_id && !config.is_distrusted();
+        rpc::DecodeMembers(config.members()).leader().node_id == host_.cluster().own_node_id &&
+        !config.is_distrusted();
     const auto found = chains_.find(config.shard_id());
     if (is_led && found != chains_.end() &&
         found->second->leader_epoch() == config.leader_epoch()) {
@@ -130,9 +132,9 @@ ShardArchiver::ChainPointer ShardArchiver::CreateChain(const rpc::ShardConfig& c
                                                        bool has_predecessor) const {
   std::vector<NodeId> node_ids(config.inactive_node_ids().begin(),
                                config.inactive_node_ids().end());
-  node_ids.insert(node_ids.end(), {config.leader_node_id(), config.follower_node_id()});
+  for (const auto& member : config.members().placements()) node_ids.emplace_back(member.node_id());
   if (const shard::Placement* placement = find_placement_(config.shard_id())) {
-    node_ids.push_back(placement->config().leader_node_id());
+    node_ids.push_back(placement->members().leader().node_id);
   }
   return std::make_shared<ShardChain>(config, std::move(node_ids), has_predecessor);
 }

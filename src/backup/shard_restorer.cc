@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "rpc/members.h"
 
 namespace kintsugi::backup {
 namespace {
@@ -26,7 +27,10 @@ ShardRestorer::ShardRestorer(replication::Host& host, FileSystem& file_system,
       find_placement_(std::move(find_placement)) {}
 
 void ShardRestorer::HandleConfig(const rpc::ShardConfig& config) {
-  if (!config.has_restore() || config.leader_node_id() != host_.cluster().own_node_id) return;
+  if (!config.has_restore() ||
+      rpc::DecodeMembers(config.members()).leader().node_id != host_.cluster().own_node_id) {
+    return;
+  }
   const auto restored = restored_epochs_.find(config.shard_id());
   if (restored != restored_epochs_.end() && restored->second == config.epoch()) return;
   pending_epochs_[config.shard_id()] = config.epoch();

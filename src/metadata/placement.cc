@@ -138,9 +138,10 @@ PlacementPolicy::PlacementPolicy(const Snapshot& snapshot, const NodeConfig& con
 WorkerLoads PlacementPolicy::ComputeLoads(const Snapshot& snapshot) {
   WorkerLoads loads(GetNodeIdLimit(snapshot));
   snapshot.shards.Visit([&](const Shard& shard) {
-    ++loads[shard.leader.node_id].leader_count;
-    ++loads[shard.leader.node_id].placement_count;
-    ++loads[shard.follower.node_id].placement_count;
+    ++loads[shard.leader().node_id].leader_count;
+    for (const Member& placement : shard.members.placements()) {
+      ++loads[placement.node_id].placement_count;
+    }
   });
   return loads;
 }

@@ -16,9 +16,10 @@ RackSharing::RackSharing(const Snapshot& snapshot) {
 
 void RackSharing::AddShards(const Snapshot& snapshot) {
   snapshot.shards.Visit([&](const Shard& shard) {
-    const Repair* repair = snapshot.repairs.Find(shard.repair_id);
-    AddPair(shard.leader.node_id, (repair != nullptr ? repair->target : shard.follower).node_id,
-            +1);
+    const Members members = snapshot.GetPlannedMembers(shard);
+    for (const Member& follower : members.followers()) {
+      AddPair(members.leader().node_id, follower.node_id, +1);
+    }
   });
 }
 

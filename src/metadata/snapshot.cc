@@ -118,19 +118,19 @@ const rpc::InactivePlacement* Snapshot::FindInactivePlacement(ShardId shard_id,
   return faults == nullptr ? nullptr : FindReport(faults->inactive_placements(), shard_id);
 }
 
-std::string Snapshot::DescribeUnavailability(const Shard& shard, const Placement& placement) const {
+std::string Snapshot::DescribeUnavailability(const Shard& shard, const Member& placement) const {
   const Node& node = *FindNode(placement.node_id);
   if (!node.is_up) return node.name + " is down";
   if (shard.is_unconfirmed) {
     return node.name + " waits for other workers, which may hold newer copies after a recovery";
   }
-  if (shard.is_restoring) return node.name + " is restoring it from a backup";
-  if (shard.is_distrusted) return node.name + " came back with an old or empty disk";
+  if (shard.IsRestoring()) return node.name + " is restoring it from a backup";
+  if (shard.IsDistrusted()) return node.name + " came back with an old or empty disk";
   if (const std::string_view fault = GetPlacementFault(shard.id, node.id); !fault.empty()) {
     return fmt::format("{} cannot recover its placement: {}", node.name, fault);
   }
   // The follower would fail alike.
-  if (const rpc::WorkerFaults* faults = observations.faults.Find(shard.leader.node_id)) {
+  if (const rpc::WorkerFaults* faults = observations.faults.Find(shard.leader().node_id)) {
     if (const auto* failure = FindReport(faults->failed_migrations(), shard.id)) {
       return "it cannot apply a schema change: " + failure->reason();
     }
@@ -142,17 +142,27 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard, const Placement
     }
   }
   if (node.incarnation == placement.incarnation) return "";
-  return node.name + (shard.GetActiveCount() == 2 ? " has restarted, and waits for its peer"
+  return node.name + (shard.members.HasFollower() ? " has restarted, and waits for its peer"
                                                   : " is loading its placement");
 }
 
 std::string Snapshot::DescribeUnavailability(const Shard& shard) const {
   if (shard.epoch == 0) return "no worker has registered";
-  std::string reason = DescribeUnavailability(shard, shard.leader);
-  if (reason.empty() || shard.follower.node_id == 0) return reason;
-  const std::string follower_reason = DescribeUnavailability(shard, shard.follower);
-  if (follower_reason == reason) return reason;
-  return follower_reason.empty() ? "" : reason + "; " + follower_reason;
+  std::vector<std::string> reasons;
+  for (const Member& placement : shard.members.placements()) {
+    std::string reason = DescribeUnavailability(shard, placement);
+    if (reason.empty()) return "";
+    if (std::ranges::count(reasons, reason) == 0) reasons.push_back(std::move(reason));
+  }
+  return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+Members Snapshot::GetPlannedMembers(const Shard& shard) const {
+  const Repair* repair = repairs.Find(shard.repair_id);
+  if (repair == nullptr) return shard.members;
+  Members members = shard.members.ListPeers(repair->replaced_node_id);
+  members.AddPlacement(repair->target);
+  return members;
 }
 
 uint64_t Snapshot::GetShardSize(ShardId id) const {

@@ -12,6 +12,7 @@
 #include "catalog/catalog.h"
 #include "common/config.h"
 #include "common/ids.h"
+#include "common/members.h"
 #include "metadata/command.pb.h"
 #include "metadata/id_table.h"
 #include "rpc/control.pb.h"
@@ -54,28 +55,26 @@ struct Node {
   uint64_t admin_password_version = 0;
 };
 
-// An active placement, with its worker's incarnation when it was last confirmed.
-struct Placement {
-  NodeId node_id = 0;
-  Incarnation incarnation = 0;
-};
-
 // See rpc::ShardConfig.
 struct Shard {
-  int GetActiveCount() const { return (leader.node_id != 0) + (follower.node_id != 0); }
-  bool IsActiveOn(NodeId node_id) const {
-    return node_id != 0 && (node_id == leader.node_id || node_id == follower.node_id);
-  }
+  const Member& leader() const { return members.leader(); }
+  int GetActiveCount() const { return static_cast<int>(members.placements().size()); }
+  bool IsActiveOn(NodeId node_id) const { return members.IsActiveOn(node_id); }
+  bool HasAllPlacements() const { return GetActiveCount() >= kPlacementCount; }
 
+  // Whether the leader's disk may lack acknowledged writes.
+  bool IsDistrusted() const {
+    return state == ServiceState::kDistrusted || state == ServiceState::kRestoring;
+  }
+  bool IsRestoring() const { return state == ServiceState::kRestoring; }
   // Whether its placements may neither serve nor propose.
-  bool IsBlocked() const { return is_distrusted || is_unconfirmed; }
+  bool IsBlocked() const { return state != ServiceState::kServing || is_unconfirmed; }
 
   ShardId id = 0;
   ColocationId colocation_id = 0;
   Epoch epoch = 0;
   Epoch leader_epoch = 0;
-  Placement leader;
-  Placement follower;  // node_id is 0 if the leader is the only active placement.
+  Members members;
   // Former placements, newest first, padded with zeros. Without the repair target.
   std::array<NodeId, 3> former_node_ids{};
   // A worker that was down when its placement was rebuilt on the substitute. It keeps its file, and
@@ -85,10 +84,9 @@ struct Shard {
   RepairId repair_id = 0;  // The repair that has not ended, if any.
   NodeId evicted_node_id = 0;
   bool is_swap_requested = false;
-  bool is_distrusted = false;  // The shard serves nothing until an operator accepts the loss.
-  bool is_restoring =
-      false;  // It is distrusted until its leader has carried out the restore order.
-  // From the start of a generation until the workers have reported who holds the newest log.
+  ServiceState state = ServiceState::kServing;
+  // From the start of a generation until the workers have reported who holds the newest log. It is
+  // independent of `state`, which applies again afterwards.
   bool is_unconfirmed = false;
   // Meanwhile: the worker with the newest log if that is not an active one's, and the last epoch
   // before the generation.
@@ -134,7 +132,7 @@ struct Repair {
   ShardId shard_id = 0;
   ColocationId colocation_id = 0;
   NodeId source_node_id = 0;
-  Placement target;
+  Member target;
   NodeId replaced_node_id = 0;  // Set in a move.
   Stage stage = Stage::kQueued;
   bool blocks_writes = false;
@@ -268,9 +266,12 @@ struct Snapshot {
   // The worker's last report of that placement, or null.
   const rpc::InactivePlacement* FindInactivePlacement(ShardId shard_id, NodeId node_id) const;
   // Why the active `placement` of `shard` cannot serve, or "" if it can.
-  std::string DescribeUnavailability(const Shard& shard, const Placement& placement) const;
+  std::string DescribeUnavailability(const Shard& shard, const Member& placement) const;
   // Why no active placement of `shard` can serve, or "" if one can.
   std::string DescribeUnavailability(const Shard& shard) const;
+
+  // The placements that `shard` will have once its repair or move, if any, is done.
+  Members GetPlannedMembers(const Shard& shard) const;
 
   // For the system views.
   uint64_t GetShardSize(ShardId id) const;

@@ -123,7 +123,7 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
   }
   rpc::RestoreOrder order = restore.order();
   bool has_other_restore = false;
-  state_.shards.Visit([&](const Shard& shard) { has_other_restore |= shard.is_restoring; });
+  state_.shards.Visit([&](const Shard& shard) { has_other_restore |= shard.IsRestoring(); });
   if (has_other_restore) {
     const rpc::RestoreOrder& other = state_.restore_order;
     if (other.has_cut() || other.directory() != order.directory()) {
@@ -140,9 +140,8 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
 
 // The worker's report ends the order, through AcceptLoss().
 void StateMachine::OrderRestore(ShardId shard_id, NodeId node_id) {
-  SetPlacements(shard_id, {node_id, 0}, {}, "it is being restored from a backup");
-  Shard& shard = EditShard(shard_id);
-  shard.is_distrusted = shard.is_restoring = true;
+  SetPlacements(shard_id, {Member{node_id, 0}}, "it is being restored from a backup");
+  EditShard(shard_id).state = ServiceState::kRestoring;
 }
 
 }  // namespace kintsugi::metadata

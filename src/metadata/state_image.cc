@@ -45,17 +45,19 @@ Node Decode(const image::Node& input) {
 void Encode(const Shard& shard, image::Shard& output) {
   output.set_epoch(shard.epoch);
   output.set_leader_epoch(shard.leader_epoch);
-  output.set_leader_node_id(shard.leader.node_id);
-  output.set_leader_incarnation(shard.leader.incarnation);
-  output.set_follower_node_id(shard.follower.node_id);
-  output.set_follower_incarnation(shard.follower.incarnation);
+  output.set_leader_node_id(shard.leader().node_id);
+  output.set_leader_incarnation(shard.leader().incarnation);
+  for (const Member& follower : shard.members.followers()) {
+    output.add_follower_node_ids(follower.node_id);
+    output.add_follower_incarnations(follower.incarnation);
+  }
   output.set_displaced_node_id(shard.displaced_node_id);
   output.set_substitute_node_id(shard.substitute_node_id);
   output.set_repair_id(shard.repair_id);
   output.set_evicted_node_id(shard.evicted_node_id);
   output.set_is_swap_requested(shard.is_swap_requested);
-  output.set_is_distrusted(shard.is_distrusted);
-  output.set_is_restoring(shard.is_restoring);
+  output.set_is_distrusted(shard.IsDistrusted());
+  output.set_is_restoring(shard.IsRestoring());
   output.set_is_unconfirmed(shard.is_unconfirmed);
   output.set_newest_copy_node_id(shard.newest_copy_node_id);
   output.set_last_kept_epoch(shard.last_kept_epoch);
@@ -64,20 +66,33 @@ void Encode(const Shard& shard, image::Shard& output) {
   }
 }
 
+Members DecodeMembers(const image::Shard& input) {
+  Members members = {Member{input.leader_node_id(), input.leader_incarnation()}};
+  for (int index = 0; index < input.follower_node_ids_size(); ++index) {
+    const bool has_incarnation = index < input.follower_incarnations_size();
+    members.AddPlacement(
+        {input.follower_node_ids(index), has_incarnation ? input.follower_incarnations(index) : 0});
+  }
+  return members;
+}
+
+ServiceState DecodeState(const image::Shard& input) {
+  if (input.is_restoring()) return ServiceState::kRestoring;
+  return input.is_distrusted() ? ServiceState::kDistrusted : ServiceState::kServing;
+}
+
 Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) {
   Shard shard{.id = id,
               .colocation_id = colocation_id,
               .epoch = input.epoch(),
               .leader_epoch = input.leader_epoch(),
-              .leader = {input.leader_node_id(), input.leader_incarnation()},
-              .follower = {input.follower_node_id(), input.follower_incarnation()},
+              .members = DecodeMembers(input),
               .displaced_node_id = input.displaced_node_id(),
               .substitute_node_id = input.substitute_node_id(),
               .repair_id = input.repair_id(),
               .evicted_node_id = input.evicted_node_id(),
               .is_swap_requested = input.is_swap_requested(),
-              .is_distrusted = input.is_distrusted(),
-              .is_restoring = input.is_restoring(),
+              .state = DecodeState(input),
               .is_unconfirmed = input.is_unconfirmed(),
               .newest_copy_node_id = input.newest_copy_node_id(),
               .last_kept_epoch = input.last_kept_epoch()};

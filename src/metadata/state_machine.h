@@ -122,7 +122,7 @@ class StateMachine {
   Status AcceptLoss(const LossAcceptance& acceptance);
   Status ChangeMembership(const MembershipChange& change);
   // Raises the epoch, and abandons the shard's repair.
-  void SetPlacements(ShardId id, Placement leader, Placement follower, const std::string& reason);
+  void SetPlacements(ShardId id, Members members, const std::string& reason);
   // With `is_only_displacement`, the placements stay listed, but are not moved back.
   void ForgetFormerPlacements(NodeId node_id, bool is_only_displacement = false);
   // Makes it the newest inactive placement, unless it is active.

@@ -69,22 +69,20 @@ Status StateMachine::ConfirmShards(const ShardConfirmations& confirmations) {
 
 void StateMachine::ConfirmShard(const ShardConfirmation& confirmation) {
   const ShardId id = confirmation.shard_id();
-  Placement leader = state_.FindShard(id)->leader;
-  Placement follower = state_.FindShard(id)->follower;
+  Members members = state_.FindShard(id)->members;
   if (confirmation.outcome() == ShardConfirmation::COMPARE) {
-    leader.incarnation = follower.incarnation = 0;
+    for (Member& placement : members.placements()) placement.incarnation = 0;
   } else if (confirmation.outcome() == ShardConfirmation::ADOPT) {
-    leader = {confirmation.holder_node_ids(0), confirmation.holder_incarnation()};
-    follower = {};
-    EditShard(id).is_distrusted = false;
+    members = {Member{confirmation.holder_node_ids(0), confirmation.holder_incarnation()}};
+    EditShard(id).state = ServiceState::kServing;
   }
   const bool has_newer_copy =
       confirmation.outcome() == ShardConfirmation::WAIT && !confirmation.holder_node_ids().empty();
   EditShard(id).newest_copy_node_id = has_newer_copy ? confirmation.holder_node_ids(0) : 0;
   if (confirmation.outcome() != ShardConfirmation::WAIT) {
     // The epoch of a restore identifies its order.
-    if (!state_.FindShard(id)->is_distrusted) {
-      SetPlacements(id, leader, follower, "the workers reported their copies after a recovery");
+    if (!state_.FindShard(id)->IsDistrusted()) {
+      SetPlacements(id, members, "the workers reported their copies after a recovery");
     }
     EditShard(id).is_unconfirmed = false;
   }

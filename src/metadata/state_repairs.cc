@@ -28,6 +28,12 @@ bool MayBeTarget(const Node* node, const Shard& shard) {
          !shard.IsActiveOn(node->id);
 }
 
+// A repair replaces no placement, and a move replaces a follower.
+bool MayReplace(const Shard& shard, NodeId replaced_node_id) {
+  return shard.HasAllPlacements() ? shard.members.IsFollower(replaced_node_id)
+                                  : replaced_node_id == 0;
+}
+
 }  // namespace
 
 void StateMachine::IndexRepair(const Repair& repair, int delta) {
@@ -78,7 +84,7 @@ Status StateMachine::RequestRepair(const RepairRequest& request, CommandResult& 
   const Shard* shard = state_.FindShard(request.shard_id());
   const Node* target = state_.FindNode(request.target_node_id());
   if (shard == nullptr || shard->epoch != request.expected_epoch() || shard->epoch == 0 ||
-      shard->IsBlocked() || shard->follower.node_id != request.replaced_node_id() ||
+      shard->IsBlocked() || !MayReplace(*shard, request.replaced_node_id()) ||
       !MayBeTarget(target, *shard)) {
     return MakeError(sqlstate::kSerializationFailure, "the placements of shard {} have changed",
                      request.shard_id());
@@ -101,7 +107,7 @@ Status StateMachine::RequestRepair(const RepairRequest& request, CommandResult& 
   repair = {.id = edited.repair_id,
             .shard_id = edited.id,
             .colocation_id = edited.colocation_id,
-            .source_node_id = edited.leader.node_id,
+            .source_node_id = edited.leader().node_id,
             .target = {target->id, target->incarnation},
             .replaced_node_id = request.replaced_node_id(),
             .blocks_writes = request.blocks_writes(),
@@ -144,7 +150,7 @@ Status StateMachine::AbandonRepair(RepairId id, const std::string& reason) {
     // The source waits for the target until the epoch rises.
     KINTSUGI_PROBE("metadata.abandoned_cutover");
     const Shard& shard = *state_.FindShard(shard_id);
-    SetPlacements(shard_id, shard.leader, shard.follower, reason);
+    SetPlacements(shard_id, shard.members, reason);
   }
   return {};
 }

@@ -210,14 +210,14 @@ void StateMachine::DropGroup(ColocationId id) {
 
 void StateMachine::PlaceShards(const GroupPlacement& placement) {
   auto make_placement = [&](NodeId id) {
-    return id == 0 ? Placement() : Placement{id, state_.FindNode(id)->incarnation};
+    return id == 0 ? Member() : Member{id, state_.FindNode(id)->incarnation};
   };
   ShardId first_shard_id = state_.FindGroup(placement.colocation_id())->first_shard_id;
   for (int i = 0; i < placement.leader_node_ids_size(); ++i) {
     Shard& shard = EditShard(first_shard_id + i);
     shard.epoch = shard.leader_epoch = 1;
-    shard.leader = make_placement(placement.leader_node_ids(i));
-    shard.follower = make_placement(placement.follower_node_ids(i));
+    shard.members = {make_placement(placement.leader_node_ids(i)),
+                     make_placement(placement.follower_node_ids(i))};
   }
 }
 

@@ -4,6 +4,7 @@
 #include "common/probe.h"
 #include "metadata/history.h"
 #include "metadata/state_machine.h"
+#include "rpc/members.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -22,33 +23,38 @@ void AddFormerNode(Shard& shard, NodeId id) {
 
 // Call it after a change of the active placements, before the former ones are forgotten.
 void UpdateDisplacement(const Snapshot& state, const Shard& previous, Shard& shard) {
-  if (shard.IsActiveOn(previous.leader.node_id) && shard.IsActiveOn(previous.follower.node_id))
+  const auto is_kept = [&](const Member& placement) { return shard.IsActiveOn(placement.node_id); };
+  if (previous.HasAllPlacements() && std::ranges::all_of(previous.members.placements(), is_kept)) {
     return;
+  }
   const Node* lost = state.FindNode(previous.former_node_ids[0]);
   const bool is_displaced =
-      shard.GetActiveCount() == 2 && lost != nullptr && !lost->is_up && !shard.IsActiveOn(lost->id);
+      shard.HasAllPlacements() && lost != nullptr && !lost->is_up && !shard.IsActiveOn(lost->id);
   shard.displaced_node_id = is_displaced ? lost->id : NodeId();
-  shard.substitute_node_id = is_displaced ? shard.follower.node_id : NodeId();
+  shard.substitute_node_id = is_displaced ? shard.members.followers().back().node_id : NodeId();
 }
 
 bool IsActivationValid(const Snapshot& state, const Shard& shard,
                        const rpc::ShardProposal& proposal) {
   const Repair* repair = state.repairs.Find(shard.repair_id);
   if (repair == nullptr || repair->id != proposal.repair_id() ||
-      repair->target.node_id != proposal.follower_node_id()) {
+      !rpc::GetProposedMembers(proposal).IsFollower(repair->target.node_id)) {
     return false;
   }
   // A new incarnation of the target would have ended the repair.
   return repair->stage == Repair::Stage::kCutoverGranted;
 }
 
-// An unconfirmed shard waits for `node` even if the peer is up, and has shown its disk.
+// An unconfirmed shard waits for `node` even if a peer is up, and has shown its disk.
 bool IsFailoverWithheld(const Snapshot& state, const Shard& shard, const Node& node) {
-  if (!shard.is_unconfirmed || shard.GetActiveCount() != 2 || node.is_up) return false;
-  const NodeId peer_id = (shard.leader.node_id == node.id ? shard.follower : shard.leader).node_id;
+  if (!shard.is_unconfirmed || node.is_up) return false;
   const auto& unchecked_ids = state.loss_recovery.unchecked_worker_ids();
-  return state.FindNode(peer_id)->is_up &&
-         std::find(unchecked_ids.begin(), unchecked_ids.end(), peer_id) == unchecked_ids.end();
+  const Members peers = shard.members.ListPeers(node.id);
+  return std::ranges::any_of(peers.placements(), [&](const Member& peer) {
+    return state.FindNode(peer.node_id)->is_up &&
+           std::find(unchecked_ids.begin(), unchecked_ids.end(), peer.node_id) ==
+               unchecked_ids.end();
+  });
 }
 
 Status MakeUndefinedShardError(ShardId id) {
@@ -74,14 +80,19 @@ bool IsProposalValid(const Snapshot& state, NodeId proposer_id,
                      const rpc::ShardProposal& proposal) {
   const Shard* shard = state.FindShard(proposal.shard_id());
   if (shard == nullptr || shard->IsBlocked()) return false;
-  if (!KINTSUGI_SAFETY_RULE("epoch_compare_and_swap")) return proposal.leader_node_id() != 0;
+  const Members members = rpc::GetProposedMembers(proposal);
+  if (!KINTSUGI_SAFETY_RULE("epoch_compare_and_swap")) return members.leader().node_id != 0;
   if (shard->epoch != proposal.expected_epoch() || !shard->IsActiveOn(proposer_id) ||
-      !shard->IsActiveOn(proposal.leader_node_id()) ||
-      proposal.follower_node_id() == proposal.leader_node_id()) {
+      !shard->IsActiveOn(members.leader().node_id)) {
     return false;
   }
-  return proposal.follower_node_id() == 0 || shard->IsActiveOn(proposal.follower_node_id()) ||
-         IsActivationValid(state, *shard, proposal);
+  int new_count = 0;
+  for (const Member& follower : members.followers()) {
+    if (std::ranges::count(members.placements(), follower.node_id, &Member::node_id) > 1)
+      return false;
+    new_count += !shard->IsActiveOn(follower.node_id);
+  }
+  return new_count == 0 || (new_count == 1 && IsActivationValid(state, *shard, proposal));
 }
 
 Shard& StateMachine::EditShard(ShardId id) {
@@ -89,39 +100,35 @@ Shard& StateMachine::EditShard(ShardId id) {
   return state_.shards.Edit(id);
 }
 
-void StateMachine::SetPlacements(ShardId id, Placement leader, Placement follower,
-                                 const std::string& reason) {
+void StateMachine::SetPlacements(ShardId id, Members members, const std::string& reason) {
   if (RepairId repair_id = state_.FindShard(id)->repair_id) {
     EndRepair(repair_id, Repair::Stage::kAbandoned, "the shard's epoch changed: " + reason);
   }
   Shard& shard = EditShard(id);
   const Shard previous = shard;
   ++shard.epoch;
-  shard.leader = leader;
-  shard.follower = follower.node_id != 0 ? follower : Placement();
+  shard.members = members;
   shard.evicted_node_id = 0;
   shard.is_swap_requested = false;
-  if (leader.node_id != previous.leader.node_id ||
-      leader.incarnation != previous.leader.incarnation) {
-    shard.leader_epoch = shard.epoch;
-  }
+  if (shard.leader() != previous.leader()) shard.leader_epoch = shard.epoch;
   auto add_event = [&](NodeId node_id, std::string_view state) {
     changes_.placement_events.push_back({id, node_id, state, shard.epoch, reason});
   };
-  for (NodeId node_id : {leader.node_id, follower.node_id}) {
-    if (node_id == 0 || previous.IsActiveOn(node_id)) continue;
-    RemoveFormerNode(shard, node_id);
-    add_event(node_id, "active");
+  for (const Member& placement : members.placements()) {
+    if (previous.IsActiveOn(placement.node_id)) continue;
+    RemoveFormerNode(shard, placement.node_id);
+    add_event(placement.node_id, "active");
   }
-  for (NodeId node_id : {previous.leader.node_id, previous.follower.node_id}) {
-    if (node_id == 0 || shard.IsActiveOn(node_id)) continue;
-    AddFormerNode(shard, node_id);
-    add_event(node_id, "inactive");
+  for (const Member& placement : previous.members.placements()) {
+    if (shard.IsActiveOn(placement.node_id)) continue;
+    AddFormerNode(shard, placement.node_id);
+    add_event(placement.node_id, "inactive");
   }
   UpdateDisplacement(state_, previous, shard);
-  if (follower.node_id != 0) {
+  if (shard.HasAllPlacements()) {
     shard.former_node_ids = {};
-    if (leader.node_id != previous.leader.node_id) add_event(leader.node_id, "leader");
+    const NodeId leader_id = shard.leader().node_id;
+    if (leader_id != previous.leader().node_id) add_event(leader_id, "leader");
   }
 }
 
@@ -171,12 +178,15 @@ void StateMachine::DistrustPlacements(NodeId node_id, const std::string& reason)
   });
   for (const Shard& shard : shards) {
     KINTSUGI_PROBE("metadata.distrusted_worker");
-    Placement peer = shard.leader.node_id == node_id ? shard.follower : shard.leader;
-    // It was about to compare logs. For a sole placement, 0 would mean an accepted loss of data.
-    if (peer.incarnation == 0) peer.incarnation = UINT64_MAX;
-    SetPlacements(shard.id, peer.node_id != 0 ? peer : shard.leader, {}, reason);
-    if (peer.node_id != 0) continue;
-    EditShard(shard.id).is_distrusted = true;
+    Members peers = shard.members.ListPeers(node_id);
+    for (Member& peer : peers.placements()) {
+      // It was about to compare logs. For a sole placement, 0 would mean an accepted loss of data.
+      if (peer.incarnation == 0) peer.incarnation = UINT64_MAX;
+    }
+    const bool has_peer = shard.members.HasFollower();
+    SetPlacements(shard.id, has_peer ? peers : shard.members, reason);
+    if (has_peer) continue;
+    EditShard(shard.id).state = ServiceState::kDistrusted;
     changes_.placement_events.push_back({shard.id, node_id, "distrusted", shard.epoch + 1, reason});
   }
 }
@@ -234,8 +244,7 @@ void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& p
     repair.bytes_copied = proposal.bytes_copied();
     repair.cutover_wait_us = proposal.cutover_wait_us();
   }
-  SetPlacements(proposal.shard_id(), {proposal.leader_node_id(), proposal.leader_incarnation()},
-                {proposal.follower_node_id(), proposal.follower_incarnation()},
+  SetPlacements(proposal.shard_id(), rpc::GetProposedMembers(proposal),
                 fmt::format("{}: {}", state_.GetNodeName(proposer_id), proposal.reason()));
 }
 
@@ -243,7 +252,7 @@ Status StateMachine::RequestEviction(const PlacementReference& placement, Comman
   const Shard* shard = state_.FindShard(placement.shard_id());
   if (shard == nullptr) return MakeUndefinedShardError(placement.shard_id());
   if (!shard->IsActiveOn(placement.node_id())) return {};
-  if (shard->GetActiveCount() < 2) {
+  if (!shard->members.HasFollower()) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                      "the placement on {} is the last active placement of shard {}",
                      state_.GetNodeName(placement.node_id()), shard->id);
@@ -259,8 +268,8 @@ Status StateMachine::RequestEviction(const PlacementReference& placement, Comman
 
 Status StateMachine::RequestSwap(const PlacementReference& placement) {
   const Shard* shard = state_.FindShard(placement.shard_id());
-  if (shard != nullptr && shard->leader.node_id == placement.node_id() &&
-      shard->GetActiveCount() == 2 && shard->repair_id == 0 && shard->evicted_node_id == 0) {
+  if (shard != nullptr && shard->leader().node_id == placement.node_id() &&
+      shard->members.HasFollower() && shard->repair_id == 0 && shard->evicted_node_id == 0) {
     EditShard(shard->id).is_swap_requested = true;
   }
   return {};
@@ -276,9 +285,9 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
                      shard->id);
   }
   // Incarnation 0 makes the worker load and confirm the placement as after a restart.
-  SetPlacements(acceptance.shard_id(), {node->id, 0}, {}, "an operator accepted the loss of data");
-  EditShard(acceptance.shard_id()).is_distrusted = false;
-  EditShard(acceptance.shard_id()).is_restoring = false;
+  SetPlacements(acceptance.shard_id(), {Member{node->id, 0}},
+                "an operator accepted the loss of data");
+  EditShard(acceptance.shard_id()).state = ServiceState::kServing;
   EditShard(acceptance.shard_id()).is_unconfirmed = false;
   return {};
 }

@@ -210,8 +210,10 @@ bool Source::StepCutover(shard::Leader& leader) {
 }
 
 void Source::ProposeActivation() {
-  rpc::ShardProposal proposal = placement_.protocol().MakeProposal(
-      order_.target_node_id(), order_.target_incarnation(), "the repair target caught up");
+  Members members = placement_.members().ListPeers(order_.replaced_node_id());
+  members.AddPlacement({order_.target_node_id(), order_.target_incarnation()});
+  rpc::ShardProposal proposal =
+      placement_.protocol().MakeProposal(members, "the repair target caught up");
   proposal.set_repair_id(order_.repair_id());
   proposal.set_cutover_wait_us(host_.loop().GetMonotonicTimeUs() - cutover_start_time_us_);
   proposal.set_bytes_copied(report_.bytes_copied());
@@ -242,8 +244,8 @@ void Source::ReleaseTarget() {
   if (cutover_ && cutover_->has_proposed()) {
     // The activation may still commit, so the target stays required until the epoch changes.
     KINTSUGI_PROBE("repair.voids_activation");
-    return placement_.Propose(placement_.protocol().MakeProposal(
-        config.follower_node_id(), config.follower_incarnation(), "an activation was voided"));
+    return placement_.Propose(
+        placement_.protocol().MakeProposal(placement_.members(), "an activation was voided"));
   }
   leader->replicator().RemoveTarget(repair_id());
 }

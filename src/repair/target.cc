@@ -13,7 +13,8 @@ constexpr int64_t kOrderCheckIntervalUs = 100 * kMicrosecondsPerMillisecond;
 }  // namespace
 
 WorkClass ClassifyCopy(const rpc::ShardConfig& config) {
-  return config.follower_node_id() == 0 ? WorkClass::kRepair : WorkClass::kMaintenance;
+  return config.members().placements_size() < kPlacementCount ? WorkClass::kRepair
+                                                              : WorkClass::kMaintenance;
 }
 
 Target::Target(replication::Host& host, PlacementFinder& find_placement,

@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "replication/failure_timeout.h"
+#include "rpc/members.h"
 
 namespace kintsugi::replication {
 namespace {
@@ -53,33 +54,35 @@ void Replicator::Configure(const rpc::ShardConfig& config) {
     expects_follower_removal_ = false;
     requested_positions_.clear();
   }
+  const Members members = rpc::DecodeMembers(config.members());
   std::erase_if(replicas_, [&](const Replica& replica) {
-    if (replica.node_id == config.follower_node_id()) return false;
+    if (members.IsFollower(replica.node_id)) return false;
     // Within its epoch a required target may have been activated without our knowledge.
     if (replica.is_required) return is_new_epoch;
     return replica.repair_id != config.repair().repair_id();
   });
-  if (config.follower_node_id() == 0) return;
-  Replica* follower = FindMutableReplica(config.follower_node_id());
-  if (follower == nullptr) {
-    follower = &replicas_.emplace_back();
-    follower->node_id = config.follower_node_id();
-    follower->last_progress_time_us = host_.GetRunningTimeUs();
-    RestartStream(*follower);
-    follower->sent_lsn = store_.last_lsn();
+  for (const Member& member : members.followers()) {
+    Replica* follower = FindMutableReplica(member.node_id);
+    if (follower == nullptr) follower = &AddReplica(member.node_id, store_.last_lsn());
+    follower->repair_id = 0;
+    follower->is_required = true;
   }
-  follower->repair_id = 0;
-  follower->is_required = true;
+}
+
+Replica& Replicator::AddReplica(NodeId node_id, Lsn sent_lsn) {
+  Replica& replica = replicas_.emplace_back();
+  replica.node_id = node_id;
+  replica.last_progress_time_us = host_.GetRunningTimeUs();
+  replica.sent_lsn = sent_lsn;
+  RestartStream(replica);
+  return replica;
 }
 
 void Replicator::AddTarget(const rpc::RepairOrder& order, Lsn last_lsn) {
   KINTSUGI_CHECK(FindReplica(order.target_node_id()) == nullptr);
-  Replica& target = replicas_.emplace_back();
-  target.node_id = order.target_node_id();
+  Replica& target = AddReplica(order.target_node_id(), last_lsn);
   target.repair_id = order.repair_id();
-  target.last_progress_time_us = host_.GetRunningTimeUs();
-  RestartStream(target);
-  target.sent_lsn = target.applied_lsn = last_lsn;
+  target.applied_lsn = last_lsn;
   host_.SchedulePoll(store_.shard_id());
 }
 
@@ -111,10 +114,12 @@ bool Replicator::IsBacklogged() const {
 }
 
 int64_t Replicator::GetFollowerAvailableDiskBytes() const {
+  int64_t min_bytes = INT64_MAX;
   for (const Replica& replica : replicas_) {
-    if (replica.repair_id == 0) return host_.peers().GetAvailableDiskBytes(replica.node_id);
+    if (replica.repair_id != 0) continue;
+    min_bytes = std::min(min_bytes, host_.peers().GetAvailableDiskBytes(replica.node_id));
   }
-  return INT64_MAX;
+  return min_bytes;
 }
 
 bool Replicator::HasFollower() const {

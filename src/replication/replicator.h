@@ -19,8 +19,8 @@ struct LogRead {
 // A leader's view of a placement that receives its entries.
 struct Replica {
   NodeId node_id = 0;
-  RepairId repair_id = 0;  // Zero for the active follower.
-  // Commits and read proofs wait for it. True for the follower, and for a target during cutover.
+  RepairId repair_id = 0;  // Zero for an active follower.
+  // Commits and read proofs wait for it. True for a follower, and for a target during cutover.
   bool is_required = false;
   // It has accepted the current stream, and so would send REFUSED before it stopped following.
   bool is_established = false;
@@ -79,7 +79,7 @@ class Replicator {
   Lsn commit_lsn() const { return commit_lsn_; }
   bool IsBacklogged() const;
   bool HasFollower() const;
-  // What the follower's shards may still grow by. INT64_MAX without a follower.
+  // What the fullest follower's shards may still grow by. INT64_MAX without a follower.
   int64_t GetFollowerAvailableDiskBytes() const;
   size_t held_response_count() const { return held_responses_.size(); }
 
@@ -110,6 +110,7 @@ class Replicator {
   };
 
   Replica* FindMutableReplica(NodeId node_id);
+  Replica& AddReplica(NodeId node_id, Lsn sent_lsn);
   // Returns the highest LSN up to `durable_lsn` that the stored position covers, and asks for the
   // rest.
   Lsn LimitToStoredPosition(Lsn durable_lsn);

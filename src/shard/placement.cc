@@ -21,12 +21,13 @@ Placement::Placement(Host& host, std::shared_ptr<storage::ShardDirectory> direct
 }
 
 void Placement::Configure(const rpc::ShardConfig& config) {
-  if (config.epoch() != protocol_.config().epoch()) {
-    // The removed peer may hold entries that this log does not.
-    const bool has_taken_over = config.leader_node_id() == host_.cluster().own_node_id && !leader_;
-    needs_epoch_mark_ = has_taken_over && config.follower_node_id() == 0 && config.epoch() > 1;
-  }
+  const bool is_new_epoch = config.epoch() != protocol_.config().epoch();
   protocol_.Configure(config);
+  if (is_new_epoch) {
+    // The removed peer may hold entries that this log does not.
+    const bool has_taken_over = protocol_.is_configured_leader() && !leader_;
+    needs_epoch_mark_ = has_taken_over && !members().HasFollower() && config.epoch() > 1;
+  }
   UpdateRole();
   if (leader_) leader_->Configure(config);
   if (GetPeerNodeId() != 0 && !protocol_.HasRestarted()) host_.peers().WatchPeer(GetPeerNodeId());
@@ -55,7 +56,7 @@ void Placement::DropConnection(ConnectionId connection_id) {
 
 void Placement::HandleAppend(NodeId sender_node_id, ConnectionId connection_id,
                              const rpc::Append& append) {
-  if (follower_ && store_.fault().ok() && sender_node_id == config().leader_node_id() &&
+  if (follower_ && store_.fault().ok() && sender_node_id == members().leader().node_id &&
       append.leader_epoch() == follower_->leader_epoch() &&
       (is_active() || append.repair_id() == followed_repair_id_)) {
     return follower_->HandleAppend(connection_id, append);

@@ -22,6 +22,7 @@ class Placement {
             bool has_file);
 
   const rpc::ShardConfig& config() const { return protocol_.config(); }
+  const Members& members() const { return protocol_.members(); }
   const PlacementProtocol& protocol() const { return protocol_; }
   ShardStore& store() { return store_; }
   // Null unless this placement serves requests.

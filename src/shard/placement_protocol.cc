@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "common/status.h"
 #include "io/event_loop.h"
+#include "rpc/members.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -19,7 +20,7 @@ std::tuple<Epoch, Lsn> GetLogPosition(const rpc::PlacementReport& report) {
 
 NodeId PlacementProtocol::GetPeerNodeId() const {
   if (!is_active()) return 0;
-  return is_configured_leader() ? config_.follower_node_id() : config_.leader_node_id();
+  return members_.ListPeers(node_id_).leader().node_id;
 }
 
 PlacementProtocol::Role PlacementProtocol::GetRole() const {
@@ -34,13 +35,13 @@ bool PlacementProtocol::MayServeDespiteFault() const {
 }
 
 bool PlacementProtocol::NeedsSalvage() const {
-  return is_configured_leader() && config_.leader_incarnation() == 0 && GetPeerNodeId() == 0 &&
+  return is_configured_leader() && members_.leader().incarnation == 0 && GetPeerNodeId() == 0 &&
          !config_.is_distrusted();
 }
 
 bool PlacementProtocol::MaySwap() const {
   // Both sides of a swap stay active, so it must not race with an activation.
-  return GetRole() == Role::kLeader && config_.follower_node_id() != 0 && !has_proposed_;
+  return GetRole() == Role::kLeader && members_.HasFollower() && !has_proposed_;
 }
 
 void PlacementProtocol::Configure(const rpc::ShardConfig& config) {
@@ -51,6 +52,7 @@ void PlacementProtocol::Configure(const rpc::ShardConfig& config) {
     next_report_time_us_ = 0;
   }
   config_ = config;
+  members_ = rpc::DecodeMembers(config.members());
 }
 
 void PlacementProtocol::HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report) {
@@ -59,7 +61,7 @@ void PlacementProtocol::HandleReport(NodeId sender_node_id, const rpc::Placement
 
 void PlacementProtocol::HandleLeaderFailure(NodeId node_id, const std::string& reason,
                                             Evidence evidence) {
-  if (GetRole() != Role::kFollower || node_id != config_.leader_node_id()) return;
+  if (GetRole() != Role::kFollower || node_id != members_.leader().node_id) return;
   leader_failure_ = reason;
   is_leader_failure_confirmed_ |= evidence == Evidence::kConfirmed;
 }
@@ -76,24 +78,18 @@ PlacementProtocol::Output PlacementProtocol::Step(const Input& input) {
   return output;
 }
 
-rpc::ShardProposal PlacementProtocol::Propose(NodeId follower_node_id,
-                                              Incarnation follower_incarnation,
-                                              std::string_view reason) {
-  KINTSUGI_CHECK(is_active() && follower_node_id != node_id_);
+rpc::ShardProposal PlacementProtocol::Propose(const Members& members, std::string_view reason) {
+  KINTSUGI_CHECK(is_active());
   RecordProposal();
-  return MakeProposal(follower_node_id, follower_incarnation, reason);
+  return MakeProposal(members, reason);
 }
 
-rpc::ShardProposal PlacementProtocol::MakeProposal(NodeId follower_node_id,
-                                                   Incarnation follower_incarnation,
+rpc::ShardProposal PlacementProtocol::MakeProposal(const Members& members,
                                                    std::string_view reason) const {
   rpc::ShardProposal proposal;
   proposal.set_shard_id(config_.shard_id());
   proposal.set_expected_epoch(config_.epoch());
-  proposal.set_leader_node_id(node_id_);
-  proposal.set_leader_incarnation(incarnation_);
-  proposal.set_follower_node_id(follower_node_id);
-  proposal.set_follower_incarnation(follower_incarnation);
+  rpc::EncodeMembers(members, *proposal.mutable_members());
   proposal.set_reason(std::string(reason));
   proposal.set_is_cooperative(true);
   return proposal;
@@ -102,20 +98,18 @@ rpc::ShardProposal PlacementProtocol::MakeProposal(NodeId follower_node_id,
 rpc::ShardProposal PlacementProtocol::ProposeSwap() {
   KINTSUGI_CHECK(MaySwap());
   KINTSUGI_PROBE("placement.swaps");
-  rpc::ShardProposal proposal = Propose(0, 0, "the leadership was handed over");
-  proposal.set_leader_node_id(config_.follower_node_id());
-  proposal.set_leader_incarnation(config_.follower_incarnation());
-  proposal.set_follower_node_id(node_id_);
-  proposal.set_follower_incarnation(incarnation_);
-  return proposal;
+  Members members = members_;
+  std::swap(members.placements()[0], members.placements()[1]);
+  return Propose(members, "the leadership was handed over");
 }
 
 Incarnation PlacementProtocol::GetOwnConfiguredIncarnation() const {
-  return is_configured_leader() ? config_.leader_incarnation() : config_.follower_incarnation();
+  const Member* own = members_.FindPlacement(node_id_);
+  return own == nullptr ? Incarnation() : own->incarnation;
 }
 
 Incarnation PlacementProtocol::GetPeerConfiguredIncarnation() const {
-  return is_configured_leader() ? config_.follower_incarnation() : config_.leader_incarnation();
+  return members_.ListPeers(node_id_).leader().incarnation;
 }
 
 void PlacementProtocol::SupervisePeer(const Input& input, Output& output) {
@@ -152,14 +146,14 @@ void PlacementProtocol::SupervisePeer(const Input& input, Output& output) {
 void PlacementProtocol::Reconcile(const Input& input, Output& output) {
   if (GetPeerNodeId() == 0) {
     if (!has_proposed_ && !input.is_faulty) {
-      output.proposal = Propose(0, 0, "the only active placement restarted");
+      output.proposal = Propose({GetOwnMember()}, "the only active placement restarted");
     }
     output.needs_tick = !has_proposed_;
     return;
   }
   output.needs_tick = true;
   if (!KINTSUGI_SAFETY_RULE("restarted_waits_for_peer") && !has_proposed_) {
-    output.proposal = Propose(0, 0, "restarted");
+    output.proposal = Propose({GetOwnMember()}, "restarted");
   }
   AddReport(input, output);
   if (!peer_report_ || has_proposed_ || input.is_faulty || !input.is_log_durable) return;
@@ -168,7 +162,7 @@ void PlacementProtocol::Reconcile(const Input& input, Output& output) {
   } else if (peer_report_->is_faulty() &&
              GetLogPosition(MakeReport(input)) >= GetLogPosition(*peer_report_)) {
     KINTSUGI_PROBE("placement.replaces_faulty_peer");
-    output.proposal = Propose(0, 0, "it is faulty, and its log is not newer");
+    output.proposal = Propose({GetOwnMember()}, "it is faulty, and its log is not newer");
   }
 }
 
@@ -179,23 +173,24 @@ void PlacementProtocol::ReconcileWith(const rpc::PlacementReport& peer, const In
   if (own_position == peer_position && !peer.is_faulty()) {
     if (!is_configured_leader()) return;
     KINTSUGI_PROBE("placement.reconciled_equal");
-    output.proposal = Propose(GetPeerNodeId(), peer.incarnation(), "both placements restarted");
+    output.proposal = Propose({GetOwnMember(), {GetPeerNodeId(), peer.incarnation()}},
+                              "both placements restarted");
     return;
   }
   const bool is_newer = KINTSUGI_SAFETY_RULE("newer_log_leads") ? own_position > peer_position
                                                                 : is_configured_leader();
   if (!is_newer && !peer.is_faulty()) return;
   KINTSUGI_PROBE("placement.reconciled_newer");
-  output.proposal = Propose(0, 0,
-                            peer.is_faulty() ? "both restarted, and it is faulty"
-                                             : "both restarted, and its log is older");
+  output.proposal =
+      Propose({GetOwnMember()}, peer.is_faulty() ? "both restarted, and it is faulty"
+                                                 : "both restarted, and its log is older");
 }
 
 void PlacementProtocol::RemovePeer(std::string_view reason, bool is_cooperative, Output& output) {
   is_configured_leader() ? KINTSUGI_PROBE("placement.removes_follower")
                          : KINTSUGI_PROBE("placement.takes_over");
   is_removing_peer_ = true;
-  output.proposal = Propose(0, 0, reason);
+  output.proposal = Propose({GetOwnMember()}, reason);
   output.proposal->set_is_cooperative(is_cooperative);
 }
 

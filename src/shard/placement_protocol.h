@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "common/ids.h"
+#include "common/members.h"
 #include "rpc/control.pb.h"
 #include "rpc/peer.pb.h"
 
@@ -42,10 +42,9 @@ class PlacementProtocol {
       : node_id_(node_id), incarnation_(incarnation) {}
 
   const rpc::ShardConfig& config() const { return config_; }
-  bool is_active() const {
-    return is_configured_leader() || config_.follower_node_id() == node_id_;
-  }
-  bool is_configured_leader() const { return config_.leader_node_id() == node_id_; }
+  const Members& members() const { return members_; }
+  bool is_active() const { return members_.IsActiveOn(node_id_); }
+  bool is_configured_leader() const { return members_.leader().node_id == node_id_; }
   // Whether this placement has proposed anything in the current epoch.
   bool has_proposed() const { return has_proposed_; }
   // Whether that is the peer's removal. A follower has then sealed the epoch.
@@ -71,21 +70,20 @@ class PlacementProtocol {
   void HandleLeaderRecovery();
   Output Step(const Input& input);
 
-  // Returns a proposal for the current epoch in which this placement leads.
-  rpc::ShardProposal MakeProposal(NodeId follower_node_id, Incarnation follower_incarnation,
-                                  std::string_view reason) const;
+  // Returns a proposal for the current epoch.
+  rpc::ShardProposal MakeProposal(const Members& members, std::string_view reason) const;
   // Call it before sending such a proposal.
   void RecordProposal() { has_proposed_ = true; }
   // Requires MaySwap(), and that both logs are equal and final. The result must be sent.
   rpc::ShardProposal ProposeSwap();
 
  private:
+  Member GetOwnMember() const { return {node_id_, incarnation_}; }
   Incarnation GetOwnConfiguredIncarnation() const;
   Incarnation GetPeerConfiguredIncarnation() const;
   bool IsPeerFaulty() const { return peer_report_ && peer_report_->is_faulty(); }
 
-  rpc::ShardProposal Propose(NodeId follower_node_id, Incarnation follower_incarnation,
-                             std::string_view reason);
+  rpc::ShardProposal Propose(const Members& members, std::string_view reason);
   void SupervisePeer(const Input& input, Output& output);
   void Reconcile(const Input& input, Output& output);
   void ReconcileWith(const rpc::PlacementReport& peer, const Input& input, Output& output);
@@ -96,6 +94,7 @@ class PlacementProtocol {
   const NodeId node_id_;
   const Incarnation incarnation_;
   rpc::ShardConfig config_;
+  Members members_;
 
   // These last for one epoch.
   bool has_proposed_ = false;

@@ -176,8 +176,10 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
     shard::Placement& placement = placements_.Configure(config);
     restorer_.HandleConfig(config);
     // The primary lets a removed placement rejoin as soon as it hears from this worker.
-    if (!placement.is_active() && config.follower_node_id() == 0 && !config.has_repair())
+    if (!placement.is_active() && config.members().placements_size() < kPlacementCount &&
+        !config.has_repair()) {
       control_.GetMessage();
+    }
     if (shutdown_done_) placement.StartStopping();
     if (update.is_complete()) shard_ids.insert(config.shard_id());
   }

@@ -61,7 +61,7 @@ Task<Result<RowBatch>> DeactivatePlacement(AdminCall call) {
 Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& shard,
                                             NodeId target_id) {
   const Snapshot& snapshot = *call.context.snapshot();
-  const Node& source = *snapshot.FindNode(shard.leader.node_id);
+  const Node& source = *snapshot.FindNode(shard.leader().node_id);
   if (shard.IsBlocked() ||
       (shard.GetActiveCount() == 1 &&
        (!source.is_up || !snapshot.GetPlacementFault(shard.id, source.id).empty()))) {
@@ -102,7 +102,9 @@ Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& 
   request.set_shard_id(shard.id);
   request.set_expected_epoch(shard.epoch);
   request.set_target_node_id(target_id);
-  request.set_replaced_node_id(shard.follower.node_id);
+  if (shard.HasAllPlacements()) {
+    request.set_replaced_node_id(shard.members.followers().back().node_id);
+  }
   request.set_blocks_writes(call.context.config().repair_mode == RepairMode::kBlockWrites);
   request.set_is_manual(true);
   return command;
@@ -137,7 +139,7 @@ Task<Result<RowBatch>> RepairPlacement(AdminCall call) {
   }
   for (int attempt = 0;; ++attempt) {
     CO_ASSIGN_OR_RETURN(Shard shard, FindShard(call, call.arguments[0]));
-    if (target_id == 0 ? shard.GetActiveCount() == 2 : shard.IsActiveOn(target_id)) break;
+    if (target_id == 0 ? shard.HasAllPlacements() : shard.IsActiveOn(target_id)) break;
     CO_ASSIGN_OR_RETURN(metadata::Command command, MakeRepairRequest(call, shard, target_id));
     Status status = co_await RunRepair(call, std::move(command));
     if (status.ok()) break;
@@ -177,13 +179,13 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
   if (!node.is_up) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState, "{} is down", node.name);
   }
-  for (const metadata::Placement& placement : {shard.leader, shard.follower}) {
+  for (const Member& placement : shard.members.placements()) {
     const Node* holder = snapshot.FindNode(placement.node_id);
-    if (holder == nullptr || !holder->is_up || shard.IsBlocked() ||
+    if (!holder->is_up || shard.IsBlocked() ||
         !snapshot.GetPlacementFault(shard.id, holder->id).empty()) {
       continue;
     }
-    bool awaits_peer = shard.GetActiveCount() == 2 && holder->incarnation != placement.incarnation;
+    bool awaits_peer = shard.members.HasFollower() && holder->incarnation != placement.incarnation;
     if (holder->id != node.id || !awaits_peer) {
       return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                        "shard {} has an active placement on {}, which is up", shard.id,
@@ -202,7 +204,7 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
   const rpc::InactivePlacement* inactive = snapshot.FindInactivePlacement(shard.id, node.id);
   std::string_view loss =
       "that worker has no copy of it, so the shard becomes empty and all its rows are lost";
-  if (shard.IsActiveOn(node.id) && shard.is_distrusted) {
+  if (shard.IsActiveOn(node.id) && shard.IsDistrusted()) {
     loss = "its disk is old or empty, so every acknowledged write that the disk lacks is lost";
   } else if (shard.IsActiveOn(node.id) && !snapshot.GetPlacementFault(shard.id, node.id).empty()) {
     loss = "each log entry that cannot be applied is skipped, and an unreadable one ends the log";

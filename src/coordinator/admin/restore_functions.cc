@@ -225,8 +225,9 @@ Result<PreparedRestore> PrepareShardRestore(const backup::Archive& archive,
 // Fails unless the shard has lost all its placements.
 Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard& shard) {
   const metadata::Snapshot& snapshot = *call.context.snapshot();
-  for (const NodeId node_id : {shard.leader.node_id, shard.follower.node_id}) {
-    if (node_id != 0 && snapshot.FindNode(node_id)->is_up && !shard.is_distrusted &&
+  for (const Member& placement : shard.members.placements()) {
+    const NodeId node_id = placement.node_id;
+    if (snapshot.FindNode(node_id)->is_up && !shard.IsDistrusted() &&
         snapshot.GetPlacementFault(shard.id, node_id).empty()) {
       return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                        "shard {} needs no restore: its active placement on {} is intact", shard.id,

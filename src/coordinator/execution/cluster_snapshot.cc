@@ -30,18 +30,18 @@ std::vector<LeaderTarget> ListLeaders(const metadata::Snapshot& metadata,
   std::vector<LeaderTarget> leaders;
   for (const ShardId shard_id : shard_ids) {
     const metadata::Shard* shard = metadata.FindShard(shard_id);
-    const metadata::Node* node = shard ? metadata.FindNode(shard->leader.node_id) : nullptr;
+    const metadata::Node* node = shard ? metadata.FindNode(shard->leader().node_id) : nullptr;
     // Only a failover is worth waiting for, since the statement may never read this shard.
-    if (node == nullptr || (!node->is_up && shard->follower.node_id == 0)) {
+    if (node == nullptr || (!node->is_up && !shard->members.HasFollower())) {
       is_complete = false;
       continue;
     }
     if (node->id >= leaders.size()) leaders.resize(node->id + 1);
     LeaderTarget& leader = leaders[node->id];
-    const NodeId follower_id = shard->follower.node_id;
-    if (leader.shard_id == 0 || follower_id != 0) leader.shard_id = shard_id;
-    if (follower_id != 0 && !absl::c_linear_search(leader.follower_node_ids, follower_id)) {
-      leader.follower_node_ids.push_back(follower_id);
+    if (leader.shard_id == 0 || shard->members.HasFollower()) leader.shard_id = shard_id;
+    for (const Member& follower : shard->members.followers()) {
+      if (absl::c_linear_search(leader.follower_node_ids, follower.node_id)) continue;
+      leader.follower_node_ids.push_back(follower.node_id);
     }
   }
   return leaders;
@@ -65,15 +65,15 @@ std::vector<ShardId> ListDecidingShards(const metadata::Snapshot& metadata,
                                         std::span<const PreparedWrite> writes,
                                         std::span<const ShardId> read_shard_ids,
                                         const std::set<NodeId>& called_ids) {
-  const auto is_up = [&](const metadata::Placement& placement) {
+  const auto is_up = [&](const Member& placement) {
     const metadata::Node* node = metadata.FindNode(placement.node_id);
     return node != nullptr && node->is_up;
   };
   std::vector<ShardId> shard_ids;
   for (const PreparedWrite& write : writes) {
     const metadata::Shard* shard = metadata.FindShard(write.deciding_shard_id);
-    if (shard != nullptr && !called_ids.contains(shard->leader.node_id) &&
-        (is_up(shard->leader) || is_up(shard->follower)) &&
+    if (shard != nullptr && !called_ids.contains(shard->leader().node_id) &&
+        absl::c_any_of(shard->members.placements(), is_up) &&
         absl::c_linear_search(read_shard_ids, write.shard_id)) {
       shard_ids.push_back(shard->id);
     }

@@ -5,18 +5,16 @@
 #include <string>
 #include <vector>
 
-#include "common/ids.h"
+#include "common/members.h"
 
 namespace kintsugi::coordinator {
 
 struct ShardLocation {
   Epoch epoch = 0;
   Epoch leader_epoch = 0;
-  NodeId leader_node_id = 0;
-  NodeId follower_node_id = 0;  // Zero if the leader is the only active placement.
+  Members members;
   uint64_t schema_version = 0;
-  bool is_distrusted = false;
-  bool is_restoring = false;
+  ServiceState state = ServiceState::kServing;
 };
 
 struct WorkerEndpoint {

@@ -35,13 +35,12 @@ bool AreShardsAvailable(const metadata::Snapshot& snapshot, const std::vector<Sh
 
 bool IsDiskSpaceNeeded(const metadata::Snapshot& snapshot, const std::vector<ShardId>& shard_ids,
                        const NodeConfig& config) {
-  const auto is_nearly_full = [&](const metadata::Placement& placement) {
+  const auto is_nearly_full = [&](const Member& placement) {
     const auto* disk = snapshot.observations.free_disk.Find(placement.node_id);
     return disk != nullptr && backup::IsDiskNearlyFull(disk->free_bytes, config);
   };
   return std::ranges::any_of(shard_ids, [&](ShardId id) {
-    const metadata::Shard& shard = *snapshot.FindShard(id);
-    return is_nearly_full(shard.leader) || is_nearly_full(shard.follower);
+    return std::ranges::any_of(snapshot.FindShard(id)->members.placements(), is_nearly_full);
   });
 }
 
@@ -102,7 +101,7 @@ Task<bool> DroppedGroupCollector::WaitUntilArchived(ColocationId group_id,
       continue;
     }
     const std::vector<ShardId> shard_ids = snapshot->FindGroup(group_id)->ListShardIds();
-    const auto is_lost = [&](ShardId id) { return snapshot->FindShard(id)->is_distrusted; };
+    const auto is_lost = [&](ShardId id) { return snapshot->FindShard(id)->IsDistrusted(); };
     if (std::ranges::none_of(shard_ids, is_lost) &&
         !IsDiskSpaceNeeded(*snapshot, shard_ids, context_.config())) {
       continue;

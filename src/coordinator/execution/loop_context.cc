@@ -31,11 +31,9 @@ class SnapshotClusterView final : public ClusterView {
     if (shard == nullptr) return std::nullopt;
     return ShardLocation{.epoch = shard->epoch,
                          .leader_epoch = shard->leader_epoch,
-                         .leader_node_id = shard->leader.node_id,
-                         .follower_node_id = shard->follower.node_id,
+                         .members = shard->members,
                          .schema_version = snapshot.FindGroup(shard->colocation_id)->schema_version,
-                         .is_distrusted = shard->is_distrusted,
-                         .is_restoring = shard->is_restoring};
+                         .state = shard->state};
   }
 
   std::optional<WorkerEndpoint> FindWorker(NodeId node_id) const override {

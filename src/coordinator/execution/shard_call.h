@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <coroutine>
 #include <cstdint>
 #include <memory>
@@ -7,6 +8,7 @@
 #include <string_view>
 
 #include "common/ids.h"
+#include "common/members.h"
 #include "common/status.h"
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/delivered_rows.h"
@@ -126,7 +128,7 @@ class ShardCall final : private Cancellation::Observer {
   // Who proves that the leader of a READ is current.
   enum class Proof {
     kByLeader,
-    kRequested,  // From the follower.
+    kRequested,  // From the followers.
     kAwaited,    // Likewise, and `response_` holds the leader's rows.
     kConfirmed,
     kFailed,  // Later attempts leave the proof to the leader.
@@ -134,6 +136,7 @@ class ShardCall final : private Cancellation::Observer {
 
   void OnCancelled(const Status& reason) override;
 
+  bool IsProofPending() const { return proof_ == Proof::kRequested || proof_ == Proof::kAwaited; }
   bool IsExactlyOnce() const {
     return request_.operation() == rpc::COMMIT ||
            (request_.operation() == rpc::WRITE && !request_.has_transaction());
@@ -172,6 +175,7 @@ class ShardCall final : private Cancellation::Observer {
   uint64_t first_sequence_ = 0;  // Each attempt has a sequence of its own.
   Epoch leader_epoch_ = 0;       // Under which the attempt in flight was sent.
   Proof proof_ = Proof::kByLeader;
+  std::array<NodeId, kMaxMemberCount - 1> unconfirmed_follower_ids_{};  // Or zeros.
   // An earlier attempt may have been applied. Its schema version must then be kept.
   bool may_be_applied_ = false;
   uint64_t min_schema_version_ = 0;

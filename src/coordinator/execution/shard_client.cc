@@ -188,12 +188,12 @@ void ShardClient::DispatchCall(ShardCall& call) {
                                                        "shard {} was dropped", request.shard_id())
                                            : status);
   }
-  if (location->is_restoring) {
+  if (location->state == ServiceState::kRestoring) {
     return InterruptCall(call,
                          MakeError(sqlstate::kObjectNotInPrerequisiteState,
                                    "shard {} is being restored from a backup", request.shard_id()));
   }
-  if (location->is_distrusted) {
+  if (location->state == ServiceState::kDistrusted) {
     return InterruptCall(
         call, Error{.sqlstate = std::string(sqlstate::kObjectNotInPrerequisiteState),
                     .message = fmt::format("the only active placement of shard {} is on a worker "
@@ -202,8 +202,8 @@ void ShardClient::DispatchCall(ShardCall& call) {
                     .hint = "Restore the disk, or have an operator accept the loss."});
   }
   if (location->schema_version < call.min_schema_version_) return ParkCall(call);
-  WorkerConnection* connection =
-      OpenConnection(call.options_.node_id != 0 ? call.options_.node_id : location->leader_node_id);
+  WorkerConnection* connection = OpenConnection(
+      call.options_.node_id != 0 ? call.options_.node_id : location->members.leader().node_id);
   if (connection == nullptr) return ParkCall(call);
   if (Status status = StampVersions(call, *location); !status.ok()) {
     return InterruptCall(call, status);

@@ -144,7 +144,8 @@ class ShardClient {
   // Read proofs: shard_client_confirmations.cc.
   void RequestConfirmation(ShardCall& call, const ShardLocation& location);
   void HandleUnprovenRows(ShardCall& call, rpc::Response& response);
-  void HandleConfirmation(uint64_t sequence, bool is_granted);
+  void HandleConfirmation(NodeId follower_id, uint64_t sequence, bool is_granted);
+  void FinishProof(ShardCall& call, bool is_confirmed);
   void ExpireConfirmations();
 
   EventLoop& loop_;

@@ -1,7 +1,8 @@
 // ReadProof::kParallelConfirmation. A read is valid if its leader executed it in some epoch, and
-// the follower still followed in that epoch at any time after the read began. The two facts need no
-// order between them, so the coordinator asks both workers at once.
+// every follower still followed in that epoch at any time after the read began. These facts need no
+// order between them, so the coordinator asks all workers at once.
 
+#include <algorithm>
 #include <utility>
 
 #include "common/probe.h"
@@ -30,16 +31,21 @@ void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& loca
   if (call.proof_ == ShardCall::Proof::kFailed) return;
   call.proof_ = ShardCall::Proof::kByLeader;
   if (request.operation() != rpc::READ || request.has_transaction() ||
-      location.follower_node_id == 0 ||
+      !location.members.HasFollower() ||
       AreConfirmationsCostly(calls_in_flight_.size(), connections_.size())) {
     return;
   }
-  WorkerConnection* follower = OpenConnection(location.follower_node_id);
-  if (follower == nullptr) return;
-  rpc::Confirmation& confirmation = *GetControlFields(*follower).add_confirmations();
-  confirmation.set_sequence(request.sequence());
-  confirmation.set_shard_id(request.shard_id());
-  confirmation.set_epoch(request.epoch());
+  call.unconfirmed_follower_ids_ = {};
+  size_t follower_count = 0;
+  for (const Member& follower : location.members.followers()) {
+    WorkerConnection* connection = OpenConnection(follower.node_id);
+    if (connection == nullptr) return;
+    rpc::Confirmation& confirmation = *GetControlFields(*connection).add_confirmations();
+    confirmation.set_sequence(request.sequence());
+    confirmation.set_shard_id(request.shard_id());
+    confirmation.set_epoch(request.epoch());
+    call.unconfirmed_follower_ids_[follower_count++] = follower.node_id;
+  }
   request.set_is_confirmed_by_sender(true);
   call.proof_ = ShardCall::Proof::kRequested;
 }
@@ -54,17 +60,24 @@ void ShardClient::HandleUnprovenRows(ShardCall& call, rpc::Response& response) {
   unconfirmed_reads_.emplace_back(tick_count_, call.request_.sequence());
 }
 
-void ShardClient::HandleConfirmation(uint64_t sequence, bool is_granted) {
+void ShardClient::HandleConfirmation(NodeId follower_id, uint64_t sequence, bool is_granted) {
   const auto entry = calls_in_flight_.find(sequence);
   if (entry == calls_in_flight_.end()) return;
   ShardCall& call = *entry->second;
-  if (call.proof_ != ShardCall::Proof::kRequested && call.proof_ != ShardCall::Proof::kAwaited) {
-    return;
-  }
+  auto& follower_ids = call.unconfirmed_follower_ids_;
+  auto* const found = std::ranges::find(follower_ids, follower_id);
+  if (found == follower_ids.end()) return;
+  *found = 0;
+  const bool is_last = std::ranges::all_of(follower_ids, [](NodeId id) { return id == 0; });
+  if (is_last || !is_granted) FinishProof(call, is_granted);
+}
+
+void ShardClient::FinishProof(ShardCall& call, bool is_confirmed) {
+  if (!call.IsProofPending()) return;
   const bool has_rows = call.proof_ == ShardCall::Proof::kAwaited;
-  call.proof_ = is_granted ? ShardCall::Proof::kConfirmed : ShardCall::Proof::kFailed;
+  call.proof_ = is_confirmed ? ShardCall::Proof::kConfirmed : ShardCall::Proof::kFailed;
   if (!has_rows) return;
-  if (is_granted) return HandleRows(call, call.response_);
+  if (is_confirmed) return HandleRows(call, call.response_);
   KINTSUGI_PROBE("coordinator.confirmation_failed");
   ResendCall(call, /*is_delayed=*/false);
 }
@@ -79,7 +92,7 @@ void ShardClient::ExpireConfirmations() {
         location->epoch == request.epoch()) {
       unconfirmed_reads_.emplace_back(tick, sequence);
     } else {
-      HandleConfirmation(sequence, /*is_granted=*/false);
+      FinishProof(*entry->second, /*is_confirmed=*/false);
     }
   }
 }

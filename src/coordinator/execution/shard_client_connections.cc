@@ -123,7 +123,8 @@ void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& tran
                                 bool is_idle) {
   if (loop_.GetMonotonicTimeUs() >= lease_expiry_us_) return;
   const std::optional<ShardLocation> location = cluster_.LocateShard(shard_id);
-  WorkerConnection* connection = location ? OpenConnection(location->leader_node_id) : nullptr;
+  WorkerConnection* connection =
+      location ? OpenConnection(location->members.leader().node_id) : nullptr;
   if (connection == nullptr) return;
   rpc::TransactionReference& reference = *GetControlFields(*connection).add_keep_alives();
   reference.set_shard_id(shard_id);
@@ -217,10 +218,10 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
     }
   }
   for (const uint64_t sequence : response_batch_.confirmed_sequences()) {
-    HandleConfirmation(sequence, /*is_granted=*/true);
+    HandleConfirmation(connection.node_id(), sequence, /*is_granted=*/true);
   }
   for (const uint64_t sequence : response_batch_.refused_sequences()) {
-    HandleConfirmation(sequence, /*is_granted=*/false);
+    HandleConfirmation(connection.node_id(), sequence, /*is_granted=*/false);
   }
   HandleDeadlockMessages(response_batch_);
   if (response_batch_.is_ping()) ScheduleFlush(connection);
@@ -266,8 +267,10 @@ void ShardClient::ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& c
   std::set<NodeId> follower_ids;
   for (const ShardCall* call : calls) {
     const std::optional<ShardLocation> location = cluster_.LocateShard(call->request_.shard_id());
-    if (location && location->leader_node_id == node_id && location->follower_node_id != 0) {
-      follower_ids.insert(location->follower_node_id);
+    if (location && location->members.leader().node_id == node_id) {
+      for (const Member& follower : location->members.followers()) {
+        follower_ids.insert(follower.node_id);
+      }
     }
     for (const NodeId follower_id : call->options_.follower_node_ids) {
       if (follower_id != node_id) follower_ids.insert(follower_id);

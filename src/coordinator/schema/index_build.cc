@@ -48,7 +48,7 @@ class IndexBuildDriver {
     std::map<NodeId, size_t> shard_counts;
     std::map<std::pair<NodeId, size_t>, std::vector<ShardId>> sequences;
     for (const ShardId id : service_.ListShards(build_.colocation_id)) {
-      const NodeId node_id = service_.metadata().snapshot()->FindShard(id)->leader.node_id;
+      const NodeId node_id = service_.metadata().snapshot()->FindShard(id)->leader().node_id;
       sequences[{node_id, shard_counts[node_id]++ % kShardsPerWorker}].push_back(id);
     }
     if (sequences.empty()) co_return Status();

@@ -52,8 +52,8 @@ void AddWorkerGrowth(const metadata::Snapshot& snapshot, const rpc::SpaceReserva
   for (const rpc::SpaceReservation::Shard& entry : reservation.shards()) {
     const metadata::Shard* shard = snapshot.FindShard(entry.shard_id());
     if (shard == nullptr || (group_id != 0 && shard->colocation_id != group_id)) continue;
-    for (const NodeId node_id : {shard->leader.node_id, shard->follower.node_id}) {
-      WorkerGrowth& growth = workers[node_id];
+    for (const Member& placement : shard->members.placements()) {
+      WorkerGrowth& growth = workers[placement.node_id];
       growth.total_bytes += entry.size_bytes();
       growth.largest_shard_bytes = std::max(growth.largest_shard_bytes, entry.size_bytes());
     }

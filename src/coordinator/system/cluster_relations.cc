@@ -39,7 +39,7 @@ void ReadShards(const Snapshot& snapshot, RowBuilder& rows) {
     if (!IsListed(snapshot, shard)) return;
     const std::string reason = snapshot.DescribeUnavailability(shard);
     rows.Add({shard.id, shard.colocation_id, shard.GetActiveCount(),
-              snapshot.GetShardSize(shard.id), shard.is_distrusted, reason.empty(),
+              snapshot.GetShardSize(shard.id), shard.IsDistrusted(), reason.empty(),
               KeepIfNotEmpty(reason)});
   });
 }
@@ -47,11 +47,10 @@ void ReadShards(const Snapshot& snapshot, RowBuilder& rows) {
 void ReadPlacements(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
     if (!IsListed(snapshot, shard)) return;
-    for (const metadata::Placement& placement : {shard.leader, shard.follower}) {
-      if (placement.node_id == 0) continue;
+    for (const Member& placement : shard.members.placements()) {
       const std::string reason = snapshot.DescribeUnavailability(shard, placement);
       rows.Add({shard.id, snapshot.GetNodeName(placement.node_id), "active", shard.epoch,
-                placement.node_id == shard.leader.node_id, shard.is_distrusted, reason.empty(),
+                placement.node_id == shard.leader().node_id, shard.IsDistrusted(), reason.empty(),
                 KeepIfNotEmpty(reason)});
     }
     for (const NodeId node_id : snapshot.ListInactiveNodeIds(shard)) {

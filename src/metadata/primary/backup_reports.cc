@@ -30,7 +30,7 @@ void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::Wor
   const State& state = context.state();
   for (const rpc::RestoredShard& restored : message.restored_shards()) {
     const Shard* shard = state.FindShard(restored.shard_id());
-    if (shard == nullptr || !shard->is_restoring || shard->leader.node_id != node_id) continue;
+    if (shard == nullptr || !shard->IsRestoring() || shard->leader().node_id != node_id) continue;
     Command command;
     LossAcceptance& acceptance = *command.mutable_loss_acceptance();
     acceptance.set_shard_id(restored.shard_id());
@@ -60,7 +60,7 @@ void RedirectRestores(PrimaryContext& context) {
     }
     for (const ShardId shard_id : context.index.GetShardIds(node.id)) {
       const Shard& shard = *state.FindShard(shard_id);
-      if (!shard.is_restoring || shard.leader.node_id != node.id) continue;
+      if (!shard.IsRestoring() || shard.leader().node_id != node.id) continue;
       const PlacementPolicy& policy = context.GetPolicy();
       for (size_t count = 0; count < policy.worker_ids().size(); ++count) {
         const NodeId target_id = policy.worker_ids()[target_index++ % policy.worker_ids().size()];

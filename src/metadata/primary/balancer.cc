@@ -91,22 +91,21 @@ std::vector<NodeId> Balancer::ListUsableWorkers() {
 }
 
 bool Balancer::IsSettled(const Shard& shard) const {
-  if (shard.GetActiveCount() < 2 || shard.is_unconfirmed || shard.repair_id != 0 ||
+  if (!shard.HasAllPlacements() || shard.is_unconfirmed || shard.repair_id != 0 ||
       shard.is_swap_requested || shard.evicted_node_id != 0 ||
       decided_shard_ids_.contains(shard.id)) {
     return false;
   }
-  auto is_serving = [&](const Placement& placement) {
+  auto is_serving = [&](const Member& placement) {
     const Node& node = *context_.state().FindNode(placement.node_id);
     return node.is_up && !node.is_stopping && node.incarnation == placement.incarnation;
   };
-  return is_serving(shard.leader) && is_serving(shard.follower);
+  return std::ranges::all_of(shard.members.placements(), is_serving);
 }
 
 NodeId Balancer::ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min_difference) {
   const State& state = context_.state();
-  const NodeId staying_id =
-      shard.leader.node_id == leaving_id ? shard.follower.node_id : shard.leader.node_id;
+  const NodeId staying_id = shard.members.ListPeers(leaving_id).leader().node_id;
   const Node& leaving = *state.FindNode(leaving_id);
   bool spans_racks = leaving.rack != state.FindNode(staying_id)->rack;
   return context_.GetPolicy().ChooseTarget(
@@ -136,19 +135,19 @@ std::optional<Balancer::Move> Balancer::ChooseMove(MoveCandidates& candidates, N
   return best;
 }
 
-void Balancer::RequestMove(const Shard& shard, NodeId target_id) {
+void Balancer::RequestMove(const Shard& shard, NodeId follower_id, NodeId target_id) {
   decided_shard_ids_.insert(shard.id);
-  --loads_[shard.follower.node_id].placement_count;
+  --loads_[follower_id].placement_count;
   ++loads_[target_id].placement_count;
   loads_[target_id].incoming_bytes += static_cast<int64_t>(context_.state().GetShardSize(shard.id));
   Command command = MakeRepairCommand(shard, target_id, context_.config.repair_mode);
-  command.mutable_repair_request()->set_replaced_node_id(shard.follower.node_id);
+  command.mutable_repair_request()->set_replaced_node_id(follower_id);
   ticket_ = context_.Propose(std::move(command));
 }
 
 void Balancer::RequestSwap(const Shard& shard) {
   decided_shard_ids_.insert(shard.id);
-  const NodeId follower_id = shard.follower.node_id;
+  const NodeId follower_id = shard.members.successor().node_id;
   if (!context_.CheckReachable(follower_id) ||
       promotion_counts_[follower_id]++ >
           loads_[follower_id].placement_count / kPlacementsPerPromotion) {
@@ -156,13 +155,13 @@ void Balancer::RequestSwap(const Shard& shard) {
     return;
   }
   // Counting a postponed swap would cause others that undo it, in every round.
-  --loads_[shard.leader.node_id].leader_count;
-  ++loads_[shard.follower.node_id].leader_count;
+  --loads_[shard.leader().node_id].leader_count;
+  ++loads_[follower_id].leader_count;
   ProposeSwap(shard);
 }
 
 bool Balancer::ReplaceUnreachableFollower(const Shard& shard) {
-  const NodeId follower_id = shard.follower.node_id;
+  const NodeId follower_id = shard.members.successor().node_id;
   if (context_.CheckReachable(follower_id)) {
     unreachable_since_us_.erase(follower_id);
     return false;
@@ -171,9 +170,9 @@ bool Balancer::ReplaceUnreachableFollower(const Shard& shard) {
   const int64_t since_us = unreachable_since_us_.try_emplace(follower_id, now_us).first->second;
   if (now_us - since_us < GetReachabilityTimeoutUs(context_.config)) return false;
   const NodeId target_id = context_.GetPolicy().ChooseTarget(
-      context_.state(), loads_, {.shard = shard, .source_id = shard.leader.node_id});
+      context_.state(), loads_, {.shard = shard, .source_id = shard.leader().node_id});
   if (target_id == 0 || !context_.CheckReachable(target_id)) return false;
-  RequestMove(shard, target_id);
+  RequestMove(shard, follower_id, target_id);
   has_postponed_swap_ = true;
   return true;
 }
@@ -182,8 +181,8 @@ void Balancer::ReplacePartlyUnreachableLeaders() {
   for (const NodeId node_id : context_.partly_unreachable_ids) {
     for (const ShardId id : context_.index.GetShardIds(node_id)) {
       const Shard& shard = *context_.state().FindShard(id);
-      if (shard.leader.node_id == node_id && IsSettled(shard) &&
-          context_.GetPolicy().CanReceive(context_.state(), shard.follower.node_id, 0)) {
+      if (shard.leader().node_id == node_id && IsSettled(shard) &&
+          context_.GetPolicy().CanReceive(context_.state(), shard.members.successor().node_id, 0)) {
         RequestSwap(shard);
       }
     }
@@ -193,7 +192,7 @@ void Balancer::ReplacePartlyUnreachableLeaders() {
 void Balancer::ProposeSwap(const Shard& shard) {
   Command command;
   command.mutable_swap_request()->set_shard_id(shard.id);
-  command.mutable_swap_request()->set_node_id(shard.leader.node_id);
+  command.mutable_swap_request()->set_node_id(shard.leader().node_id);
   ticket_ = context_.Propose(std::move(command));
 }
 
@@ -204,15 +203,15 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
   const auto& shard_ids = context_.index.GetShardIds(node_id);
   uint64_t pending_count = std::count_if(shard_ids.begin(), shard_ids.end(), [&](ShardId id) {
     const Shard& shard = *state.FindShard(id);
-    return shard.follower.node_id == node_id ? shard.repair_id != 0 : shard.is_swap_requested;
+    return shard.members.IsFollower(node_id) ? shard.repair_id != 0 : shard.is_swap_requested;
   });
   MoveCandidates candidates;
   for (ShardId id : shard_ids) {
     const Shard& shard = *state.FindShard(id);
-    const Placement& leaving = swaps_leaders ? shard.leader : shard.follower;
-    const Placement& staying = swaps_leaders ? shard.follower : shard.leader;
-    if (leaving.node_id == node_id && IsSettled(shard)) {
-      candidates[staying.node_id].push_back(&shard);
+    const bool has_role =
+        swaps_leaders ? shard.leader().node_id == node_id : shard.members.IsFollower(node_id);
+    if (has_role && IsSettled(shard)) {
+      candidates[shard.members.ListPeers(node_id).leader().node_id].push_back(&shard);
     }
   }
   if (!sharing_) sharing_.emplace(state).AddShards(state);
@@ -225,7 +224,7 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
     sharing_->AddPair(staying_id, node_id, -1);
     sharing_->AddPair(staying_id, target_id, +1);
     if (!swaps_leaders) {
-      RequestMove(shard, target_id);
+      RequestMove(shard, node_id, target_id);
       continue;
     }
     if (state.FindNode(node_id)->membership == DRAINING && ReplaceUnreachableFollower(shard)) {
@@ -274,10 +273,10 @@ bool Balancer::ReturnDisplacedPlacements() {
       continue;
     }
     add_pending(*shard);
-    if (shard->leader.node_id == shard->substitute_node_id) {
+    if (shard->leader().node_id == shard->substitute_node_id) {
       RequestSwap(*shard);
     } else {
-      RequestMove(*shard, shard->displaced_node_id);
+      RequestMove(*shard, shard->substitute_node_id, shard->displaced_node_id);
     }
   }
   return !pending_by_worker.empty();
@@ -293,24 +292,26 @@ bool Balancer::SeparateRacks() {
   }
   uint64_t pending_count = 0;
   state.shards.Visit([&](const Shard& shard) {
-    if (pending_count >= kMaxRackMoves || shard.GetActiveCount() < 2) return;
-    const Node& leader = *state.FindNode(shard.leader.node_id);
-    const Node& follower = *state.FindNode(shard.follower.node_id);
-    const bool shares_machine = !policy.CanShareShard(state, leader.id, follower.id);
-    if (!shares_machine && (leader.rack != follower.rack ||
-                            receiving_racks.size() == receiving_racks.count(leader.rack))) {
-      return;
+    if (pending_count >= kMaxRackMoves || !shard.HasAllPlacements()) return;
+    const Node& leader = *state.FindNode(shard.leader().node_id);
+    for (const Member& member : shard.members.followers()) {
+      const Node& follower = *state.FindNode(member.node_id);
+      const bool shares_machine = !policy.CanShareShard(state, leader.id, follower.id);
+      if (!shares_machine && (leader.rack != follower.rack ||
+                              receiving_racks.size() == receiving_racks.count(leader.rack))) {
+        continue;
+      }
+      if (!IsSettled(shard)) {
+        pending_count += shard.repair_id != 0;
+        return;
+      }
+      NodeId target_id = policy.ChooseTarget(
+          state, loads_,
+          {.shard = shard, .source_id = leader.id, .requires_other_rack = !shares_machine});
+      if (target_id == 0) continue;
+      RequestMove(shard, follower.id, target_id);
+      ++pending_count;
     }
-    if (!IsSettled(shard)) {
-      pending_count += shard.repair_id != 0;
-      return;
-    }
-    NodeId target_id = policy.ChooseTarget(
-        state, loads_,
-        {.shard = shard, .source_id = leader.id, .requires_other_rack = !shares_machine});
-    if (target_id == 0) return;
-    RequestMove(shard, target_id);
-    ++pending_count;
   });
   return pending_count > 0;
 }
@@ -348,10 +349,12 @@ void Balancer::BalanceLeaders() {
     for (ShardId id : context_.index.GetShardIds(node_id)) {
       if (swap_count >= kMaxSwapsPerWorker || loads_[node_id].leader_count < min_count + 2) break;
       const Shard& shard = *state.FindShard(id);
-      if (shard.leader.node_id == node_id &&
-          loads_[node_id].leader_count >= loads_[shard.follower.node_id].leader_count + 2 &&
-          IsSettled(shard) && state.FindNode(shard.follower.node_id)->membership == MEMBER &&
-          !load_model_.IsLoaded(shard.follower.node_id, context_.GetTimeUs())) {
+      if (shard.leader().node_id == node_id &&
+          loads_[node_id].leader_count >=
+              loads_[shard.members.successor().node_id].leader_count + 2 &&
+          IsSettled(shard) &&
+          state.FindNode(shard.members.successor().node_id)->membership == MEMBER &&
+          !load_model_.IsLoaded(shard.members.successor().node_id, context_.GetTimeUs())) {
         RequestSwap(shard);
         ++swap_count;
       }
@@ -375,8 +378,8 @@ void Balancer::ShedLoad() {
   const State& state = context_.state();
   const auto find_follower = [&](NodeId leader_id, ShardId shard_id) -> NodeId {
     const Shard* shard = state.FindShard(shard_id);
-    if (shard == nullptr || shard->leader.node_id != leader_id || !IsSettled(*shard)) return 0;
-    const NodeId id = shard->follower.node_id;
+    if (shard == nullptr || shard->leader().node_id != leader_id || !IsSettled(*shard)) return 0;
+    const NodeId id = shard->members.successor().node_id;
     // Workers on one machine wait for the same cores.
     if (GetHost(*state.FindNode(id)) == GetHost(*state.FindNode(leader_id))) return {};
     return context_.GetPolicy().CanReceive(state, id, 0) && context_.CheckReachable(id) ? id

@@ -53,7 +53,7 @@ class Balancer {
   // candidates that have no target.
   std::optional<Move> ChooseMove(MoveCandidates& candidates, NodeId leaving_id,
                                  int64_t min_difference);
-  void RequestMove(const Shard& shard, NodeId target_id);
+  void RequestMove(const Shard& shard, NodeId follower_id, NodeId target_id);
   // Leaves the swap to a later round unless every coordinator reaches the follower, or if that has
   // received its share of leaderships in this round.
   void RequestSwap(const Shard& shard);

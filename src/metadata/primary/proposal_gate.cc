@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "health/stall_timeout.h"
+#include "rpc/members.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -15,12 +16,16 @@ constexpr int64_t kAccusationWindowUs = 3 * kMicrosecondsPerSecond;
 
 NodeId ProposalGate::FindAccused(const rpc::ShardProposal& proposal) const {
   const Shard* shard = context_.state().FindShard(proposal.shard_id());
-  if (shard == nullptr || proposal.is_cooperative() || proposal.follower_node_id() != 0) return 0;
-  const Placement& accused =
-      shard->leader.node_id == proposal.leader_node_id() ? shard->follower : shard->leader;
-  // A placement whose worker has restarted cannot take over instead.
-  const Node* node = context_.state().FindNode(accused.node_id);
-  return node != nullptr && node->incarnation == accused.incarnation ? node->id : NodeId();
+  if (shard == nullptr || proposal.is_cooperative()) return 0;
+  const Members proposed = rpc::GetProposedMembers(proposal);
+  for (const Member& accused : shard->members.placements()) {
+    // A placement whose worker has restarted cannot take over instead.
+    if (!proposed.IsActiveOn(accused.node_id) &&
+        context_.state().FindNode(accused.node_id)->incarnation == accused.incarnation) {
+      return accused.node_id;
+    }
+  }
+  return 0;
 }
 
 bool ProposalGate::SeemsAlive(NodeId id) const {
@@ -54,7 +59,7 @@ void ProposalGate::Admit(rpc::ShardProposal proposal, WorkerEvent& event) {
   }
   if (proposal.repair_id() != 0) KINTSUGI_PROBE("repair.activation_received");
   WorkerEvent* output = &event;
-  if (state.FindShard(proposal.shard_id())->leader.incarnation == 0) {
+  if (state.FindShard(proposal.shard_id())->leader().incarnation == 0) {
     output = &delayed_events_.emplace_back(DelayedEvent{.index = state.index}).event;
     output->set_node_id(event.node_id());
     output->set_incarnation(event.incarnation());

@@ -141,7 +141,7 @@ NodeId RepairPlanner::FindReturnedPlacement(const Shard& shard, const Need& need
         id == need.failed_target_id && need.target_failure_count >= kMaxTargetFailureCount;
     if (id != 0 && id != need.evicted_id && !has_failed &&
         context_.GetHeardTimeUs(id) > need.degraded_at_us &&
-        context_.GetPolicy().CanShareShard(context_.state(), id, shard.leader.node_id) &&
+        context_.GetPolicy().CanShareShard(context_.state(), id, shard.leader().node_id) &&
         context_.GetPolicy().CanTakeBack(context_.state(), id, shard.id)) {
       return id;
     }
@@ -152,9 +152,9 @@ NodeId RepairPlanner::FindReturnedPlacement(const Shard& shard, const Need& need
 void RepairPlanner::Plan(const Shard& shard, Need& need) {
   const State& state = context_.state();
   const int64_t now_us = context_.GetTimeUs();
-  const Node& source = *state.FindNode(shard.leader.node_id);
+  const Node& source = *state.FindNode(shard.leader().node_id);
   // A restarted source first confirms its placement, which changes the shard.
-  if (!source.is_up || source.incarnation != shard.leader.incarnation || shard.IsBlocked()) {
+  if (!source.is_up || source.incarnation != shard.leader().incarnation || shard.IsBlocked()) {
     parked_shard_ids_.insert(shard.id);
     return;
   }

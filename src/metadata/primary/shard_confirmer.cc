@@ -29,17 +29,17 @@ struct ActiveReports {
 
 ActiveReports SummarizeActiveReports(const Shard& shard, const Inventories& inventories) {
   ActiveReports reports;
-  for (const Placement& placement : {shard.leader, shard.follower}) {
-    if (placement.node_id == 0) continue;
+  NodeId newest_node_id = shard.leader().node_id;
+  for (const Member& placement : shard.members.placements()) {
     const auto found = inventories.by_node_id.find(placement.node_id);
     if (found == inventories.by_node_id.end()) {
       reports.is_any_absent = true;
       continue;
     }
     const std::optional<LogEnd> end = FindLogEnd(found->second, shard.id);
-    if (placement.node_id == shard.follower.node_id && !reports.is_any_absent &&
-        end != reports.newest_end) {
-      reports.newer_node_id = (end > reports.newest_end ? shard.follower : shard.leader).node_id;
+    if (placement != shard.leader() && !reports.is_any_absent && end != reports.newest_end) {
+      if (end > reports.newest_end) newest_node_id = placement.node_id;
+      reports.newer_node_id = newest_node_id;
     }
     reports.newest_end = std::max(reports.newest_end, end);
     reports.is_any_deleted |= !end;
@@ -97,11 +97,11 @@ std::optional<ShardConfirmation> DecideConfirmation(const Snapshot& state, const
   // An absent placement may be the only node that has heard of a lost failover to it.
   const bool must_wait = active.is_any_absent || (has_lost_entries && may_have_moved);
   const bool is_chosen_by_operator =
-      shard.is_restoring ||
-      (!shard.is_distrusted && shard.GetActiveCount() == 1 && shard.leader.incarnation == 0);
+      shard.IsRestoring() ||
+      (!shard.IsDistrusted() && shard.GetActiveCount() == 1 && shard.leader().incarnation == 0);
   // Any log is newer than an empty disk, even one that was stale before the loss.
   const bool may_adopt = !holder_ids.empty() &&
-                         (!shard.is_distrusted ||
+                         (!shard.IsDistrusted() ||
                           FindLogEnd(inventories.by_node_id.at(holder_ids[0]), shard.id)->first >
                               shard.last_kept_epoch);
   if (is_chosen_by_operator) {
@@ -116,7 +116,7 @@ std::optional<ShardConfirmation> DecideConfirmation(const Snapshot& state, const
     confirmation.set_outcome(ShardConfirmation::ADOPT);
     confirmation.set_holder_incarnation(inventories.by_node_id.at(holder_ids[0]).incarnation);
   } else {
-    confirmation.set_outcome(shard.GetActiveCount() == 2 ? ShardConfirmation::COMPARE
+    confirmation.set_outcome(shard.members.HasFollower() ? ShardConfirmation::COMPARE
                                                          : ShardConfirmation::KEEP);
   }
   return confirmation;

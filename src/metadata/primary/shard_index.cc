@@ -7,9 +7,7 @@ namespace kintsugi::metadata {
 InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard) {
   InvolvedNodes ids;
   if (shard == nullptr) return ids;
-  for (NodeId id : {shard->leader.node_id, shard->follower.node_id}) {
-    if (id != 0) ids.push_back(id);
-  }
+  for (const Member& placement : shard->members.placements()) ids.push_back(placement.node_id);
   for (NodeId id : snapshot.ListInactiveNodeIds(*shard)) ids.push_back(id);
   if (shard->displaced_node_id != 0 && !absl::c_linear_search(ids, shard->displaced_node_id)) {
     ids.push_back(shard->displaced_node_id);
@@ -26,12 +24,12 @@ void ShardIndex::AddNodes(const Snapshot& snapshot) {
 
 void ShardIndex::AddLoad(const Snapshot& snapshot, const Shard* shard, int delta) {
   if (shard == nullptr) return;
-  const Repair* repair = snapshot.repairs.Find(shard->repair_id);
-  loads_[shard->leader.node_id].placement_count += delta;
-  loads_[repair != nullptr ? repair->target.node_id : shard->follower.node_id].placement_count +=
-      delta;
-  loads_[(shard->is_swap_requested ? shard->follower : shard->leader).node_id].leader_count +=
-      delta;
+  const Members planned = snapshot.GetPlannedMembers(*shard);
+  for (const Member& placement : planned.placements()) {
+    loads_[placement.node_id].placement_count += delta;
+  }
+  const Member leader = shard->is_swap_requested ? shard->members.successor() : shard->leader();
+  loads_[leader.node_id].leader_count += delta;
 }
 
 void ShardIndex::Build(const Snapshot& snapshot) {

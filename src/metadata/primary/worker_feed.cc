@@ -2,6 +2,7 @@
 
 #include "metadata/history.h"
 #include "metadata/primary/shard_index.h"
+#include "rpc/members.h"
 
 namespace kintsugi::metadata {
 
@@ -11,14 +12,11 @@ void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
   config.set_colocation_id(shard.colocation_id);
   config.set_epoch(shard.epoch);
   config.set_leader_epoch(shard.leader_epoch);
-  config.set_leader_node_id(shard.leader.node_id);
-  config.set_leader_incarnation(shard.leader.incarnation);
-  config.set_follower_node_id(shard.follower.node_id);
-  config.set_follower_incarnation(shard.follower.incarnation);
+  rpc::EncodeMembers(shard.members, *config.mutable_members());
   config.set_evicted_node_id(shard.evicted_node_id);
   config.set_is_swap_requested(shard.is_swap_requested);
   config.set_is_distrusted(shard.IsBlocked());
-  if (shard.is_restoring) *config.mutable_restore() = snapshot.restore_order;
+  if (shard.IsRestoring()) *config.mutable_restore() = snapshot.restore_order;
   for (NodeId id : ListInvolvedNodes(snapshot, &shard)) {
     if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);
     if (sent_node_ids_.insert(id).second) AddNode(snapshot, id);
@@ -29,6 +27,7 @@ void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
     order.set_repair_id(repair->id);
     order.set_target_node_id(repair->target.node_id);
     order.set_target_incarnation(repair->target.incarnation);
+    order.set_replaced_node_id(repair->replaced_node_id);
     order.set_is_cutover_granted(repair->stage == Repair::Stage::kCutoverGranted);
     order.set_blocks_writes(repair->blocks_writes);
   }
@@ -75,8 +74,8 @@ void WorkerFeed::AddRoute(const Snapshot& snapshot, ShardId id) {
   const Shard* shard = snapshot.FindShard(id);
   if (shard == nullptr || shard->epoch == 0) return;
   route.set_epoch(shard->epoch);
-  route.set_leader_node_id(shard->leader.node_id);
-  const Node& leader = *snapshot.FindNode(shard->leader.node_id);
+  route.set_leader_node_id(shard->leader().node_id);
+  const Node& leader = *snapshot.FindNode(shard->leader().node_id);
   route.set_node_name(leader.name);
   route.set_address(leader.address);
 }

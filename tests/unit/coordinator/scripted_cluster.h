@@ -86,10 +86,8 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
 
   ScriptedClusterTest() {
     for (ShardId shard_id = 1; shard_id <= 4; ++shard_id) {
-      shards_[shard_id] = {.epoch = 1,
-                           .leader_epoch = 1,
-                           .leader_node_id = 2 - shard_id % 2,
-                           .follower_node_id = 1 + shard_id % 2};
+      shards_[shard_id] = {
+          .epoch = 1, .leader_epoch = 1, .members = {{2 - shard_id % 2, 1}, {1 + shard_id % 2, 1}}};
     }
     client_.SetSession(256, 1);
   }
@@ -118,7 +116,7 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
   void PromoteFollower(ShardId shard_id) {
     ShardLocation& location = shards_[shard_id];
     location.leader_epoch = ++location.epoch;
-    location.leader_node_id = std::exchange(location.follower_node_id, 0);
+    location.members = {location.members.successor()};
     client_.OnClusterChanged();
   }
 

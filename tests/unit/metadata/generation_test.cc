@@ -119,9 +119,9 @@ TEST_F(GenerationTest, DistrustedShardAdoptsNoCopyFromBeforeTheLoss) {
   StartGeneration();
   ReportPosition(lost_position);
   Shard shard = GetShard(kShardId);
-  shard.follower = {};
-  shard.is_distrusted = true;
-  inventories_.by_node_id[shard.leader.node_id] = {};
+  shard.members = {shard.leader()};
+  shard.state = ServiceState::kDistrusted;
+  inventories_.by_node_id[shard.leader().node_id] = {};
   AddInventory(spare_id_, 6);
   EXPECT_EQ(DecideConfirmation(state(), shard, inventories_)->outcome(), ShardConfirmation::KEEP);
   inventories_.by_node_id[spare_id_].log_ends[kShardId].first = 2;
@@ -146,8 +146,8 @@ TEST_F(GenerationTest, PositionOfForgottenSegmentIsNotLost) {
 TEST_F(GenerationTest, NewerInactiveCopyIsAdoptedOnlyAfterProvenLoss) {
   WidenSequence();
   const rpc::HistoryPosition lost_position = MakeLostPosition();
-  AddInventory(GetShard(kShardId).leader.node_id, 5);
-  AddInventory(GetShard(kShardId).follower.node_id, 5);
+  AddInventory(GetShard(kShardId).leader().node_id, 5);
+  AddInventory(GetShard(kShardId).members.successor().node_id, 5);
   AddInventory(spare_id_, 6);
   StartGeneration();
   ConfirmShard();
@@ -157,13 +157,13 @@ TEST_F(GenerationTest, NewerInactiveCopyIsAdoptedOnlyAfterProvenLoss) {
   StartGeneration();
   ReportPosition(lost_position);
   ConfirmShard();
-  EXPECT_EQ(GetShard(kShardId).leader.node_id, spare_id_);
+  EXPECT_EQ(GetShard(kShardId).leader().node_id, spare_id_);
   EXPECT_FALSE(GetShard(kShardId).is_unconfirmed);
 }
 
 TEST_F(GenerationTest, WaitingShardListsNewerCopies) {
   const rpc::HistoryPosition lost_position = MakeLostPosition();
-  AddInventory(GetShard(kShardId).leader.node_id, 5);
+  AddInventory(GetShard(kShardId).leader().node_id, 5);
   AddInventory(spare_id_, 6);
   StartGeneration();
   ReportPosition(lost_position);
@@ -174,7 +174,7 @@ TEST_F(GenerationTest, WaitingShardListsNewerCopies) {
 
 TEST_F(GenerationTest, WaitingShardForgetsNewestCopyThatIsGone) {
   const rpc::HistoryPosition lost_position = MakeLostPosition();
-  AddInventory(GetShard(kShardId).leader.node_id, 5);
+  AddInventory(GetShard(kShardId).leader().node_id, 5);
   AddInventory(spare_id_, 6);
   StartGeneration();
   ReportPosition(lost_position);
@@ -187,13 +187,13 @@ TEST_F(GenerationTest, WaitingShardForgetsNewestCopyThatIsGone) {
 
 TEST_F(GenerationTest, PeerOfReplacedDiskIsNotSalvaged) {
   const Shard shard = GetShard(kShardId);
-  AddInventory(shard.leader.node_id, 5);
-  AddInventory(shard.follower.node_id, 5);
+  AddInventory(shard.leader().node_id, 5);
+  AddInventory(shard.members.successor().node_id, 5);
   StartGeneration();
   ConfirmShard();
-  RegisterWorker(state().FindNode(shard.leader.node_id)->name, "r0", /*disk_id=*/2);
-  EXPECT_EQ(GetShard(kShardId).leader.node_id, shard.follower.node_id);
-  EXPECT_NE(GetShard(kShardId).leader.incarnation, 0);
+  RegisterWorker(state().FindNode(shard.leader().node_id)->name, "r0", /*disk_id=*/2);
+  EXPECT_EQ(GetShard(kShardId).leader().node_id, shard.members.successor().node_id);
+  EXPECT_NE(GetShard(kShardId).leader().incarnation, 0);
 }
 
 }  // namespace

@@ -23,8 +23,8 @@ TEST_P(TopologyTest, SpreadsEvenlyAcrossRacksWithinCopysets) {
   CreateParcelSchema(topology.shard_count);
   std::map<NodeId, std::set<NodeId>> partners;
   for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
-    const Node& leader = *state().FindNode(GetShard(id).leader.node_id);
-    const Node& follower = *state().FindNode(GetShard(id).follower.node_id);
+    const Node& leader = *state().FindNode(GetShard(id).leader().node_id);
+    const Node& follower = *state().FindNode(GetShard(id).members.successor().node_id);
     ASSERT_NE(leader.id, follower.id);
     ASSERT_TRUE(topology.rack_count == 1 || leader.rack != follower.rack);
     partners[leader.id].insert(follower.id);
@@ -78,8 +78,8 @@ TEST_P(MachineTopologyTest, BoundsPartnerMachinesAndEvensOutTheSourcesOfEachRack
     max_copy_count = std::max(max_copy_count, ++copy_counts[{node.id, peer.rack}]);
   };
   for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
-    const Node& leader = *state().FindNode(GetShard(id).leader.node_id);
-    const Node& follower = *state().FindNode(GetShard(id).follower.node_id);
+    const Node& leader = *state().FindNode(GetShard(id).leader().node_id);
+    const Node& follower = *state().FindNode(GetShard(id).members.successor().node_id);
     add_placement(leader, follower);
     add_placement(follower, leader);
   }
@@ -101,7 +101,7 @@ TEST_F(PlacementTest, EachLeaderSpreadsItsShardsOverAllItsPartners) {
   CreateParcelSchema(256);
   std::map<std::pair<NodeId, NodeId>, int> counts;
   for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
-    ++counts[{GetShard(id).leader.node_id, GetShard(id).follower.node_id}];
+    ++counts[{GetShard(id).leader().node_id, GetShard(id).members.successor().node_id}];
   }
   for (const auto& [node_ids, count] : counts) EXPECT_NEAR(count, 8, 1);
 }
@@ -110,7 +110,7 @@ TEST_F(PlacementTest, NewGroupsCountTowardAWorkersPlacementLimit) {
   AddWorkers(2, 2);
   CreateParcelSchema(4);
   const int64_t count =
-      PlacementPolicy::ComputeLoads(state())[GetShard(2).leader.node_id].placement_count;
+      PlacementPolicy::ComputeLoads(state())[GetShard(2).leader().node_id].placement_count;
   google::protobuf::RepeatedPtrField<GroupPlacement> groups;
   *groups.Add() = *PlacementPolicy(state(), config_).PlaceGroup(state(), kGroupId + 1, 6);
   EXPECT_TRUE(CheckPlacementCounts(state(), groups, count + 6).ok());
@@ -137,10 +137,10 @@ TEST_F(PlacementTest, TargetNeedsDiskSpaceAndSharesRackOnlyAsLastResort) {
   auto choose = [&](bool requires_other_rack) {
     return policy.ChooseTarget(state(), PlacementPolicy::ComputeLoads(state()),
                                {.shard = shard,
-                                .source_id = shard.leader.node_id,
+                                .source_id = shard.leader().node_id,
                                 .requires_other_rack = requires_other_rack});
   };
-  const std::string& source_rack = state().FindNode(shard.leader.node_id)->rack;
+  const std::string& source_rack = state().FindNode(shard.leader().node_id)->rack;
   const NodeId target_id = choose(false);
   EXPECT_NE(state().FindNode(target_id)->rack, source_rack);
 
@@ -158,7 +158,8 @@ TEST_F(PlacementTest, TargetWithFewerIncomingBytesWinsATie) {
   const PlacementPolicy policy(state(), config_);
   WorkerLoads loads = PlacementPolicy::ComputeLoads(state());
   auto choose = [&] {
-    return policy.ChooseTarget(state(), loads, {.shard = shard, .source_id = shard.leader.node_id});
+    return policy.ChooseTarget(state(), loads,
+                               {.shard = shard, .source_id = shard.leader().node_id});
   };
   const NodeId first_id = choose();
   loads[first_id].incoming_bytes = 1;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/client.h"
+#include "rpc/members.h"
 #include "unit/metadata/state_fixture.h"
 
 namespace kintsugi::metadata {
@@ -17,8 +18,8 @@ class StateMachineTest : public StateFixture {
   StateMachineTest() {
     AddWorkers(6, 3);
     CreateParcelSchema(12);
-    leader_id_ = GetShard(kShardId).leader.node_id;
-    follower_id_ = GetShard(kShardId).follower.node_id;
+    leader_id_ = GetShard(kShardId).leader().node_id;
+    follower_id_ = GetShard(kShardId).members.successor().node_id;
   }
 
   // Returns whether the epoch rose.
@@ -32,9 +33,8 @@ class StateMachineTest : public StateFixture {
     rpc::ShardProposal& proposal = *event.add_proposals();
     proposal.set_shard_id(shard_id);
     proposal.set_expected_epoch(shard.epoch + epoch_offset);
-    proposal.set_leader_node_id(leader_id);
-    proposal.set_leader_incarnation(state().FindNode(leader_id)->incarnation);
-    proposal.set_follower_node_id(follower_id);
+    rpc::EncodeMembers({{leader_id, state().FindNode(leader_id)->incarnation}, {follower_id, 0}},
+                       *proposal.mutable_members());
     proposal.set_repair_id(shard.repair_id);
     Apply(command);
     return GetShard(shard_id).epoch > shard.epoch;
@@ -43,8 +43,8 @@ class StateMachineTest : public StateFixture {
   // Drops the shard's follower, and starts a repair to it.
   RepairId StartRepair(ShardId shard_id, bool blocks_writes = false) {
     const Shard shard = GetShard(shard_id);
-    Propose(shard_id, shard.leader.node_id, shard.leader.node_id, 0);
-    return StartCopy(shard_id, shard.follower.node_id, blocks_writes);
+    Propose(shard_id, shard.leader().node_id, shard.leader().node_id, 0);
+    return StartCopy(shard_id, shard.members.successor().node_id, blocks_writes);
   }
 
   // Starts a repair, or a move if the shard has a follower.
@@ -53,7 +53,8 @@ class StateMachineTest : public StateFixture {
     command.mutable_repair_request()->set_shard_id(shard_id);
     command.mutable_repair_request()->set_expected_epoch(GetShard(shard_id).epoch);
     command.mutable_repair_request()->set_target_node_id(target_id);
-    command.mutable_repair_request()->set_replaced_node_id(GetShard(shard_id).follower.node_id);
+    command.mutable_repair_request()->set_replaced_node_id(
+        GetShard(shard_id).members.successor().node_id);
     command.mutable_repair_request()->set_blocks_writes(blocks_writes);
     RepairId id = Run(command).value();
     command.set_started_repair_id(id);
@@ -348,10 +349,10 @@ TEST_F(StateMachineTest, DisplacedPlacementOutlivesASourceRestartButNotAFailedMo
 
 TEST_F(StateMachineTest, OldDiskLosesPlacementAndLastOneAwaitsOperator) {
   RegisterWorker(GetName(leader_id_), "r0", 1, /*position=*/5, /*seen_position=*/6);
-  EXPECT_EQ(GetShard(kShardId).leader.node_id, follower_id_);
+  EXPECT_EQ(GetShard(kShardId).leader().node_id, follower_id_);
   EXPECT_EQ(GetShard(kShardId).GetActiveCount(), 1);
   RegisterWorker(GetName(follower_id_), "r1", /*disk_id=*/2);
-  EXPECT_TRUE(GetShard(kShardId).is_distrusted);
+  EXPECT_TRUE(GetShard(kShardId).IsDistrusted());
   EXPECT_FALSE(Propose(kShardId, follower_id_, follower_id_, 0));
 
   Command command;

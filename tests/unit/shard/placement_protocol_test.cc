@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "rpc/members.h"
+
 namespace kintsugi::shard {
 namespace {
 
@@ -18,10 +20,7 @@ rpc::ShardConfig MakeConfig(Epoch epoch = 5, NodeId leader_id = kLeaderId,
                             NodeId follower_id = kFollowerId) {
   rpc::ShardConfig config;
   config.set_epoch(epoch);
-  config.set_leader_node_id(leader_id);
-  config.set_leader_incarnation(1);
-  config.set_follower_node_id(follower_id);
-  config.set_follower_incarnation(1);
+  rpc::EncodeMembers({{leader_id, 1}, {follower_id, 1}}, *config.mutable_members());
   return config;
 }
 
@@ -35,7 +34,8 @@ PlacementProtocol MakeProtocol(NodeId node_id, Incarnation incarnation = 1,
 // Returns the proposed leader and follower.
 Placements StepForProposal(PlacementProtocol& protocol, const Input& input = {}) {
   const rpc::ShardProposal proposal = protocol.Step(input).proposal.value_or(rpc::ShardProposal());
-  return {proposal.leader_node_id(), proposal.follower_node_id()};
+  const Members members = rpc::GetProposedMembers(proposal);
+  return {members.leader().node_id, members.successor().node_id};
 }
 
 rpc::PlacementReport StepForReport(PlacementProtocol& protocol, const Input& input) {

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <initializer_list>
+#include <span>
+
+#include "common/ids.h"
+
+namespace kintsugi {
+
+// The number of active placements that repair restores.
+inline constexpr int kPlacementCount = 2;
+inline constexpr size_t kMaxMemberCount = 3;
+
+enum class ServiceState : uint8_t {
+  kServing,
+  // Its only active placement has an old or empty disk. It serves nothing until an operator accepts
+  // the loss.
+  kDistrusted,
+  // It serves nothing until its leader has carried out the restore order.
+  kRestoring,
+};
+
+// A worker that takes part in a shard's commits, with its incarnation when it was last confirmed.
+struct Member {
+  bool operator==(const Member&) const = default;
+
+  NodeId node_id = 0;
+  Incarnation incarnation = 0;
+};
+
+// The members of a shard in one epoch. The order gives the roles: the first active placement is the
+// leader, and the others are its followers. A shard that is not placed yet has no member.
+// It never allocates, because each request copies one.
+class Members {
+ public:
+  Members() = default;
+  Members(std::initializer_list<Member> placements);
+  bool operator==(const Members&) const = default;
+
+  std::span<const Member> placements() const { return {members_.data(), placement_count_}; }
+  std::span<Member> placements() { return {members_.data(), placement_count_}; }
+  std::span<const Member> followers() const { return placements().subspan(placement_count_ != 0); }
+  // These two have node_id 0 if there is none.
+  const Member& leader() const { return members_[0]; }
+  // The follower that leads after a swap of roles.
+  Member successor() const { return HasFollower() ? members_[1] : Member(); }
+
+  bool HasFollower() const { return placement_count_ > 1; }
+  // Returns null unless the worker has an active placement.
+  const Member* FindPlacement(NodeId node_id) const {
+    for (const Member& placement : placements()) {
+      if (placement.node_id == node_id) return &placement;
+    }
+    return nullptr;
+  }
+  bool IsActiveOn(NodeId node_id) const { return FindPlacement(node_id) != nullptr; }
+  bool IsFollower(NodeId node_id) const {
+    return node_id != leader().node_id && IsActiveOn(node_id);
+  }
+
+  // Returns the placements on other workers than `node_id`, in the same order.
+  Members ListPeers(NodeId node_id) const;
+
+  // Appends an active placement, unless its node_id is 0. Requires room for it.
+  void AddPlacement(const Member& placement);
+
+ private:
+  std::array<Member, kMaxMemberCount> members_{};
+  uint8_t placement_count_ = 0;
+};
+
+}  // namespace kintsugi
