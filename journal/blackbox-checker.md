@@ -174,3 +174,25 @@ by hand on a healthy cluster with no repair, beside single-key updates of a co-l
 So the cycle is real, but reaches other writes only through a further link: an audit's request for shard locks waits for the open transaction, and
 the writes queue behind that request. The promise about cutovers excludes such waits. The cycle exists because writers of a reference table
 take turns, and a delete waits for transactions that never touched its row; with row locks there would be none.
+
+## Overlapping faults, and faults of the network
+
+The checker's local runs injected one process fault at a time, on loopback. A separate audit of 0.5.0, written by models that had not written the
+system, found bugs with partitions, packet loss and slow links, which the checker did not have locally.
+
+| option | result |
+|---|---|
+| The TCP proxy of `node_proxy.py` | It fronts only workers, and carries no heartbeats. Its own TCP stack hides loss. |
+| netem | Some kernels lack it. |
+| nftables in one namespace, with a source address for each group id | The audit's first harness. It cannot delay packets. |
+| A namespace and a TUN device for each node, and a router in user space | Chosen. One mechanism gives every link fault. Clients have direct links, so that their traffic costs the router nothing. |
+| Copying the audit's workloads and checks | Rejected: about 1,000 lines that mostly repeat this checker's. Only its faults were taken. |
+
+The namespaces have no names, so a killed test leaves none behind.
+
+The time bounds hold for one fault, so this test skips them, and `test_blackbox.py` keeps checking them. A worker loses its disk only after it
+has no active placement. Checking merely that it has no *sole* placement is unsound here, since its delayed proposal to remove a peer may commit afterwards.
+
+Not taken over: power losses, by shutting down an ext4 image for each node. They need loop devices and mounts, and the simulator drops unsynced writes too.
+
+On 0.5.0, 12 rounds recorded 287,003 operations under 199 faults, with 701 finished and 294 abandoned repairs, and no violation.

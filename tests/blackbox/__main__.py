@@ -66,7 +66,7 @@ def run_check(arguments):
     states = [monitor.read_state(url) for url in settings["urls"][:1 if arguments.live else None]]
     report = build_report(list(read_history(arguments.directory)), states[0],
                           settings["static_row_count"], checks.check_states_match(states),
-                          time_limit)
+                          time_limit, arguments.overlapping_faults)
     print(json.dumps(report, indent=1))
     return not report["violations"]
 
@@ -95,6 +95,8 @@ def parse_arguments():
     check = add_command("check", run_check)
     check.add_argument("--live", action="store_true",
                        help=f"clients still run: skip the keys of the last {LIVE_CHECK_DELAY} s")
+    check.add_argument("--overlapping-faults", action="store_true",
+                       help="skip the 2 s, 10 s and 30 s bounds, which hold for one fault")
     for command in (wait, repair, check):
         command.add_argument("--timeout", type=float, default=120, help="seconds for recovery")
     return parser.parse_args()

@@ -24,8 +24,12 @@ TOO_MANY_COLUMNS = "54011"
 QUERY_CANCELED = "57014"
 DISK_FULL = "53100"
 SERVER_SHUTDOWN = "57P01"
+SHARD_UNAVAILABLE = "55000"
+LOCK_NOT_AVAILABLE = "55P03"
 EXPECTED_CODES = {"", "rollback", CONNECTION_LOST, NOT_CONNECTED, "08007", DISK_FULL,
                   SERVER_SHUTDOWN, *RETRYABLE_CODES}
+# Overlapping faults can keep a shard, and so the locks of its transactions, unavailable for long.
+OUTAGE_CODES = {SHARD_UNAVAILABLE, LOCK_NOT_AVAILABLE}
 EXPECTED_CODES_BY_KIND = {
     "append": {NO_ROW_CHANGED, DIVISION_BY_ZERO},
     "generated": {FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, CHECK_VIOLATION},
@@ -44,10 +48,11 @@ def get_error_code(operation):
     return operation.error.partition(":")[0]
 
 
-def check_error_codes(operations):
+def check_error_codes(operations, additional_codes=()):
+    expected_codes = EXPECTED_CODES.union(additional_codes)
     for operation in operations:
         code = get_error_code(operation)
-        if code in EXPECTED_CODES or code in EXPECTED_CODES_BY_KIND.get(operation.kind, ()):
+        if code in expected_codes or code in EXPECTED_CODES_BY_KIND.get(operation.kind, ()):
             continue
         if not (code == QUERY_CANCELED and operation.kind == "insert_events"
                 and operation.data["method"] == "insert_with_timeout"):

@@ -38,7 +38,15 @@ def summarize_repair_waits(waits, repairs, counter_shard_ids):
             for name, group in sorted(groups.items())}
 
 
-def build_report(operations, state, static_row_count, state_violations=(), time_limit=None):
+def check_time_bounds(by_kind, repair_waits):
+    yield from checks.check_reported_cutovers(by_kind["repair_poll"])
+    yield from checks.check_repair_waits(repair_waits)
+    yield from checks.check_lock_release(by_kind["lock_poll"], by_kind["lock_takeover"])
+    yield from checks.check_voter_replacement(by_kind["lock_poll"], by_kind["voter_poll"])
+
+
+def build_report(operations, state, static_row_count, state_violations=(), time_limit=None,
+                 has_overlapping_faults=False):
     """With time_limit, keys that clients began to use after it, and migrations, are unchecked."""
     by_kind = defaultdict(list)
     for operation in operations:
@@ -84,11 +92,9 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
                                         state["key_groups"]),
             row_checks.check_sequence(by_kind["next_value"]),
             row_checks.check_scans(by_kind["scan"], static_row_count),
-            checks.check_reported_cutovers(by_kind["repair_poll"]),
-            checks.check_repair_waits(waits),
-            checks.check_lock_release(by_kind["lock_poll"], by_kind["lock_takeover"]),
-            checks.check_voter_replacement(by_kind["lock_poll"], by_kind["voter_poll"]),
-            checks.check_error_codes(operations)):
+            () if has_overlapping_faults else check_time_bounds(by_kind, waits),
+            checks.check_error_codes(operations,
+                                     checks.OUTAGE_CODES if has_overlapping_faults else ())):
         violations[name].append(evidence)
 
     deaths = checks.find_dead_coordinators(by_kind["lock_poll"])

@@ -8,31 +8,19 @@ import json
 import os
 import random
 import shutil
-import subprocess
-import sys
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import REPOSITORY, run_command, wait_until
+from blackbox_checker import Checker
+from harness import wait_until
 
 ROUND_COUNT = int(os.environ.get("KINTSUGI_FAULT_ROUNDS", 1))
 SEED = int(os.environ.get("KINTSUGI_FAULT_SEED", 0))
 SETTINGS = dict(pair.split("=") for pair in os.environ.get("KINTSUGI_FAULT_SETTINGS", "").split())
 # Longer than the 10 s in which a dead coordinator's locks must be released.
 COORDINATOR_OUTAGE_SECONDS = 13
-
-
-class Checker:
-    def __init__(self, directory):
-        self.directory = directory
-
-    def format_command(self, command, *arguments):
-        return [sys.executable, "-m", "blackbox", command, str(self.directory), *arguments]
-
-    def run(self, *arguments, **options):
-        return run_command(*self.format_command(*arguments), cwd=REPOSITORY / "tests", **options)
 
 
 class FaultDriver:
@@ -220,19 +208,13 @@ def check_rounds_under_load(start_cluster, tmp_path, run_round, added_coordinato
         cluster.add_coordinator()
     checker = Checker(tmp_path)
     checker.run("setup", *cluster.urls, "--shards=12")
-    with subprocess.Popen(checker.format_command("record", f"--duration={600 * ROUND_COUNT}"),
-                          cwd=REPOSITORY / "tests") as recorder:
-        try:
-            driver = FaultDriver(cluster, checker, random.Random(SEED))
-            for _ in range(ROUND_COUNT):
-                run_round(driver)
-        finally:
-            (tmp_path / "stop").touch()
-    assert recorder.returncode == 0
+    with checker.record_history(f"--duration={600 * ROUND_COUNT}"):
+        driver = FaultDriver(cluster, checker, random.Random(SEED))
+        for _ in range(ROUND_COUNT):
+            run_round(driver)
 
-    result = checker.run("check", check=False)
-    print(result.stdout, result.stderr)
-    report = json.loads(result.stdout)
+    report = checker.build_report()
+    print(json.dumps(report, indent=1))
     assert report["violations"] == {}
     # Repair hides a failed replay from the clients.
     assert cluster.list_placement_faults(driver.damaged_names) == []
@@ -284,6 +266,7 @@ def test_checker_reports_a_rollback_of_every_disk(cluster, tmp_path):
         shutil.move(tmp_path / name, directory)
     cluster.start()
 
-    result = checker.run("check", check=False)
-    assert result.returncode == 1
-    assert {"lost_write", "uncommitted_read"} <= json.loads(result.stdout)["violations"].keys()
+    for options in ([], ["--overlapping-faults"]):
+        result = checker.run("check", *options, check=False)
+        assert result.returncode == 1
+        assert {"lost_write", "uncommitted_read"} <= json.loads(result.stdout)["violations"].keys()
