@@ -216,7 +216,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [A schema step that failed on restored rows stopped every table of its shard](failed-step-stops-shard.md)
 - [A second `setval` hid a migration's repeated sequence values](sequence-repeats-after-second-setval.md)
 - [A session sees a cascade, and then the old reference row](cascade-precedes-its-reference-write.md)
-- [A session's sequence state differs after an error or an `ALTER SEQUENCE` (open)](sequence-state-after-error-or-alter.md)
+- [A session's sequence state differs after an error or an `ALTER SEQUENCE`](sequence-state-after-error-or-alter.md)
 - [A shard row is visible before the reference row or table of its transaction](shard-row-precedes-its-metadata.md)
 - [A shortage of descriptors makes placements faulty at a restart or a repair](descriptor-shortage-faults-loading-placements.md)
 - [A simulator seed was not reproducible](cache-budget-order-is-nondeterministic.md)

@@ -29,12 +29,12 @@ Later fixes, for cases that models found while testing those:
 | No `55006` after a `COPY` into a self-referencing table. | `FinishCopy` recorded no events. | It does. |
 | None after the cascade of a reference write. | The cascade runs later. | A schema change and `SET CONSTRAINTS` run it first, and record its events. |
 | None after a second `UPDATE` of a row. | PostgreSQL queues an event for any row that the transaction has written. | In a transaction block, SQLite's row hook reports a hash of each written row's identity, if the table has a deferrable key. The coordinator keeps these. |
+| None if that row was beyond its shard's share of 250,000 hashes. | Rows past the limit counted as unwritten. | The limit is 1,000,000, and only a write on all shards divides it. Shards say when they omit rows, and a schema change that depends on those gives `54000`. One large `UPDATE` alone still refuses nothing. Spilling was rejected: every mass write of a table with a deferrable key would send 16 bytes a row for a schema change that rarely follows. `test_pending_checks_of_many_rows.py` tests it. |
 
-**What remains.** The coordinator keeps 250,000 hashes, so a second `UPDATE` of a later row gives no `55006`. That check has nothing to find, and refusing every change after a larger update would
-break valid migrations. A `DELETE` of a reference row that shard rows reference succeeds in a transaction block, and the next write or `COMMIT` gets the `23503`. No fix of that was tried.
+**What remains.** A `DELETE` of a reference row that shard rows reference succeeds in a transaction block, and the next write or `COMMIT` gets the `23503`. No fix of that was tried.
 docs/migrations.md lists the other cases that only `COMMIT` validates.
 
-**Expected to fail.** `tests/cluster/test_known_evaluation_differences.py` has both.
+**Expected to fail.** `tests/cluster/test_known_evaluation_differences.py` has it.
 
 **Cost.** The hashes take up to 16 bytes a row and key in responses, and 8 MB for a transaction. A transaction block scans the table twice for a new constraint, and sorts it once more for a unique index.
 That was not timed.

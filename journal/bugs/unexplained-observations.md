@@ -26,3 +26,6 @@ Models saw these, and did not find their causes:
 - One run of 262 process tests stalled for 14 minutes beside an idle cluster, at a load average of 130.
 
 An `ALTER ... TYPE` of a reference table that lacked its `23503` was reproduced and [fixed](constraints-checked-late-in-migrations.md).
+
+One run of contended 100-row inserts got a duplicate key on random 63-bit ids from pgbench. We repeated it on 0.5.0 with ids computed from the client's number and a counter: 32 and then 8 clients,
+2,000 distribution keys, 24 shards. All 6,398 statements succeeded, and the table had exactly 639,800 distinct ids. Two pgbench runs with one seed give that error at once, which remains the likely cause; the original run's seed is unknown.

@@ -13,6 +13,12 @@ Result<int64_t> GetNextValue(const Sequence& sequence, int64_t last_value, bool 
                    is_ascending ? "maximum" : "minimum", sequence.name(), limit);
 }
 
+uint64_t LimitValueCount(const Sequence& sequence, int64_t first_value, uint64_t max_count) {
+  const __int128_t limit = sequence.increment() > 0 ? sequence.maximum() : sequence.minimum();
+  return static_cast<uint64_t>(
+      std::clamp<__int128_t>(max_count, 1, (limit - first_value) / sequence.increment() + 1));
+}
+
 Status CheckAssignedValue(const Sequence& sequence, int64_t value) {
   if (value >= sequence.minimum() && value <= sequence.maximum()) return {};
   return MakeError(sqlstate::kNumericValueOutOfRange,

@@ -391,17 +391,14 @@ bool Client::NeedsHistorySync(catalog::ObjectId sequence_id, const SequenceBlock
   const __int128_t length =
       (__int128_t{sequence->maximum()} - sequence->minimum()) / block.increment;
   if (sequence->is_cyclic() && std::max(length, -length) < kSkippedSequenceValueCount) return false;
-  const auto get_last_value = [](const SequenceBlock& values) {
-    return values.first_value + __int128_t{values.increment} * (values.value_count - 1);
-  };
   const auto synced = synced_blocks_.find(sequence_id);
   __int128_t safe_value = block.increment > 0 ? std::min<int64_t>(sequence->minimum(), 0)
                                               : std::max<int64_t>(sequence->maximum(), 0);
   if (synced != synced_blocks_.end() && synced->second.reset_count == block.reset_count &&
       synced->second.cycle_count == block.cycle_count) {
-    safe_value = get_last_value(synced->second);
+    safe_value = synced->second.GetLastValue();
   }
-  const __int128_t distance = get_last_value(block) - safe_value;
+  const __int128_t distance = block.GetLastValue() - safe_value;
   return std::max(distance, -distance) >= kSkippedSequenceValueCount;
 }
 

@@ -54,6 +54,10 @@ struct LockOwner {
 
 // first_value, first_value + increment, ...: at least one value.
 struct SequenceBlock {
+  int64_t GetLastValue() const {
+    return static_cast<int64_t>(first_value + __int128_t{increment} * (value_count - 1));
+  }
+
   int64_t first_value = 0;
   int64_t increment = 1;
   uint64_t value_count = 0;

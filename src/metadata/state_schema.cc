@@ -248,16 +248,14 @@ Status StateMachine::ReserveSequenceValues(const SequenceReservation& reservatio
     }
     return {};
   }
-  const __int128_t limit = increment > 0 ? sequence->maximum() : sequence->minimum();
-  ASSIGN_OR_RETURN(const __int128_t first,
+  ASSIGN_OR_RETURN(const int64_t first,
                    catalog::GetNextValue(*sequence, counter.last_value, counter.is_called));
   if (counter.is_called && first != counter.last_value + increment) ++counter.cycle_count;
-  __int128_t count =
-      std::clamp<__int128_t>(reservation.value_count(), 1, (limit - first) / increment + 1);
+  const uint64_t count = catalog::LimitValueCount(*sequence, first, reservation.value_count());
   counter.last_value = static_cast<int64_t>(first + (count - 1) * increment);
   counter.is_called = true;
-  result.set_value(static_cast<int64_t>(first));
-  result.set_value_count(static_cast<uint64_t>(count));
+  result.set_value(first);
+  result.set_value_count(count);
   result.set_increment(sequence->increment());
   result.set_reset_count(counter.reset_count);
   result.set_cycle_count(counter.cycle_count);

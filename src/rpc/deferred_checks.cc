@@ -52,7 +52,12 @@ KeyEvent& AddKeyEvent(const KeyEvent& event, std::vector<KeyEvent>* events) {
   };
   const auto match = absl::c_find_if(*events, is_equal);
   if (match == events->end()) return events->emplace_back(event);
-  if (match->new_row_hashes_size() < kMaxTrackedRowCount) match->MergeFrom(event);
+  if (match->new_row_hashes_size() < kMaxTrackedRowCount) {
+    match->MergeFrom(event);
+  } else {
+    if (!event.old_row_hashes().empty()) match->set_has_more_old_rows(true);
+    if (!event.new_row_hashes().empty()) match->set_has_more_new_rows(true);
+  }
   return *match;
 }
 

@@ -13,7 +13,7 @@
 namespace kintsugi::rpc {
 
 // Bounds the row hashes of the conditional KeyEvents of one statement, and of one transaction.
-inline constexpr int kMaxTrackedRowCount = 250'000;
+inline constexpr int kMaxTrackedRowCount = 1'000'000;
 
 std::string RenderDeferrableMarker(uint32_t constraint_id, bool is_initially_deferred);
 

@@ -258,6 +258,9 @@ Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
   Result<DdlResult> result =
       co_await self.session.schema_transaction.ExecuteDdl(std::move(statement), std::move(context));
   if (!result.ok()) co_return self.control.FailStatement(result.status());
+  for (const catalog::ObjectId id : result->uncached_sequence_ids) {
+    self.session.sequences.DiscardCachedValues(id);
+  }
   if (!result->rewritten_table_name.empty()) {
     self.session.queued_checks.RecordRewrite(result->rewritten_table_name);
   }
@@ -386,7 +389,7 @@ void Executor::Cancel(Status reason) {
 Cancellation& Executor::cancellation() { return implementation_->session.statement.cancellation(); }
 
 Result<int64_t> Executor::GetCurrentSequenceValue(catalog::ObjectId sequence_id) const {
-  const auto& values = implementation_->session.sequences.current_values;
+  const auto& values = implementation_->session.sequences.values().current_values;
   if (const auto entry = values.find(sequence_id); entry != values.end()) return entry->second;
   const catalog::CatalogPtr catalog = GetCatalog();
   const catalog::Sequence* sequence = catalog->FindSequence(sequence_id);
@@ -396,7 +399,8 @@ Result<int64_t> Executor::GetCurrentSequenceValue(catalog::ObjectId sequence_id)
 }
 
 Result<int64_t> Executor::GetLastSequenceValue() const {
-  const catalog::ObjectId sequence_id = implementation_->session.sequences.last_sequence_id;
+  const catalog::ObjectId sequence_id =
+      implementation_->session.sequences.values().last_sequence_id;
   if (GetCatalog()->FindSequence(sequence_id) != nullptr) {
     return GetCurrentSequenceValue(sequence_id);
   }
@@ -413,7 +417,8 @@ Task<Status> Executor::SetSequenceValue(catalog::ObjectId sequence_id, int64_t v
           : session.statement.RunMetadataCommit(
                 session.context.metadata().SetSequenceValue(sequence_id, value, is_called));
   CO_RETURN_IF_ERROR(co_await assignment);
-  if (is_called) session.sequences.current_values[sequence_id] = value;
+  session.sequences.DiscardCachedValues(sequence_id);
+  if (is_called) session.sequences.values().current_values[sequence_id] = value;
   co_return Status();
 }
 
@@ -425,10 +430,7 @@ bool Executor::HasPrivateSequence() const {
   });
 }
 
-void Executor::DiscardSequenceValues() {
-  implementation_->session.sequences = {};
-  implementation_->session.sequence_blocks.clear();
-}
+void Executor::DiscardSequenceValues() { implementation_->session.sequences.DiscardAll(); }
 
 void Executor::RecordUnfinishedDraws(std::span<const catalog::ObjectId> sequence_ids) {
   for (const catalog::ObjectId id : sequence_ids) {
@@ -437,13 +439,13 @@ void Executor::RecordUnfinishedDraws(std::span<const catalog::ObjectId> sequence
 }
 
 const SequenceValues& Executor::sequence_values() const {
-  return implementation_->session.sequences;
+  return implementation_->session.sequences.values();
 }
 
 void Executor::ImportSequenceValues(SequenceValues values) {
   SessionState& session = implementation_->session;
-  session.sequences = std::move(values);
-  for (const auto& entry : session.sequences.current_values) {
+  session.sequences.values() = std::move(values);
+  for (const auto& entry : session.sequences.values().current_values) {
     session.context.sequence_cache().DiscardReservedValues(entry.first);
   }
 }

@@ -198,7 +198,8 @@ Task<Status> PlanRun::RunSequenceStep(const sql::Step& step, RowSink* sink) {
         step.sequence_value_count *
         std::count_if(rows.begin(), rows.end(), [](const SequenceRow& row) { return row.draws; });
     CO_ASSIGN_OR_RETURN(const std::vector<int64_t> sequence_values,
-                        co_await session_.DrawSequenceValues(step.sequence_id, value_count));
+                        co_await session_.sequences.DrawValues(step.sequence_id, value_count,
+                                                               &session_.statement.cancellation()));
     RowBatch output{.row_count = batch.row_count,
                     .column_count = batch.column_count + step.sequence_value_count};
     auto next_value = sequence_values.begin();
@@ -291,9 +292,10 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
     const catalog::CatalogPtr private_catalog = schema_transaction.GetPrivateCatalog();
     const catalog::Catalog& catalog =
         private_catalog ? *private_catalog : *session_.context.snapshot()->catalog;
-    QueuedChecks::TrackRows(step.written_table_id, catalog, statement);
+    const bool runs_on_all_shards = step.route == sql::Route::kAllShards;
+    QueuedChecks::TrackRows(step.written_table_id, catalog, runs_on_all_shards, statement);
     for (const sql::RowChange& change : plan_.row_changes) {
-      QueuedChecks::TrackRows(change.table_id, catalog, statement);
+      QueuedChecks::TrackRows(change.table_id, catalog, runs_on_all_shards, statement);
     }
   }
   session_.FillContext(*statement.mutable_context());

@@ -40,11 +40,11 @@ std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& 
 }
 
 void QueuedChecks::Record(const catalog::Table& table, catalog::TableConstraint key,
-                          const rpc::TransactionState* modes) {
+                          const rpc::TransactionState* modes, bool is_certain) {
   if (key.constraint->is_deferrable() &&
       rpc::IsDeferred(modes != nullptr ? *modes : rpc::TransactionState::default_instance(),
                       key.constraint->id(), key.constraint->is_initially_deferred())) {
-    checks_.insert({table.name(), key.table->name(), key.constraint->name()});
+    checks_.insert({table.name(), key.table->name(), key.constraint->name(), is_certain});
   }
 }
 
@@ -66,9 +66,16 @@ void QueuedChecks::RecordEvents(std::span<const rpc::KeyEvent> events,
     const catalog::Table* table = catalog.FindTable(event.table_id());
     const catalog::TableConstraint key = catalog.FindConstraint(event.constraint_id());
     if (table == nullptr || key.table == nullptr) continue;
-    if (!event.is_conditional() || UpdatesWrittenRow(*table, event)) Record(*table, key, modes);
+    if (event.is_conditional()) {
+      RecordUpdates(*table, key, event, modes);
+    } else {
+      Record(*table, key, modes);
+    }
   }
-  for (const rpc::KeyEvent& event : events) AddWrittenRows(event);
+  for (const rpc::KeyEvent& event : events) {
+    const catalog::Table* table = catalog.FindTable(event.table_id());
+    if (table != nullptr && !event.new_row_hashes().empty()) AddWrittenRows(*table, event);
+  }
 }
 
 void QueuedChecks::DiscardUndoneRows() {
@@ -79,29 +86,46 @@ void QueuedChecks::DiscardUndoneRows() {
   }
 }
 
-bool QueuedChecks::UpdatesWrittenRow(const catalog::Table& table,
-                                     const rpc::KeyEvent& event) const {
-  const bool is_rewritten = rewritten_table_names_.contains(table.name());
-  return std::ranges::any_of(event.old_row_hashes(), [&](uint64_t hash) {
-    return is_rewritten || written_rows_->hashes.contains(hash);
-  });
-}
-
-void QueuedChecks::AddWrittenRows(const rpc::KeyEvent& event) {
-  constexpr size_t kBytesPerRow = 32;
-  const size_t row_count =
-      std::min<size_t>(written_row_count_ + event.new_row_hashes_size(), rpc::kMaxTrackedRowCount);
-  // A missing row only lets a schema change succeed, which is no reason to fail the write.
-  if (!written_rows_->charge.Resize(row_count * kBytesPerRow).ok()) return;
-  for (const uint64_t hash : event.new_row_hashes()) {
-    if (written_row_count_ == row_count || !written_rows_->hashes.insert(hash).second) continue;
-    written_rows_->ordered_hashes.push_back(hash);
-    ++written_row_count_;
+void QueuedChecks::RecordUpdates(const catalog::Table& table, catalog::TableConstraint key,
+                                 const rpc::KeyEvent& event, const rpc::TransactionState* modes) {
+  const auto written = written_tables_.find(table.name());
+  if (written == written_tables_.end() ||
+      (event.old_row_hashes().empty() && !event.has_more_old_rows()))
+    return;
+  const auto is_kept = [this](uint64_t hash) { return written_rows_->hashes.contains(hash); };
+  const bool is_certain =
+      written->second == Extent::kAllRows || std::ranges::any_of(event.old_row_hashes(), is_kept);
+  if (is_certain || written->second == Extent::kKeptAndUnknownRows || event.has_more_old_rows()) {
+    Record(table, key, modes, is_certain);
   }
 }
 
+void QueuedChecks::AddWrittenRows(const catalog::Table& table, const rpc::KeyEvent& event) {
+  // A missing row matters only to a later schema change, which is no reason to fail the write.
+  const bool is_complete =
+      KeepRows({event.new_row_hashes().data(), static_cast<size_t>(event.new_row_hashes_size())}) &&
+      !event.has_more_new_rows();
+  Extent& extent = written_tables_[table.name()];
+  if (!is_complete) extent = std::max(extent, Extent::kKeptAndUnknownRows);
+}
+
+bool QueuedChecks::KeepRows(std::span<const uint64_t> row_hashes) {
+  constexpr size_t kBytesPerRow = 32;
+  const size_t row_count =
+      std::min<size_t>(written_row_count_ + row_hashes.size(), rpc::kMaxTrackedRowCount);
+  if (!written_rows_->charge.Resize(row_count * kBytesPerRow).ok()) return false;
+  for (const uint64_t hash : row_hashes) {
+    if (written_rows_->hashes.contains(hash)) continue;
+    if (written_row_count_ == row_count) return false;
+    written_rows_->hashes.insert(hash);
+    written_rows_->ordered_hashes.push_back(hash);
+    ++written_row_count_;
+  }
+  return true;
+}
+
 void QueuedChecks::TrackRows(TableId table_id, const catalog::Catalog& catalog,
-                             rpc::Statement& write) {
+                             bool runs_on_all_shards, rpc::Statement& write) {
   const catalog::Table* table = catalog.FindTable(table_id);
   if (table == nullptr || std::ranges::count(write.transaction_state().tracked_keys(), table_id,
                                              &rpc::TrackedKey::table_id) != 0) {
@@ -119,7 +143,8 @@ void QueuedChecks::TrackRows(TableId table_id, const catalog::Catalog& catalog,
       key.add_column_names(catalog::GetPhysicalColumnName(id));
     }
     const catalog::ColocationGroup* group = catalog.FindGroup(table->colocation_id());
-    const uint32_t shard_count = group != nullptr ? std::max(group->shard_count(), 1U) : 1;
+    const uint32_t shard_count =
+        runs_on_all_shards && group != nullptr ? std::max(group->shard_count(), 1U) : 1;
     key.set_max_row_count(1 + rpc::kMaxTrackedRowCount / shard_count / key_count);
   }
 }
@@ -158,8 +183,10 @@ Status QueuedChecks::AdmitStatement(const pg_query::Node& statement,
 void QueuedChecks::ApplyRename(const pg_query::RenameStmt& statement) {
   const std::string& table_name = statement.relation().relname();
   if (statement.subname().empty()) {
-    rewritten_table_names_.erase(statement.newname());
-    if (rewritten_table_names_.erase(table_name) != 0) RecordRewrite(statement.newname());
+    written_tables_.erase(statement.newname());
+    if (const auto table = written_tables_.extract(table_name)) {
+      written_tables_[statement.newname()] = table.mapped();
+    }
   }
   for (Check check : std::exchange(checks_, {})) {
     if (statement.subname().empty()) {
@@ -175,10 +202,21 @@ void QueuedChecks::ApplyRename(const pg_query::RenameStmt& statement) {
 }
 
 Status QueuedChecks::CheckTable(const std::string& table_name, std::string_view command) const {
-  if (std::ranges::count(checks_, table_name, &Check::written_table_name) == 0) return {};
-  return Error{.sqlstate = std::string(sqlstate::kObjectInUse),
-               .message = fmt::format("cannot {} \"{}\" because it has pending trigger events",
-                                      command, table_name),
+  bool has_check = false;
+  bool is_certain = false;
+  for (const Check& check : checks_) {
+    if (check.written_table_name != table_name) continue;
+    has_check = true;
+    is_certain |= check.is_certain;
+  }
+  if (!has_check) return {};
+  return Error{.sqlstate = std::string(is_certain ? sqlstate::kObjectInUse
+                                                  : sqlstate::kProgramLimitExceeded),
+               .message = fmt::format("cannot {} \"{}\" because it {} pending trigger events",
+                                      command, table_name, is_certain ? "has" : "may have"),
+               .detail = is_certain ? ""
+                                    : "The transaction has written too many rows to determine "
+                                      "whether it has updated one of them again.",
                .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."};
 }
 

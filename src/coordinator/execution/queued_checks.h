@@ -23,7 +23,7 @@ namespace kintsugi::coordinator {
 std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& statement,
                                                           const catalog::Catalog& catalog);
 
-// The tables on which PostgreSQL would certainly have pending trigger events for deferred foreign
+// The tables on which PostgreSQL would have pending trigger events for deferred foreign
 // keys. It refuses to alter those. They are known by name, since a migration may renumber them.
 class QueuedChecks {
  public:
@@ -35,16 +35,24 @@ class QueuedChecks {
                     const rpc::TransactionState* modes);
   // PostgreSQL also queues an event if an UPDATE keeps the key of a row that the transaction has
   // written before. This makes `write` report the rows of the table that RecordEvents needs for
-  // that. At most rpc::kMaxTrackedRowCount of them are kept.
-  static void TrackRows(TableId table_id, const catalog::Catalog& catalog, rpc::Statement& write);
+  // that. At most rpc::kMaxTrackedRowCount of them are kept, of which a write that
+  // `runs_on_all_shards` reports an equal share from each.
+  static void TrackRows(TableId table_id, const catalog::Catalog& catalog, bool runs_on_all_shards,
+                        rpc::Statement& write);
   // Counts all rows of the table as written.
-  void RecordRewrite(const std::string& table_name) { rewritten_table_names_.insert(table_name); }
+  void RecordRewrite(const std::string& table_name) {
+    written_tables_[table_name] = Extent::kAllRows;
+  }
   // For SET CONSTRAINTS ... IMMEDIATE. An empty `constraint_ids` means all.
   void Remove(std::span<const catalog::ObjectId> constraint_ids, const catalog::Catalog& catalog);
-  // Fails with 55006 if the schema change `statement` needs a table to have no pending events.
+  // Fails with 55006 if the schema change `statement` needs a table to have no pending events,
+  // and with 54000 if that depends on rows that were not kept.
   Status AdmitStatement(const pg_query::Node& statement, const catalog::Catalog& catalog);
 
  private:
+  // Which rows of a table the transaction has written, in rising order.
+  enum class Extent : uint8_t { kKeptRows, kKeptAndUnknownRows, kAllRows };
+
   struct Check {
     // NOLINTNEXTLINE(modernize-use-nullptr): it mistakes the 0 of a defaulted <=> for a pointer.
     auto operator<=>(const Check&) const = default;
@@ -52,6 +60,7 @@ class QueuedChecks {
     std::string written_table_name;
     std::string child_table_name;
     std::string constraint_name;
+    bool is_certain = true;
   };
 
   // The copies for savepoints share it, and each has a prefix of `ordered_hashes`.
@@ -62,15 +71,18 @@ class QueuedChecks {
   };
 
   void DiscardUndoneRows();
-  bool UpdatesWrittenRow(const catalog::Table& table, const rpc::KeyEvent& event) const;
-  void AddWrittenRows(const rpc::KeyEvent& event);
+  void RecordUpdates(const catalog::Table& table, catalog::TableConstraint key,
+                     const rpc::KeyEvent& event, const rpc::TransactionState* modes);
+  void AddWrittenRows(const catalog::Table& table, const rpc::KeyEvent& event);
+  // Returns false if it has not kept all of them.
+  bool KeepRows(std::span<const uint64_t> row_hashes);
   void Record(const catalog::Table& table, catalog::TableConstraint key,
-              const rpc::TransactionState* modes);
+              const rpc::TransactionState* modes, bool is_certain = true);
   void ApplyRename(const pg_query::RenameStmt& statement);
   Status CheckTable(const std::string& table_name, std::string_view command) const;
 
   std::set<Check> checks_;
-  std::set<std::string> rewritten_table_names_;
+  std::map<std::string, Extent> written_tables_;
   std::shared_ptr<WrittenRows> written_rows_;  // Null before the first event.
   size_t written_row_count_ = 0;
 };

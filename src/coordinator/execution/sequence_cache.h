@@ -4,7 +4,6 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <vector>
 
 #include "catalog/catalog.h"
 #include "common/status.h"
@@ -15,36 +14,33 @@
 
 namespace kintsugi::coordinator {
 
+// Removes up to `max_count` values from the start of `block`, and returns them.
+metadata::SequenceBlock SplitBlock(metadata::SequenceBlock& block, uint64_t max_count);
+
 // One event loop's sequence values. It reserves exactly the values that are asked for, those of
 // concurrent statements in one command, so that they are consecutive across sessions as in
-// PostgreSQL. Under sustained demand it reserves blocks instead. With CACHE above 1, each session
-// gets blocks of its own.
+// PostgreSQL. Under sustained demand it reserves blocks instead, unless CACHE is above 1.
 class SequenceCache {
  public:
-  // The unused values that CACHE has given to one session of this loop.
-  struct SessionBlock {
-    metadata::SequenceBlock values;
-    uint64_t discard_count = 0;  // The Entry's, before the values were reserved.
-  };
-
   explicit SequenceCache(metadata::Client& metadata);
 
-  Task<Result<std::vector<int64_t>>> DrawValues(catalog::ObjectId sequence_id, uint64_t value_count,
-                                                SessionBlock& session_block,
-                                                Cancellation* cancellation);
-  // Makes later calls of DrawValues() return only values that are reserved from now on, or are in a
-  // SessionBlock.
+  // Returns between 1 and `max_count` values.
+  Task<Result<metadata::SequenceBlock>> ReserveValues(catalog::ObjectId sequence_id,
+                                                      uint64_t max_count,
+                                                      Cancellation* cancellation);
+  // Makes later calls of ReserveValues() return only values that are reserved from now on.
   void DiscardReservedValues(catalog::ObjectId sequence_id);
+  // Rises whenever the sessions must discard the values that they have cached: see SequenceLocks.
+  uint64_t GetDrainCount(catalog::ObjectId sequence_id) {
+    return entries_[sequence_id].drain_count;
+  }
 
  private:
   struct Demand {
-    Demand(EventLoop& loop, uint64_t count) : value_count(count), finished(loop) {}
+    Demand(EventLoop& loop, uint64_t count) : max_count(count), finished(loop) {}
 
-    const uint64_t value_count;
-    uint64_t surplus_count = 0;  // The size that `surplus` should have.
-    metadata::SequenceBlock surplus;
-    bool discards_block = false;
-    std::vector<int64_t> values;
+    const uint64_t max_count;  // Zero discards the Entry's block.
+    metadata::SequenceBlock values;
     Status status;
     Promise<> finished;
   };
@@ -52,10 +48,11 @@ class SequenceCache {
     metadata::SequenceBlock block;  // The unused values.
     int64_t block_expiry_us = 0;
     // The options at the last draw. The block and any reservation in flight are at least as new.
-    catalog::Sequence options;
+    uint64_t options_version = 0;
+    int64_t cache_size = 1;
     std::deque<std::shared_ptr<Demand>> demands;
     bool is_reserving = false;
-    uint64_t discard_count = 0;  // Raising it discards each SessionBlock.
+    uint64_t drain_count = 0;
 
     // Reservations since `window_start_us`, and the block size that their rate has led to.
     int64_t window_start_us = 0;
@@ -64,7 +61,7 @@ class SequenceCache {
   };
 
   static void ServeDemands(Entry& entry);
-  Task<> ReserveValues(catalog::ObjectId sequence_id, Entry& entry);
+  Task<> RefillBlock(catalog::ObjectId sequence_id, Entry& entry);
   void DiscardDrainedBlocks();
   void AdaptBlockSize(Entry& entry);
 

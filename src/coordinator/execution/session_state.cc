@@ -1,6 +1,5 @@
 #include "coordinator/execution/session_state.h"
 
-#include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/shard_requests.h"
 #include "types/context.h"
 
@@ -40,22 +39,6 @@ void SessionState::FillContext(rpc::StatementContext& statement_context) const {
   }
   statement_context.set_interval_style(static_cast<uint32_t>(settings.interval_style));
   SeedRandomValues(context.loop(), statement_context);
-}
-
-Task<Result<std::vector<int64_t>>> SessionState::DrawSequenceValues(catalog::ObjectId sequence_id,
-                                                                    uint64_t value_count) {
-  if (value_count == 0) co_return std::vector<int64_t>();
-  Task<Result<std::vector<int64_t>>> draw =
-      schema_transaction.HasSequenceCounter(sequence_id)
-          ? schema_transaction.DrawSequenceValues(sequence_id, value_count)
-          : context.sequence_cache().DrawValues(
-                sequence_id, value_count, sequence_blocks[sequence_id], &statement.cancellation());
-  Result<std::vector<int64_t>> values = co_await draw;
-  if (values.ok() && !values->empty()) {
-    sequences.current_values[sequence_id] = values->back();
-    sequences.last_sequence_id = sequence_id;
-  }
-  co_return values;
 }
 
 }  // namespace kintsugi::coordinator

@@ -10,7 +10,7 @@
 #include "coordinator/execution/lock_modes.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/execution/queued_checks.h"
-#include "coordinator/execution/sequence_cache.h"
+#include "coordinator/execution/session_sequences.h"
 #include "coordinator/execution/shard_transaction.h"
 #include "coordinator/execution/statement_execution.h"
 #include "coordinator/execution/statement_host.h"
@@ -35,9 +35,6 @@ struct SessionState {
   void SetWaitingForClient(bool is_waiting);
   // Draws a new random seed.
   void FillContext(rpc::StatementContext& statement_context) const;
-  // Records the last value for currval and lastval.
-  Task<Result<std::vector<int64_t>>> DrawSequenceValues(catalog::ObjectId sequence_id,
-                                                        uint64_t value_count);
 
   LoopContext& context;
   StatementHost& host;
@@ -60,8 +57,7 @@ struct SessionState {
   // The metadata session under which the transaction took its table locks.
   metadata::SessionId lock_session_id = 0;
 
-  SequenceValues sequences;
-  std::map<catalog::ObjectId, SequenceCache::SessionBlock> sequence_blocks;
+  SessionSequences sequences{context, schema_transaction};
 };
 
 }  // namespace kintsugi::coordinator

@@ -170,6 +170,8 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
     for (const rpc::KeyEvent& event : call.response().key_events()) {
       rpc::AddKeyEvent(event, &key_events_);
     }
+    // Unlike Clear(), this frees the hashes while the statement's other shards still run.
+    call.response().mutable_key_events()->DeleteSubrange(0, call.response().key_events_size());
     for (rpc::DeferredCheck& check : *call.response().mutable_deferred_checks()) {
       participant.size_bytes += check.ByteSizeLong();
       pending_check_bytes_ += sizeof(PendingCheck) + check.ByteSizeLong();

@@ -95,9 +95,11 @@ Task<Status> TransactionControl::CommitTransaction() {
   CO_RETURN_IF_ERROR(session_.statement.cancellation().reason());
   if (!is_joint_commit) ReleaseTables(0);
   AdvisoryLockGuard guard(session_);
+  session_.sequences.DiscardStaleBlocks();
   Task<Status> commit = session_.statement.RunMetadataCommit(session_.schema_transaction.Commit());
   const Status status = co_await commit;
   guard.RecordOutcome(status);
+  if (status.ok()) session_.sequences.AdoptCommittedCounters();
   co_return status;
 }
 

@@ -115,7 +115,7 @@ void TransactionShards::RecordKeyEvents(std::span<const rpc::KeyEvent> events,
 
 void TransactionShards::TrackRows(const catalog::Table& child, const catalog::Catalog& catalog,
                                   rpc::Statement& cascade) const {
-  QueuedChecks::TrackRows(child.id(), catalog, cascade);
+  QueuedChecks::TrackRows(child.id(), catalog, /*runs_on_all_shards=*/true, cascade);
 }
 
 std::vector<rpc::KeyEvent> TransactionShards::TakeKeyEvents() { return session_.TakeKeyEvents(); }

@@ -6,16 +6,19 @@
 
 namespace kintsugi::coordinator {
 
-Result<std::vector<int64_t>> PrivateSequence::DrawValues(const catalog::Sequence& sequence,
-                                                         uint64_t value_count) {
+Result<metadata::SequenceBlock> PrivateSequence::ReserveValues(const catalog::Sequence& sequence,
+                                                               uint64_t max_count) {
   if (has_unused_restart) RecordAssignment();
-  std::vector<int64_t> values;
-  while (values.size() < value_count) {
-    ASSIGN_OR_RETURN(last_value, catalog::GetNextValue(sequence, last_value, is_called));
-    is_called = true;
-    values.push_back(last_value);
-  }
-  return values;
+  ASSIGN_OR_RETURN(const int64_t first_value,
+                   catalog::GetNextValue(sequence, last_value, is_called));
+  const metadata::SequenceBlock block{
+      .first_value = first_value,
+      .increment = sequence.increment(),
+      .value_count = catalog::LimitValueCount(sequence, first_value, max_count),
+      .reset_count = UINT64_MAX};
+  last_value = block.GetLastValue();
+  is_called = true;
+  return block;
 }
 
 Status PrivateSequence::SetValue(const catalog::Sequence& sequence, int64_t value,

@@ -5,10 +5,10 @@
 #include <memory>
 #include <optional>
 #include <utility>
-#include <vector>
 
 #include "catalog/catalog.h"
 #include "common/status.h"
+#include "metadata/client.h"
 #include "metadata/command.pb.h"
 #include "metadata/snapshot.h"
 
@@ -16,7 +16,9 @@ namespace kintsugi::coordinator {
 
 // The counter of a sequence that an open transaction has created or altered.
 struct PrivateSequence {
-  Result<std::vector<int64_t>> DrawValues(const catalog::Sequence& sequence, uint64_t value_count);
+  // Stops at the end of the sequence's range. No reset of the published counter affects the block.
+  Result<metadata::SequenceBlock> ReserveValues(const catalog::Sequence& sequence,
+                                                uint64_t max_count);
   Status SetValue(const catalog::Sequence& sequence, int64_t value, bool is_value_called);
   // Extends `assigned_bounds` to the counter's current position.
   void RecordAssignment();

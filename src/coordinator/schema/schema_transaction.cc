@@ -91,7 +91,7 @@ Task<Result<DdlResult>> SchemaTransaction::Implementation::ApplyEdit(SchemaEdit 
   CO_RETURN_IF_ERROR(edit_memory_.ReserveCopies(edited.draft.catalog));
   if (edit.statement.has_value()) edit_memory_.AddStatement(*edit.statement);
   CO_RETURN_IF_ERROR(edit_memory_.CheckLimits(state.edited_catalog.get()));
-  CO_ASSIGN_OR_RETURN(result.altered_sequence_ids, StartCounters(edited.draft, &state.sequences));
+  CO_RETURN_IF_ERROR(StartCounters(edited.draft, &state.sequences, &result));
   edited.draft.sequence_restarts.merge(earlier_restarts);
   // SET ROLE and later edits keep the role's id.
   const bool needs_pinned_ids = edit.CreatesRole() && context.is_in_transaction_block;

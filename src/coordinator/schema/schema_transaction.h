@@ -21,6 +21,10 @@ namespace kintsugi::storage {
 class ReferenceSnapshot;
 }  // namespace kintsugi::storage
 
+namespace kintsugi::metadata {
+struct SequenceBlock;
+}  // namespace kintsugi::metadata
+
 namespace kintsugi::coordinator {
 
 class SchemaService;
@@ -35,10 +39,14 @@ struct DdlContext {
   const sql::SystemCatalog* system_catalog = nullptr;  // For the queries of views.
 };
 
+struct PrivateSequence;
+
 struct DdlResult {
   std::string command_tag;
   std::vector<Error> notices;
   std::vector<catalog::ObjectId> altered_sequence_ids;  // Only published ones.
+  // Those whose cached values the session loses, even if it rolls back.
+  std::vector<catalog::ObjectId> uncached_sequence_ids;
   std::string rewritten_table_name;  // Empty unless PostgreSQL would have written its rows anew.
 };
 
@@ -110,8 +118,11 @@ class SchemaTransaction {
   bool HasSequenceCounter(catalog::ObjectId sequence_id) const;
   // Whether CREATE, RESTART or setval has assigned that counter, so that nextval is private.
   bool IsPrivateSequence(catalog::ObjectId sequence_id) const;
-  Task<Result<std::vector<int64_t>>> DrawSequenceValues(catalog::ObjectId sequence_id,
-                                                        uint64_t value_count);
+  // Returns the counter of the transaction's last change of the sequence, or null.
+  std::shared_ptr<const PrivateSequence> FindSequenceCounter(catalog::ObjectId sequence_id) const;
+  // Returns between 1 and `max_count` values.
+  Task<Result<metadata::SequenceBlock>> ReserveSequenceValues(catalog::ObjectId sequence_id,
+                                                              uint64_t max_count);
   Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);
 
   // Follows an ALTER SEQUENCE whose wait for the transactions that have drawn values has timed out.

@@ -171,9 +171,9 @@ class SchemaTransaction::Implementation {
 
   // schema_transaction_sequences.cc.
   // `draft` is one edit ahead of GetCatalog(), and has only that edit's restarts and configured
-  // sequences. Returns the published sequences that the edit has altered.
-  Result<std::vector<catalog::ObjectId>> StartCounters(const sql::ddl::Draft& draft,
-                                                       PrivateSequences* counters) const;
+  // sequences. Fills in the sequence ids of `result`.
+  Status StartCounters(const sql::ddl::Draft& draft, PrivateSequences* counters,
+                       DdlResult* result) const;
 
   SchemaTransaction& owner_;
   SchemaService& service_;

@@ -14,22 +14,20 @@ bool HaveSameOptions(const catalog::Sequence& left, const catalog::Sequence& rig
          left.cache_size() == right.cache_size() && left.type_oid() == right.type_oid();
 }
 
-// Reserves no block, from which other sessions could draw without moving the published counter.
-Task<Status> DrawPublishedValues(metadata::Client* metadata, metadata::SequenceCounter* known,
-                                 uint64_t value_count, std::vector<int64_t>* values) {
-  while (values->size() < value_count) {
-    const Result<metadata::SequenceBlock> block =
-        co_await metadata->ReserveSequenceValues(known->id, value_count - values->size());
-    CO_RETURN_IF_ERROR(ConvertStageError(block.status()));
-    for (uint64_t i = 0; i < block->value_count; ++i) {
-      values->push_back(i == 0 ? block->first_value : values->back() + block->increment);
-    }
-    const catalog::Sequence* sequence = metadata->snapshot()->catalog->FindSequence(known->id);
-    if (sequence == nullptr) continue;
-    const Result<int64_t> next =
-        catalog::GetNextValue(*sequence, known->last_value, known->is_called);
-    if (!next.ok() || *next != block->first_value) continue;
-    known->last_value = values->back();
+// Bypasses SequenceCache, from whose block other sessions could draw without moving the published
+// counter.
+Task<Status> ReservePublishedValues(metadata::Client* metadata, metadata::SequenceCounter* known,
+                                    uint64_t max_count, metadata::SequenceBlock* values) {
+  const Result<metadata::SequenceBlock> block =
+      co_await metadata->ReserveSequenceValues(known->id, max_count);
+  CO_RETURN_IF_ERROR(ConvertStageError(block.status()));
+  *values = *block;
+  const catalog::Sequence* sequence = metadata->snapshot()->catalog->FindSequence(known->id);
+  if (sequence == nullptr) co_return Status();
+  const Result<int64_t> next =
+      catalog::GetNextValue(*sequence, known->last_value, known->is_called);
+  if (next.ok() && *next == block->first_value) {
+    known->last_value = block->GetLastValue();
     known->is_called = true;
   }
   co_return Status();
@@ -52,10 +50,10 @@ Task<Status> PublishAssignment(metadata::Client* metadata, catalog::Sequence seq
 
 }  // namespace
 
-Result<std::vector<catalog::ObjectId>> SchemaTransaction::Implementation::StartCounters(
-    const sql::ddl::Draft& draft, PrivateSequences* counters) const {
+Status SchemaTransaction::Implementation::StartCounters(const sql::ddl::Draft& draft,
+                                                        PrivateSequences* counters,
+                                                        DdlResult* result) const {
   const catalog::CatalogPtr old_catalog = GetCatalog();
-  std::vector<catalog::ObjectId> altered_ids;
   for (const catalog::Sequence& sequence : draft.catalog.sequences()) {
     const catalog::ObjectId id = sequence.id();
     const catalog::Sequence* old_sequence = old_catalog->FindSequence(id);
@@ -66,7 +64,8 @@ Result<std::vector<catalog::ObjectId>> SchemaTransaction::Implementation::StartC
     const bool is_altered =
         published != nullptr &&
         (is_configured || old_sequence->SerializeAsString() != sequence.SerializeAsString());
-    if (is_altered) altered_ids.push_back(id);
+    if (is_altered) result->altered_sequence_ids.push_back(id);
+    if (is_restarted || is_configured) result->uncached_sequence_ids.push_back(id);
     const bool starts_counter = is_restarted ||
                                 (is_configured && draft.configured_sequences.at(id)) ||
                                 !HaveSameOptions(*old_sequence, sequence);
@@ -92,7 +91,7 @@ Result<std::vector<catalog::ObjectId>> SchemaTransaction::Implementation::StartC
       RETURN_IF_ERROR(catalog::CheckWithinBounds(sequence, "RESTART", counter.last_value));
     (*counters)[id] = std::make_shared<PrivateSequence>(counter);
   }
-  return altered_ids;
+  return {};
 }
 
 Task<Result<PrivateSequence*>> SchemaTransaction::Implementation::UseSequence(
@@ -117,7 +116,7 @@ Task<Status> SchemaTransaction::Implementation::RunInterruptibly(Task<Status> ta
 }
 
 bool SchemaTransaction::HasSequenceCounter(catalog::ObjectId sequence_id) const {
-  return IsPrivateSequence(sequence_id) || (is_active() && state_->sequences.contains(sequence_id));
+  return IsPrivateSequence(sequence_id) || FindSequenceCounter(sequence_id) != nullptr;
 }
 
 void SchemaTransaction::RecordUnfinishedDraws(catalog::ObjectId sequence_id) {
@@ -133,21 +132,28 @@ bool SchemaTransaction::IsPrivateSequence(catalog::ObjectId sequence_id) const {
           (found != state_->sequences.end() && found->second->used_id != 0));
 }
 
-Task<Result<std::vector<int64_t>>> SchemaTransaction::DrawSequenceValues(
-    catalog::ObjectId sequence_id, uint64_t value_count) {
+std::shared_ptr<const PrivateSequence> SchemaTransaction::FindSequenceCounter(
+    catalog::ObjectId sequence_id) const {
+  if (!is_active()) return nullptr;
+  const auto found = state_->sequences.find(sequence_id);
+  return found != state_->sequences.end() ? found->second : nullptr;
+}
+
+Task<Result<metadata::SequenceBlock>> SchemaTransaction::ReserveSequenceValues(
+    catalog::ObjectId sequence_id, uint64_t max_count) {
   if (!IsPrivateSequence(sequence_id)) {
     const auto known = state_->sequences.at(sequence_id)->known_counter;
     if (known == nullptr) co_return MakeConcurrentSchemaChangeError();
-    std::vector<int64_t> values;
+    metadata::SequenceBlock values;
     Task<Status> draw =
-        DrawPublishedValues(&service_.metadata(), known.get(), value_count, &values);
+        ReservePublishedValues(&service_.metadata(), known.get(), max_count, &values);
     CO_RETURN_IF_ERROR(co_await implementation_->RunInterruptibly(std::move(draw)));
     co_return values;
   }
   const catalog::CatalogPtr catalog = GetPrivateCatalog();
   CO_ASSIGN_OR_RETURN(PrivateSequence * counter,
                       co_await implementation_->UseSequence(sequence_id));
-  co_return counter->DrawValues(*catalog->FindSequence(sequence_id), value_count);
+  co_return counter->ReserveValues(*catalog->FindSequence(sequence_id), max_count);
 }
 
 Task<Status> SchemaTransaction::SetSequenceValue(catalog::ObjectId sequence_id, int64_t value,

@@ -125,8 +125,9 @@ Status ApplyOptions(Editor& editor, const Options& options, bool is_new,
   if (increment == 0)
     return MakeError(sqlstate::kInvalidParameterValue, "INCREMENT must not be zero");
   if (!is_new) {
-    editor.draft().configured_sequences[sequence->id()] |=
-        options.size() > options.count("owned_by");
+    const bool has_value_option = options.size() > options.count("owned_by");
+    editor.draft().configured_sequences[sequence->id()] |= has_value_option;
+    if (has_value_option) sequence->set_options_version(sequence->options_version() + 1);
   }
   sequence->set_increment(increment);
   RETURN_IF_ERROR(ApplyBounds(options, is_new, sequence));

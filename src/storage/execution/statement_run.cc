@@ -479,7 +479,6 @@ Status StatementRun::TrackRowChange(const rpc::TrackedKey& key, const RowChange&
   empty_event.set_table_id(key.table_id());
   empty_event.set_is_conditional(true);
   rpc::KeyEvent& event = rpc::AddKeyEvent(empty_event, &result_->key_events);
-  if (std::cmp_greater_equal(event.new_row_hashes_size(), key.max_row_count())) return {};
   const TableLayout* table = nullptr;
   const int code =
       connection_.table_layouts().Find(connection_.handle(), change.table_name, &table);
@@ -492,13 +491,21 @@ Status StatementRun::TrackRowChange(const rpc::TrackedKey& key, const RowChange&
     for (const int index : table->key_indexes) hash = HashStoredValue(hash, values[index]);
     return HashStoredValue(hash, types::ValueView::Integer(row_id));
   };
-  event.add_new_row_hashes(hash_identity(change.new_row_id, change.new_values));
+  if (std::cmp_less(event.new_row_hashes_size(), key.max_row_count())) {
+    event.add_new_row_hashes(hash_identity(change.new_row_id, change.new_values));
+  } else {
+    event.set_has_more_new_rows(true);
+  }
   const auto is_null = [&](const std::string& name) {
     const size_t index = std::ranges::find(table->column_names, name) - table->column_names.begin();
     return index >= change.new_values.size() || change.new_values[index].is_null();
   };
-  if (change.operation == SQLITE_UPDATE && std::ranges::none_of(key.column_names(), is_null)) {
+  if (change.operation != SQLITE_UPDATE || std::ranges::any_of(key.column_names(), is_null))
+    return {};
+  if (std::cmp_less(event.old_row_hashes_size(), key.max_row_count())) {
     event.add_old_row_hashes(hash_identity(change.old_row_id, change.old_values));
+  } else {
+    event.set_has_more_old_rows(true);
   }
   return {};
 }
