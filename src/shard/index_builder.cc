@@ -67,7 +67,7 @@ struct IndexBuilder::Build {
 Step IndexBuilder::RunRequest(PendingRequest& request) {
   Responder& responder = context_.responder;
   if (const auto step = schema_upgrader_.CheckVersions(request)) return *step;
-  const std::string& name = request.request.index_name();
+  const std::string& name = request.request.build_index().index_name();
   rpc::Response response = MakeResponse(request.request.sequence());
   rpc::IndexBuildStatus& status = *response.mutable_index_build_status();
   if (const auto outcome = outcomes_.extract(name)) {

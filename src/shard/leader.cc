@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
+#include "rpc/operations.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -100,13 +101,13 @@ bool Leader::IsDrained() const {
 
 bool Leader::HasCapacityFor(const rpc::Request& request) const {
   const size_t request_count = GetRequestCount();
-  if (request_count < kMaxRequestCount || request.operation() > rpc::WRITE ||
+  if (request_count < kMaxRequestCount || !rpc::IsReadOrWrite(request) ||
       request.has_transaction()) {
     return true;
   }
   // Waiting writes must not keep out a read, whose transaction may hold the locks that they need.
   const size_t waiting_count = queues_.writes().size() + queues_.blocked().size();
-  return request.operation() == rpc::READ && request_count - waiting_count < kMaxRequestCount &&
+  return request.has_read() && request_count - waiting_count < kMaxRequestCount &&
          waiting_count < kMaxWaitingCountForReads &&
          KINTSUGI_SAFETY_RULE("reads_pass_waiting_writes");
 }
@@ -118,8 +119,8 @@ void Leader::Submit(RequestPointer request) {
                                    MakeResponse(request->request.sequence(), rpc::BUSY));
   }
   if (request->request.is_cancelled()) request->is_cancelled = has_cancellations_ = true;
-  if (request->request.has_transaction() && request->request.operation() != rpc::RESOLVE &&
-      request->request.operation() != rpc::GET_DECISION) {
+  if (request->request.has_transaction() && !request->request.has_resolve() &&
+      !request->request.has_get_decision()) {
     participant_.KeepAlive(request->request.transaction());
   }
   request->arrival_event_number = context_.transactions.DrawEventNumber();
@@ -297,7 +298,7 @@ void Leader::RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() con
 
 void Leader::RaiseReferenceVersion(rpc::Request& message) {
   if (message.sender_reference_version() >= max_writer_reference_version_) {
-    if (message.operation() == rpc::WRITE) {
+    if (message.has_write()) {
       max_writer_reference_version_ = message.sender_reference_version();
     }
   } else if (message.names_reference_tables() && !message.has_snapshot() &&
@@ -315,41 +316,41 @@ Step Leader::Run(const RequestPointer& request) {
     return responder_.RefuseStaleRequest(*request, rpc::STALE_FENCING_TOKEN);
   }
   RaiseReferenceVersion(request->request);
-  switch (request->request.operation()) {
-    case rpc::READ:
+  switch (request->request.operation_case()) {
+    case rpc::Request::kRead:
       if (writer_.HasInvisibleStaleWrite() && !request->is_cancelled) return Step::kBlocked;
       if (const auto step = snapshot_resolver_.AwaitDecidedCommits(*request)) return *step;
       if (IsFrozen()) return reader_.RunOnFrozenCommit(request);
       return request->request.has_transaction() ? executor_.RunStatement(request)
                                                 : reader_.RunRead(request);
-    case rpc::WRITE:
+    case rpc::Request::kWrite:
       return executor_.RunStatement(request);
-    case rpc::COMMIT:
+    case rpc::Request::kCommit:
       return participant_.RunCommit(*request);
-    case rpc::PREPARE:
+    case rpc::Request::kPrepare:
       return participant_.RunPrepare(*request);
-    case rpc::COMMIT_PREPARED:
+    case rpc::Request::kCommitPrepared:
       return participant_.RunCommitPrepared(request);
-    case rpc::ABORT:
+    case rpc::Request::kAbort:
       return participant_.RunAbort(*request);
-    case rpc::RESOLVE:
+    case rpc::Request::kResolve:
       return participant_.RunResolve(*request);
-    case rpc::GET_DECISION:
+    case rpc::Request::kGetDecision:
       return IsFrozen() ? Step::kBlocked : snapshot_resolver_.RunGetDecision(*request);
-    case rpc::GET_UNRESOLVED:
+    case rpc::Request::kGetUnresolved:
       return IsFrozen() ? Step::kBlocked : participant_.RunGetUnresolved(*request);
-    case rpc::FORGET:
+    case rpc::Request::kForget:
       return participant_.RunForget(*request);
-    case rpc::ROLLBACK_TO:
+    case rpc::Request::kRollbackTo:
       return participant_.RunRollbackTo(*request);
-    case rpc::BUILD_INDEX:
+    case rpc::Request::kBuildIndex:
       return index_builder_.RunRequest(*request);
-    case rpc::VERIFY:
+    case rpc::Request::kVerify:
       return RunVerify(request);
     default:
       return responder_.Fail(*request,
                              MakeError(sqlstate::kProtocolViolation, "unknown operation {}",
-                                       static_cast<int>(request->request.operation())));
+                                       static_cast<int>(request->request.operation_case())));
   }
 }
 
@@ -392,7 +393,7 @@ void Leader::WakeBlockedRequests() {
 void Leader::AnswerCancelledRequests() {
   has_cancellations_ = false;
   auto answer = [this](const RequestPointer& request) {
-    if (!request->is_cancelled || request->request.operation() > rpc::WRITE) return false;
+    if (!request->is_cancelled || !rpc::IsReadOrWrite(request->request)) return false;
     // The earlier attempt of a repeated write may be the one that is running.
     for (const RequestPointer& running : queues_.ListRunningRequests()) {
       if (running->origin == request->origin &&
@@ -414,7 +415,7 @@ void Leader::FailRequestsWithoutDescriptor() {
                                   "limit on file descriptors (RLIMIT_NOFILE)",
                                   store_.shard_id());
   queues_.EraseWaitingRequests([&](const RequestPointer& request) {
-    if (request->request.operation() > rpc::WRITE || request->IsExactlyOnce()) return false;
+    if (!rpc::IsReadOrWrite(request->request) || request->IsExactlyOnce()) return false;
     host_.clients().Respond(request->connection_id,
                             MakeErrorResponse(request->request.sequence(), status));
     return true;
@@ -436,13 +437,12 @@ bool Leader::ShouldCollectBatch() const {
 
 bool Leader::CanJoinBatch(const PendingRequest& request) const {
   const rpc::Request& message = request.request;
-  if (message.operation() != rpc::READ && message.operation() != rpc::WRITE) return false;
+  if (!rpc::IsReadOrWrite(message)) return false;
   if (message.has_transaction() || message.statement().sql().empty()) return false;
   if (request.is_long || request.HasLargeInput()) return false;
   const uint64_t schema_version = store_.state().schema_version();
   if (schema_version == 0 || message.schema_version() != schema_version) return false;
-  return message.operation() == rpc::READ || !queues_.batch() ||
-         !queues_.batch()->Supersedes(request);
+  return message.has_read() || !queues_.batch() || !queues_.batch()->Supersedes(request);
 }
 
 void Leader::StartBatch() {

@@ -28,18 +28,19 @@ bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right) 
 // waits in shard order. The cycles of such attempts end by themselves, and need no victim.
 bool CanDeadlock(const PendingRequest& request) {
   constexpr uint32_t kMaxAttemptTimeoutMs = 100;
-  const uint32_t timeout_ms = request.request.lock_timeout_ms();
+  const uint32_t timeout_ms = request.request.write().lock_timeout_ms();
   return timeout_ms == 0 || timeout_ms > kMaxAttemptTimeoutMs;
 }
 
 bool HasTimedOut(const PendingRequest& request, int64_t waited_us) {
-  const int64_t timeout_us = request.request.lock_timeout_ms() * kMicrosecondsPerMillisecond;
+  const int64_t timeout_us =
+      request.request.write().lock_timeout_ms() * kMicrosecondsPerMillisecond;
   return timeout_us != 0 && waited_us >= timeout_us;
 }
 
 bool IsReportDue(const PendingRequest& request, int64_t now_us) {
   const int64_t last_time_us = std::max(request.blocked_since_us, request.last_report_time_us);
-  return now_us - last_time_us >= kReportIntervalUs && request.request.process_id() != 0;
+  return now_us - last_time_us >= kReportIntervalUs && request.request.write().process_id() != 0;
 }
 
 rpc::BlockerReport MakeReport(const std::vector<Transaction*>& blockers) {
@@ -70,7 +71,7 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
     if (IsReportDue(request, now_us)) SendReport(request, reservation->report, now_us);
     if (!HasTimedOut(request, waited_us)) return Verdict::kWait;
     // Only a lock that another transaction holds may fail a client's statement.
-    return request.request.is_lock_attempt() ? Verdict::kTimedOut : Verdict::kGranted;
+    return request.request.write().is_lock_attempt() ? Verdict::kTimedOut : Verdict::kGranted;
   }
   if (blockers.empty()) {
     return must_yield && waited_us < kYieldDurationUs ? Verdict::kWait : Verdict::kGranted;
@@ -103,7 +104,7 @@ void LockWaits::AbortIdleBlockers(const PendingRequest& request,
                                   std::vector<Transaction*>& blockers) {
   // NOWAIT and expiry have the shortest timeout.
   const bool is_waiter =
-      request.request.lock_timeout_ms() != 1 && !request.request.is_lock_attempt();
+      request.request.write().lock_timeout_ms() != 1 && !request.request.write().is_lock_attempt();
   std::erase_if(blockers, [this, is_waiter](Transaction* blocker) {
     int64_t last_time_us = blocker->last_active_time_us;
     if (!is_waiter) last_time_us = std::max(last_time_us, blocker->last_idle_notice_time_us);
@@ -173,7 +174,7 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   bool has_expired_wait = false;
   for (const RequestPointer& request : queue) {
-    if (request->request.operation() != rpc::WRITE || request->is_cancelled) continue;
+    if (!request->request.has_write() || request->is_cancelled) continue;
     if (!has_conflict(*request) || !HasTimedOut(*request, request->MeasureWaitUs(now_us))) continue;
     request->is_cancelled = request->has_lock_timed_out = has_expired_wait = true;
   }

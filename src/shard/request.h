@@ -18,13 +18,10 @@ struct PendingRequest {
     return {request.key_hashes().data(), static_cast<size_t>(request.key_hashes_size())};
   }
 
-  bool IsPlainRead() const {
-    return request.operation() == rpc::READ && !request.has_transaction();
-  }
+  bool IsPlainRead() const { return request.has_read() && !request.has_transaction(); }
 
   bool IsExactlyOnce() const {
-    return request.operation() == rpc::COMMIT ||
-           (request.operation() == rpc::WRITE && !request.has_transaction());
+    return request.has_commit() || (request.has_write() && !request.has_transaction());
   }
   // With `origin`, it identifies a request across its attempts.
   uint64_t GetFirstSequence() const {
@@ -47,7 +44,7 @@ struct PendingRequest {
   bool HasStaleReferences(const replication::ClusterView& cluster) const {
     return request.sender_reference_version() < cluster.reference_schema_version &&
            (request.names_reference_tables() ||
-            (request.operation() == rpc::WRITE && !request.statement().sql().empty()));
+            (request.has_write() && !request.statement().sql().empty()));
   }
 
   bool HasStaleFencingToken(replication::Host& host) const {

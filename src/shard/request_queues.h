@@ -25,9 +25,8 @@ class RequestQueues {
   // All other requests.
   Queue& writes() { return writes_; }
   Queue& GetQueue(const PendingRequest& request) {
-    const rpc::Operation operation = request.request.operation();
-    const bool is_read =
-        request.IsPlainRead() || operation == rpc::GET_DECISION || operation == rpc::GET_UNRESOLVED;
+    const bool is_read = request.IsPlainRead() || request.request.has_get_decision() ||
+                         request.request.has_get_unresolved();
     return is_read ? reads_ : writes_;
   }
   size_t GetRequestCount() const;

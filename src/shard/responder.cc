@@ -74,7 +74,7 @@ std::optional<Step> Responder::AnswerRepeatedRequest(const PendingRequest& reque
   if (result != nullptr && !result->has_lost_rows) {
     KINTSUGI_PROBE("leader.repeated_request");
     rpc::Response response = MakeResultResponse(request.request.sequence(), *result);
-    if (request.request.operation() == rpc::COMMIT) AddDecision(request, response);
+    if (request.request.has_commit()) AddDecision(request, response);
     return Answer(request, std::move(response));
   }
   if (const rpc::Response* answer = unlogged_answers_.Find(request)) {

@@ -120,8 +120,7 @@ bool SchemaUpgrader::CanRunOnOldSchema(const PendingRequest& request) const {
   if (request.needs_migration || message.has_transaction() || message.statement().sql().empty())
     return false;
   // Only a write on the event loop is repeated after a failure.
-  if (message.operation() == rpc::WRITE && (request.is_long || request.HasLargeInput()))
-    return false;
+  if (message.has_write() && (request.is_long || request.HasLargeInput())) return false;
   return replication::CanDeferMigration(host_.cluster(), context_.colocation_id,
                                         store_.state().schema_version(), message.schema_version(),
                                         message.statement().sql());
@@ -130,7 +129,7 @@ bool SchemaUpgrader::CanRunOnOldSchema(const PendingRequest& request) const {
 Step SchemaUpgrader::WaitForOutcome(PendingRequest& request,
                                     const rpc::PreparedTransaction& prepared) {
   KINTSUGI_PROBE("leader.migration_waits_for_prepared");
-  const int64_t lock_timeout_ms = request.request.lock_timeout_ms();
+  const int64_t lock_timeout_ms = request.request.write().lock_timeout_ms();
   const int64_t timeout_ms =
       lock_timeout_ms != 0 ? lock_timeout_ms : host_.config().request_timeout_ms;
   if (request.MeasureWaitUs(host_.loop().GetMonotonicTimeUs()) <

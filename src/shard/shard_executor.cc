@@ -42,13 +42,13 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
     if (const auto step = participant_.JoinTransaction(*request, transaction)) return *step;
   }
   if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
-  if (message.operation() == rpc::WRITE) {
+  if (message.has_write()) {
     if (store_.state().HasUnsafePreparedTransaction()) return Step::kBlocked;
     if (const auto step = participant_.AcquireLocks(*request, transaction.get())) return *step;
     if (message.statement().sql().empty()) return FinishStatement(*request, transaction.get(), {});
   }
   if (message.has_snapshot()) {
-    const std::optional<Step> step = message.operation() == rpc::WRITE
+    const std::optional<Step> step = message.has_write()
                                          ? snapshot_resolver_.ResolveReferences(*request)
                                          : reader_.RunUnlessLatest(request, transaction.get());
     if (step) return *step;
@@ -64,7 +64,7 @@ bool ShardExecutor::MustYieldToResident(const Transaction* transaction) const {
 
 Step ShardExecutor::Execute(const RequestPointer& request,
                             const std::shared_ptr<Transaction>& transaction) {
-  const bool is_write = request->request.operation() == rpc::WRITE;
+  const bool is_write = request->request.has_write();
   // A write that exceeded its budget would undo a long transaction on the event loop.
   const bool may_undo_long_transaction = is_write && transaction && transaction->is_long &&
                                          !request->request.statement().is_replay_safe();
@@ -191,7 +191,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     writer_.NoteChangedKeys(request.key_hashes());
     return Step::kDone;
   }
-  if (transaction != nullptr && message.operation() == rpc::WRITE) {
+  if (transaction != nullptr && message.has_write()) {
     transaction->is_long |= request.is_long && result.effect_digest != 0;
     if (transaction->has_ended) return responder_.FailLostTransaction(request);
     if (const Status status = participant_.AddWrite(*transaction, std::move(write), request_bytes);
@@ -212,12 +212,12 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   if (message.has_snapshot() && result.effect_digest == 0) {
     response.set_has_later_changes(snapshot_resolver_.MayHaveLaterWrites(request));
   }
-  const bool is_proven_by_commit = message.is_last_write() && result.effect_digest != 0;
-  if (is_proven_by_commit && message.deciding_shard_id() != 0 && !request.is_long &&
+  const bool is_proven_by_commit = message.write().is_last_write() && result.effect_digest != 0;
+  if (is_proven_by_commit && message.write().deciding_shard_id() != 0 && !request.is_long &&
       response.deferred_checks().empty()) {
     KINTSUGI_PROBE("transaction.prepared_by_write");
     return participant_.LogPrepare(
-        request, *transaction,
+        request, *transaction, message.write().deciding_shard_id(),
         {std::move(*response.mutable_rows()), response.row_count(), response.changed_row_count()});
   }
   responder_.MakeAnswerFinal(request, response);

@@ -104,7 +104,7 @@ bool ShardReader::OpenReader(const storage::ShardSnapshot& image, Lsn lsn) {
 
 std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
                                                  const Transaction* transaction) {
-  const size_t write_count = request->request.write_count();
+  const size_t write_count = request->request.read().write_count();
   if (transaction != nullptr && write_count > transaction->write_ends.size()) {
     return responder_.FailLostTransaction(*request);
   }
@@ -181,9 +181,10 @@ Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResu
   if (!result.ok()) return responder_.FailStatement(*request, result);
   // The sender's confirmation stands for the proof only if the follower is the one replica that
   // counts.
-  const bool is_confirmed_by_sender =
-      request->request.is_confirmed_by_sender() && request->request.epoch() == context_.epoch &&
-      replicator_.HasFollower() && replicator_.replicas().size() == 1;
+  const bool is_confirmed_by_sender = request->request.read().is_confirmed_by_sender() &&
+                                      request->request.epoch() == context_.epoch &&
+                                      replicator_.HasFollower() &&
+                                      replicator_.replicas().size() == 1;
   rpc::Response response = MakeResultResponse(request->request.sequence(), TakeResult(result));
   response.set_needs_confirmation(is_confirmed_by_sender);
   replicator_.Respond(request->connection_id, std::move(response), visible_lsn,

@@ -112,7 +112,7 @@ std::optional<Step> SnapshotResolver::AwaitOutcomes(
     // "No decision" is also the answer after a later leader has committed it here. Only a proof
     // that follows the answer rules that out.
     if (holder->has_asked_for_decision && KINTSUGI_SAFETY_RULE("proof_follows_decider")) {
-      request.request.set_is_confirmed_by_sender(false);
+      request.request.mutable_read()->set_is_confirmed_by_sender(false);
     }
   }
   if (awaited == nullptr) return {};
@@ -150,16 +150,16 @@ void SnapshotResolver::AskDecidingShard(Transaction& transaction) {
       prepared->undecided_event_number = std::max(prepared->undecided_event_number, event_number);
       // A snapshot that the answer does not help asks again only at the next tick.
       has_progress |= std::ranges::any_of(context_.queues.blocked(), [](const auto& request) {
-        return request->request.operation() == rpc::READ && !request->request.has_snapshot();
+        return request->request.has_read() && !request->request.has_snapshot();
       });
     }
     if (!has_progress) return;
     context_.queues.RequestWake();
     host_.SchedulePoll(store_.shard_id());
   };
-  host_.SendShardRequest(
-      MakeTransactionRequest(rpc::GET_DECISION, transaction.deciding_shard_id, transaction.id),
-      lifetime_.Guard(std::move(handle_answer)));
+  host_.SendShardRequest(MakeTransactionRequest(rpc::Request::kGetDecision,
+                                                transaction.deciding_shard_id, transaction.id),
+                         lifetime_.Guard(std::move(handle_answer)));
 }
 
 Step SnapshotResolver::RefuseSnapshot(const PendingRequest& request) {

@@ -66,7 +66,7 @@ std::optional<Step> TransactionParticipant::JoinTransaction(
     PendingRequest& request, std::shared_ptr<Transaction>& transaction) {
   rpc::Request& message = request.request;
   transaction = transactions_.Find(message.transaction());
-  if (transaction ? transaction->is_prepared : !message.begins_transaction()) {
+  if (transaction ? transaction->is_prepared : !message.write().begins_transaction()) {
     return responder_.FailLostTransaction(request);
   }
   // Holding a transaction that another waits for could close a cycle that probes do not follow.
@@ -76,13 +76,13 @@ std::optional<Step> TransactionParticipant::JoinTransaction(
   }
   if (!transaction) {
     transaction = transactions_.Begin(message.transaction(), request.connection_id);
-    transaction->process_id = message.process_id();
+    transaction->process_id = message.write().process_id();
     // Only messages count as activity later, so a paused coordinator's waiters expire together.
     transaction->last_active_time_us = host_.GetRunningTimeUs();
   }
   // An abort while this request waits must not look like a new beginning.
-  message.set_begins_transaction(false);
-  if (message.has_own_migration()) transaction->has_own_migration = true;
+  if (message.has_write()) message.mutable_write()->set_begins_transaction(false);
+  if (message.read().has_own_migration()) transaction->has_own_migration = true;
   return std::nullopt;
 }
 
@@ -103,7 +103,7 @@ std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request
     return std::nullopt;
   }
   // Ticks are precise enough for longer timeouts.
-  const uint32_t timeout_ms = request.request.lock_timeout_ms();
+  const uint32_t timeout_ms = request.request.write().lock_timeout_ms();
   if (timeout_ms != 0 && timeout_ms < kPreciseLockTimeoutMs && !wake_timer_.is_pending()) {
     wake_timer_.Start(timeout_ms * kMicrosecondsPerMillisecond, [this] {
       queues_.RequestWake();
@@ -143,7 +143,8 @@ void TransactionParticipant::AbortTransaction(Transaction& transaction, std::str
 
 Step TransactionParticipant::RunCommit(PendingRequest& request) {
   if (const auto step = responder_.AnswerRepeatedRequest(request)) return *step;
-  const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
+  const std::shared_ptr<Transaction> transaction =
+      FindCommittableTransaction(request, request.request.commit().write_count());
   if (!transaction) return responder_.FailLostTransaction(request);
   if (request.request.schema_version() < store_.state().schema_version()) {
     return responder_.Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_SCHEMA));
@@ -159,10 +160,11 @@ Step TransactionParticipant::RunCommit(PendingRequest& request) {
   entry.set_sequence_floor(request.sequence_floor);
   const LogicalTime timestamp = history_.AssignTimestamp(request.sender_clock);
   history_.StampWrite(entry, timestamp, GetLockedKeys(*transaction));
-  if (!message.participant_shard_ids().empty()) {
+  if (!message.commit().participant_shard_ids().empty()) {
     timestamp.CopyTo(entry.mutable_decision()->mutable_timestamp());
     *entry.mutable_decision()->mutable_id() = transaction->id;
-    *entry.mutable_decision()->mutable_participant_shard_ids() = message.participant_shard_ids();
+    *entry.mutable_decision()->mutable_participant_shard_ids() =
+        message.commit().participant_shard_ids();
   }
   writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction->writes, {}));
   writer_.NoteChangedKeys(GetLockedKeys(*transaction));
@@ -176,14 +178,15 @@ Step TransactionParticipant::RunPrepare(const PendingRequest& request) {
     known->connection_id = request.connection_id;
     return responder_.Succeed(request);
   }
-  const std::shared_ptr<Transaction> transaction = FindCommittableTransaction(request);
+  const std::shared_ptr<Transaction> transaction =
+      FindCommittableTransaction(request, request.request.prepare().write_count());
   if (!transaction) return responder_.FailLostTransaction(request);
   if (request.request.schema_version() < store_.state().schema_version()) {
     return responder_.Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_SCHEMA));
   }
   // Running the writes under the current schema proves that they can commit.
   if (!scheduler_.Acquire(transaction, /*is_long=*/false)) return Step::kStalled;
-  return LogPrepare(request, *transaction, {});
+  return LogPrepare(request, *transaction, request.request.prepare().deciding_shard_id(), {});
 }
 
 void TransactionParticipant::MarkPrepared(Transaction& transaction, ShardId deciding_shard_id,
@@ -197,7 +200,7 @@ void TransactionParticipant::MarkPrepared(Transaction& transaction, ShardId deci
 }
 
 Step TransactionParticipant::LogPrepare(const PendingRequest& request, Transaction& transaction,
-                                        WriteResult result) {
+                                        ShardId deciding_shard_id, WriteResult result) {
   rpc::LogEntry entry;
   entry.set_kind(rpc::LogEntry::PREPARE);
   rpc::PreparedTransaction& prepared = *entry.mutable_prepared();
@@ -205,7 +208,7 @@ Step TransactionParticipant::LogPrepare(const PendingRequest& request, Transacti
   prepared.mutable_key_hashes()->Add(transaction.key_hashes.begin(), transaction.key_hashes.end());
   prepared.set_has_replay_safe_statements(true);
   prepared.set_locks_shard(transaction.locks_shard);
-  prepared.set_deciding_shard_id(request.request.deciding_shard_id());
+  prepared.set_deciding_shard_id(deciding_shard_id);
   MarkPrepared(transaction, prepared.deciding_shard_id(), transaction.writes.size() != 0);
   transaction.undecided_event_number = transactions_.DrawEventNumber();
   // The answer carries this clock to the coordinator, and its COMMIT to the deciding shard.
@@ -268,11 +271,12 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
     return Step::kStalled;
   }
   rpc::LogEntry entry = MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id);
-  const LogicalTime timestamp = KINTSUGI_SAFETY_RULE("commit_at_decision_timestamp")
-                                    ? LogicalTime::FromMessage(request.request.commit_timestamp())
-                                    : history_.AssignTimestamp(request.sender_clock);
+  const LogicalTime timestamp =
+      KINTSUGI_SAFETY_RULE("commit_at_decision_timestamp")
+          ? LogicalTime::FromMessage(request.request.commit_prepared().timestamp())
+          : history_.AssignTimestamp(request.sender_clock);
   history_.StampWrite(entry, timestamp, GetLockedKeys(transaction));
-  entry.set_commit_time_us(request.request.commit_timestamp().commit_time_us());
+  entry.set_commit_time_us(request.request.commit_prepared().timestamp().commit_time_us());
   if (store_.state().prepared().at(transaction.key()).header.is_migrated())
     entry.set_migrated_effect_digest(transaction.effect_digest);
   KINTSUGI_PROBE("transaction.prepared_commit_logged");
@@ -336,8 +340,8 @@ Step TransactionParticipant::RunRollbackTo(const PendingRequest& request) {
   const std::shared_ptr<Transaction> transaction =
       transactions_.Find(request.request.transaction());
   if (!transaction || transaction->is_prepared) return responder_.FailLostTransaction(request);
-  transaction->write_ends.resize(
-      std::min<size_t>(transaction->write_ends.size(), request.request.write_count()));
+  transaction->write_ends.resize(std::min<size_t>(transaction->write_ends.size(),
+                                                  request.request.rollback_to().write_count()));
   const size_t statement_count = transaction->GetLastWriteEnd().statement_count;
   if (statement_count < transaction->writes.size()) scheduler_.Invalidate(*transaction);
   if (const Status status = transaction->writes.Truncate(statement_count); !status.ok()) {
@@ -349,10 +353,10 @@ Step TransactionParticipant::RunRollbackTo(const PendingRequest& request) {
 }
 
 std::shared_ptr<Transaction> TransactionParticipant::FindCommittableTransaction(
-    const PendingRequest& request) {
+    const PendingRequest& request, uint32_t write_count) {
   std::shared_ptr<Transaction> transaction = transactions_.Find(request.request.transaction());
   if (!transaction || transaction->is_prepared) return nullptr;
-  if (transaction->write_ends.size() == request.request.write_count()) {
+  if (transaction->write_ends.size() == write_count) {
     return transaction;
   }
   AbortTransaction(*transaction,

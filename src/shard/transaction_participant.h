@@ -35,7 +35,8 @@ class TransactionParticipant {
   Step RunCommit(PendingRequest& request);
   Step RunPrepare(const PendingRequest& request);
   // Prepares the resident `transaction`, and answers `request` with `result`.
-  Step LogPrepare(const PendingRequest& request, Transaction& transaction, WriteResult result);
+  Step LogPrepare(const PendingRequest& request, Transaction& transaction,
+                  ShardId deciding_shard_id, WriteResult result);
   Step RunCommitPrepared(const RequestPointer& request);
   Step RunAbort(const PendingRequest& request);
   Step RunResolve(const PendingRequest& request);
@@ -69,7 +70,8 @@ class TransactionParticipant {
   Step LogCommitPrepared(const PendingRequest& request, Transaction& transaction,
                          const Status& replay_status);
   // Returns the request's transaction if it is open and has the expected number of writes.
-  std::shared_ptr<Transaction> FindCommittableTransaction(const PendingRequest& request);
+  std::shared_ptr<Transaction> FindCommittableTransaction(const PendingRequest& request,
+                                                          uint32_t write_count);
 
   Host& host_;
   ShardStore& store_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "rpc/operations.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -20,7 +21,7 @@ constexpr int kDeliveryConcurrency = 64;
 rpc::Request MakeTransactionRequest(rpc::Operation operation, ShardId shard_id,
                                     const rpc::TransactionId& id) {
   rpc::Request request;
-  request.set_operation(operation);
+  rpc::SetOperation(request, operation);
   request.set_shard_id(shard_id);
   *request.mutable_transaction() = id;
   return request;
@@ -28,8 +29,8 @@ rpc::Request MakeTransactionRequest(rpc::Operation operation, ShardId shard_id,
 
 rpc::Request MakeCommitPreparedRequest(ShardId shard_id, const rpc::TransactionId& id,
                                        const rpc::Timestamp& timestamp) {
-  rpc::Request request = MakeTransactionRequest(rpc::COMMIT_PREPARED, shard_id, id);
-  *request.mutable_commit_timestamp() = timestamp;
+  rpc::Request request = MakeTransactionRequest(rpc::Request::kCommitPrepared, shard_id, id);
+  *request.mutable_commit_prepared()->mutable_timestamp() = timestamp;
   return request;
 }
 
@@ -66,7 +67,7 @@ bool TransactionResolver::Poll() {
 
 void TransactionResolver::AskForOutcome(const rpc::PreparedTransaction& prepared) {
   host_.SendShardRequest(
-      MakeTransactionRequest(rpc::RESOLVE, prepared.deciding_shard_id(), prepared.id()),
+      MakeTransactionRequest(rpc::Request::kResolve, prepared.deciding_shard_id(), prepared.id()),
       lifetime_.Guard([this, id = prepared.id()](const rpc::Response& response) {
         asked_keys_.erase(MakeTransactionKey(id));
         if (response.outcome() != rpc::OK) return;
@@ -74,7 +75,7 @@ void TransactionResolver::AskForOutcome(const rpc::PreparedTransaction& prepared
                                 : KINTSUGI_PROBE("transaction.resolved_as_aborted");
         submit_(response.is_committed()
                     ? MakeCommitPreparedRequest(store_.shard_id(), id, response.timestamp())
-                    : MakeTransactionRequest(rpc::ABORT, store_.shard_id(), id));
+                    : MakeTransactionRequest(rpc::Request::kAbort, store_.shard_id(), id));
       }));
 }
 
@@ -86,7 +87,7 @@ void TransactionResolver::DeliverDecision(const rpc::CommitDecision& decision, D
   }
   if (delivery.unsent_shard_ids.empty()) {
     KINTSUGI_PROBE("transaction.decision_delivered");
-    return submit_(MakeTransactionRequest(rpc::FORGET, store_.shard_id(), decision.id()));
+    return submit_(MakeTransactionRequest(rpc::Request::kForget, store_.shard_id(), decision.id()));
   }
   delivery.timestamp = decision.timestamp();
   std::reverse(delivery.unsent_shard_ids.begin(), delivery.unsent_shard_ids.end());

@@ -6,6 +6,7 @@
 
 #include "replication/replicator.h"
 #include "replication/shard_store.h"
+#include "rpc/operations.h"
 #include "shard/transaction_table.h"
 
 namespace kintsugi::shard {

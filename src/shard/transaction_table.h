@@ -31,7 +31,7 @@ struct Transaction {
 
   rpc::TransactionId id;
   ConnectionId connection_id = 0;
-  int32_t process_id = 0;  // See rpc::Request.
+  int32_t process_id = 0;  // See rpc::Write.
   // The statements of the WRITEs that succeeded. PREPARE moves them into the shard's state.
   StatementList writes;
   // Disk space for the log entry, from an eviction until the next write. Otherwise the connection

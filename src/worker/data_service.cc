@@ -92,7 +92,7 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
   host_.snapshots().RaiseCommitTime(
       std::max(received_batch_.clock().commit_time_us(), host_.loop().GetWallTimeUs()));
   for (rpc::Request& request : *received_batch_.mutable_requests()) {
-    if (request.operation() == rpc::OPEN_SNAPSHOT) {
+    if (request.has_open_snapshot()) {
       OpenSnapshot(connection_id, request);
       continue;
     }

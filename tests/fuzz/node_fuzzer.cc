@@ -35,6 +35,7 @@ void MakePlausible(rpc::Request& request) {
   request.set_shard_id(1 + request.shard_id() % 3);
   if (request.epoch() == 0) request.set_epoch(1);
   if (request.schema_version() == 0) request.set_schema_version(1);
+  if (request.operation_case() == rpc::Request::OPERATION_NOT_SET) request.mutable_read();
   if (!request.has_statement()) return;
   rpc::Statement& statement = *request.mutable_statement();
   statement.set_sql(kStatements[statement.sql().size() % std::size(kStatements)]);

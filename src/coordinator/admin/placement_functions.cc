@@ -164,7 +164,7 @@ Task<Result<RowBatch>> VerifyPlacements(AdminCall call) {
     return Status();
   };
   rpc::Request request;
-  request.set_operation(rpc::VERIFY);
+  request.mutable_verify();
   CO_RETURN_IF_ERROR(co_await CallShards(call.context, std::move(shard_ids), std::move(request),
                                          std::move(on_response), call.cancellation));
   std::sort(verdicts.begin(), verdicts.end());

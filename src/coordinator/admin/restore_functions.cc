@@ -250,7 +250,7 @@ Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard&
 // A restored shard applies the later schema changes before its first request.
 Task<Status> WaitUntilServing(AdminCall& call, ShardId shard_id, TableId table_id) {
   rpc::Request request;
-  request.set_operation(rpc::READ);
+  request.mutable_read();
   request.mutable_statement()->set_sql(
       fmt::format("SELECT 1 FROM {} LIMIT 0", catalog::GetPhysicalTableName(table_id)));
   FillMissingContext(call.context.loop(), request);

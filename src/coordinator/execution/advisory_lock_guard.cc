@@ -58,7 +58,7 @@ AdvisoryLockGuard::~AdvisoryLockGuard() {
     return;
   }
   rpc::Request request;
-  request.set_operation(rpc::RESOLVE);
+  request.mutable_resolve();
   request.set_shard_id(shard_id_);
   if (transaction_ != nullptr) *request.mutable_transaction() = *transaction_;
   context_.background_tasks().Spawn(

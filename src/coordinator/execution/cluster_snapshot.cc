@@ -216,7 +216,7 @@ void ClusterSnapshot::StartOpenCall(CallGroup& group, NodeId node_id, ShardId sh
                                     const CallOptions& options) {
   worker_ids_.insert(node_id);
   ShardCall& call = group.Acquire();
-  call.request().set_operation(rpc::OPEN_SNAPSHOT);
+  call.request().mutable_open_snapshot();
   call.request().set_shard_id(shard_id);
   call.request().mutable_snapshot()->set_id(message_.id());
   call.Start(options);

@@ -30,7 +30,8 @@ void MergeCheck(const rpc::DeferredCheck& check, std::vector<rpc::DeferredCheck>
 Task<Status> CheckShard(SessionState& session, ShardId shard_id,
                         const std::vector<rpc::DeferredCheck>& checks) {
   for (const rpc::DeferredCheck& check : checks) {
-    rpc::Request request = MakeRequest(rpc::READ, shard_id, rpc::MakeCheckStatement(check));
+    rpc::Request request =
+        MakeRequest(rpc::Request::kRead, shard_id, rpc::MakeCheckStatement(check));
     session.schema_transaction.AttachReferenceChange(*request.mutable_statement());
     session.shard_transaction->AttachRead(request);
     const Result<rpc::Response> response =

@@ -9,6 +9,7 @@
 #include "coordinator/execution/cluster_snapshot.h"
 #include "coordinator/execution/concurrency_limits.h"
 #include "coordinator/schema/request_memory.h"
+#include "rpc/operations.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -48,13 +49,13 @@ FanOut::FanOut(ShardClient& client, const ShardStatement& statement, ShardTransa
 
 Task<Status> FanOut::Read() {
   if (statement_.partitioned_input != nullptr || statement_.key_input_index) {
-    return RunStatement(rpc::READ);
+    return RunStatement(rpc::Request::kRead);
   }
   // Each shard mixes its id into the statement's random seed.
   rpc::Request shared;
   *shared.mutable_statement() = statement_.statement;
   serialized_read_ = shared.SerializeAsString();
-  return RunStatement(rpc::READ);
+  return RunStatement(rpc::Request::kRead);
 }
 
 Task<Result<uint64_t>> FanOut::Write() {
@@ -69,7 +70,7 @@ Task<Result<uint64_t>> FanOut::Write() {
                          statement_.partitioned_input->size_bytes() <= kInputBatchSizeBytes);
   if (is_small) held_responses_.resize(targets.size());
   if (needs_locks) CO_RETURN_IF_ERROR(co_await LockTargets(is_small));
-  if (!is_small) CO_RETURN_IF_ERROR(co_await RunStatement(rpc::WRITE));
+  if (!is_small) CO_RETURN_IF_ERROR(co_await RunStatement(rpc::Request::kWrite));
   for (const rpc::Response& response : held_responses_) {
     CO_RETURN_IF_ERROR(DeliverResponse(response));
   }
@@ -88,7 +89,7 @@ Task<Result<bool>> FanOut::Lock() {
 }
 
 Task<Status> FanOut::RunStatement(rpc::Operation operation) {
-  const bool is_recorded = operation == rpc::WRITE && transaction_ != nullptr;
+  const bool is_recorded = operation == rpc::Request::kWrite && transaction_ != nullptr;
   NodeMemoryCharge charge;
   CO_ASSIGN_OR_RETURN(const size_t request_concurrency, ReserveRequests(charge));
   CallGroup group(client_);
@@ -171,7 +172,8 @@ Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool include
            group.active_count() < concurrency) {
       const size_t index = indexes[started_count++];
       if (!input_positions_.empty()) input_positions_[index] = {};
-      status = co_await StartCall(group, index, rpc::WRITE, includes_statement, lock_timeout_ms);
+      status = co_await StartCall(group, index, rpc::Request::kWrite, includes_statement,
+                                  lock_timeout_ms);
     }
     if (group.active_count() == 0) break;
 
@@ -223,7 +225,7 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
                                bool includes_statement, uint32_t lock_timeout_ms) {
   const ShardTarget& target = statement_.targets[index];
   rpc::Request request;
-  request.set_operation(operation);
+  rpc::SetOperation(request, operation);
   request.set_shard_id(target.shard_id);
   request.mutable_key_hashes()->Add(target.key_hashes.begin(), target.key_hashes.end());
   if (statement_.snapshot != nullptr) statement_.snapshot->AttachRequest(request);
@@ -241,12 +243,13 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
     input_positions_[index].next_row_index += batch.row_count;
     *request.mutable_statement()->mutable_inputs(0) = ConvertToRowSet(std::move(batch));
   }
-  if (operation == rpc::WRITE) {
-    request.set_lock_timeout_ms(lock_timeout_ms);
-    request.set_is_lock_attempt(lock_timeout_ms != statement_.lock_timeout_ms);
+  if (operation == rpc::Request::kWrite) {
+    request.mutable_write()->set_lock_timeout_ms(lock_timeout_ms);
+    request.mutable_write()->set_is_lock_attempt(lock_timeout_ms != statement_.lock_timeout_ms);
     if (transaction_ != nullptr) CO_RETURN_IF_ERROR(transaction_->AttachWrite(request));
-    request.set_is_last_write(statement_.is_whole_transaction && !held_responses_.empty());
-    request.set_deciding_shard_id(deciding_shard_id_);
+    request.mutable_write()->set_is_last_write(statement_.is_whole_transaction &&
+                                               !held_responses_.empty());
+    request.mutable_write()->set_deciding_shard_id(deciding_shard_id_);
   } else if (transaction_ != nullptr) {
     transaction_->AttachRead(request);
   }

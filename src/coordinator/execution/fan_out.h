@@ -17,7 +17,7 @@
 #include "coordinator/execution/shard_client.h"
 #include "coordinator/execution/shard_transaction.h"
 #include "io/task.h"
-#include "rpc/data.pb.h"
+#include "rpc/operations.h"
 
 namespace kintsugi::coordinator {
 

@@ -129,10 +129,10 @@ Task<Status> PlanRun::RepeatFailedWrite(RowBatchView rows) {
   ShardCall call(session_.context.shard_client());
   call.request() = failed_write_->request;
   // The search must not delay the error behind another transaction.
-  call.request().set_lock_timeout_ms(kSearchLockTimeoutMs);
+  call.request().mutable_write()->set_lock_timeout_ms(kSearchLockTimeoutMs);
   // A write that succeeds must not prepare the transaction.
-  call.request().clear_is_last_write();
-  call.request().clear_deciding_shard_id();
+  call.request().mutable_write()->clear_is_last_write();
+  call.request().mutable_write()->clear_deciding_shard_id();
   rpc::Statement& statement = *call.request().mutable_statement();
   statement.mutable_inputs(0)->set_rows(rows.rows.data(), rows.rows.size());
   statement.mutable_inputs(0)->set_row_count(rows.row_count);

@@ -74,8 +74,6 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
   rpc::Request& request = call.request();
   request.clear_key_hashes();
   request.clear_transaction();
-  request.clear_write_count();
-  request.set_begins_transaction(false);
   request.set_shard_id(group->first_shard_id);
   if (step.route == sql::Route::kKeys) {
     const uint64_t hash = types::HashValue(step.key_type.oid, GetValue(step.keys[0].value));
@@ -89,8 +87,8 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     // The rows of a write that has committed cannot be refused.
     if (step.column_count > 0 && IsStatementMemoryScarce())
       CO_RETURN_IF_ERROR(CheckProcessMemory(0));
-    request.set_operation(rpc::WRITE);
-    request.set_lock_timeout_ms(GetLockTimeoutMs(step));
+    request.mutable_write()->Clear();
+    request.mutable_write()->set_lock_timeout_ms(GetLockTimeoutMs(step));
     transaction = ChooseTransaction(step, /*is_single_request=*/true);
     if (transaction != nullptr) {
       request.mutable_statement()->mutable_transaction_state()->set_written_table_id(
@@ -98,8 +96,7 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
       CO_RETURN_IF_ERROR(transaction->AttachWrite(request));
     }
   } else {
-    request.set_operation(rpc::READ);
-    request.set_lock_timeout_ms(0);
+    request.mutable_read()->Clear();
     if (session_.shard_transaction != nullptr) session_.shard_transaction->AttachRead(request);
   }
 

@@ -15,7 +15,7 @@
 #include "coordinator/schema/interruption.h"
 #include "io/event_loop.h"
 #include "io/working_set.h"
-#include "rpc/data.pb.h"
+#include "rpc/operations.h"
 
 namespace kintsugi::coordinator {
 
@@ -48,7 +48,7 @@ struct CallOptions {
   const std::vector<TableId>* reference_table_ids = nullptr;
   // The session's lock_timeout. Here it limits a WRITE's wait for an unreachable shard.
   int64_t lock_timeout_ms = 0;
-  int32_t process_id = 0;  // See rpc::Request.
+  int32_t process_id = 0;  // See rpc::Write.
   // More fields of the request, already serialized, which many calls can share.
   std::string_view shared_fields;
   // If not zero, the worker that gets the request instead of the shard's leader.
@@ -138,24 +138,18 @@ class ShardCall final : private Cancellation::Observer {
 
   bool IsProofPending() const { return proof_ == Proof::kRequested || proof_ == Proof::kAwaited; }
   bool IsExactlyOnce() const {
-    return request_.operation() == rpc::COMMIT ||
-           (request_.operation() == rpc::WRITE && !request_.has_transaction());
+    return request_.has_commit() || (request_.has_write() && !request_.has_transaction());
   }
-  bool IsTransactionalWrite() const {
-    return request_.operation() == rpc::WRITE && request_.has_transaction();
-  }
+  bool IsTransactionalWrite() const { return request_.has_write() && request_.has_transaction(); }
   bool IsReadOnly() const {
-    return request_.operation() == rpc::READ || request_.operation() == rpc::VERIFY ||
-           request_.operation() == rpc::OPEN_SNAPSHOT ||
-           request_.operation() == rpc::GET_UNRESOLVED;
+    return request_.has_read() || request_.has_verify() || request_.has_open_snapshot() ||
+           request_.has_get_unresolved();
   }
-  bool HasStatement() const {
-    return request_.operation() == rpc::READ || request_.operation() == rpc::WRITE;
-  }
+  bool HasStatement() const { return rpc::IsReadOrWrite(request_); }
   // Whether the request depends on transaction state that ends with its connection and its leader.
   bool IsBoundToConnection() const {
-    return request_.has_transaction() && !request_.begins_transaction() &&
-           (HasStatement() || request_.operation() == rpc::ROLLBACK_TO);
+    return request_.has_transaction() && !request_.write().begins_transaction() &&
+           (HasStatement() || request_.has_rollback_to());
   }
 
   ShardClient& client_;

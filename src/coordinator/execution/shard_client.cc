@@ -115,15 +115,16 @@ void ShardClient::StartCall(ShardCall& call) {
   KINTSUGI_CHECK(next_sequence_ != 0);
   request_count_.Add();
   if (call.listener_ == nullptr) batch_interval_policy_.CountCall(call.batch_window_time_us_);
-  call.lock_timeout_ms_ = call.request_.lock_timeout_ms();
+  call.lock_timeout_ms_ = call.request_.write().lock_timeout_ms();
   if (call.listener_ == nullptr || call.lock_timeout_ms_ != 0) {
     call.start_time_us_ = loop_.GetMonotonicTimeUs();
   }
   call.state_ = ShardCall::State::kUnsent;
   call.request_.set_sequence(call.first_sequence_ = next_sequence_++);
   call.request_.clear_first_sequence();
-  call.request_.set_process_id(call.request_.operation() == rpc::WRITE ? call.options_.process_id
-                                                                       : 0);
+  if (call.request_.has_write()) {
+    call.request_.mutable_write()->set_process_id(call.options_.process_id);
+  }
   if (call.IsExactlyOnce()) exactly_once_sequences_.insert(call.first_sequence_);
   if (Cancellation* cancellation = call.options_.cancellation; cancellation != nullptr) {
     if (cancellation->is_cancelled()) return FinishCall(call, cancellation->reason());
@@ -163,7 +164,7 @@ void ShardClient::CancelCall(ShardCall& call, const Status& reason) {
   if (call.IsExactlyOnce()) {
     cancelled_write_tokens_[call.first_sequence_] = call.request_.fencing_token();
   }
-  if (call.request_.operation() == rpc::WRITE) {
+  if (call.request_.has_write()) {
     call.request_.set_is_cancelled(true);
     if (is_in_flight) SendCancellation(call);
   }
@@ -239,7 +240,7 @@ Status ShardClient::StampVersions(ShardCall& call, const ShardLocation& location
   request.set_schema_version(location.schema_version);
   // The rows of a snapshot do not depend on when they are read.
   const bool relies_on_locks =
-      call.IsExactlyOnce() || request.deciding_shard_id() != 0 ||
+      call.IsExactlyOnce() || request.write().deciding_shard_id() != 0 ||
       (call.options_.schema_guard != nullptr && !(call.IsReadOnly() && request.has_snapshot()));
   request.set_fencing_token(relies_on_locks ? fencing_tokens_.GetToken(origin_) : 0);
   return {};
@@ -276,12 +277,11 @@ bool ShardClient::ExpireCall(ShardCall& call, bool applies_lock_timeout) {
   const int64_t elapsed_us = now_us - call.unavailable_since_us_;
   const int64_t lock_timeout_us = call.options_.lock_timeout_ms * kMicrosecondsPerMillisecond;
   if (elapsed_us >= unavailable_timeout_us_ ||
-      (call.request_.operation() == rpc::OPEN_SNAPSHOT && elapsed_us >= kOpenSnapshotTimeoutUs)) {
+      (call.request_.has_open_snapshot() && elapsed_us >= kOpenSnapshotTimeoutUs)) {
     InterruptCall(call, MakeError(sqlstate::kSerializationFailure,
                                   "shard {} has had no reachable leader for {} ms",
                                   call.request_.shard_id(), elapsed_us / 1000));
-  } else if (applies_lock_timeout && lock_timeout_us > 0 &&
-             call.request_.operation() == rpc::WRITE &&
+  } else if (applies_lock_timeout && lock_timeout_us > 0 && call.request_.has_write() &&
              elapsed_us >= lock_timeout_us + kCancellationGraceUs) {
     InterruptCall(call, MakeLockTimeoutError());
   }
@@ -315,7 +315,8 @@ void ShardClient::ResendCall(ShardCall& call, bool is_delayed) {
     // A worker measures each attempt's wait by itself.
     const int64_t elapsed_ms =
         (loop_.GetMonotonicTimeUs() - call.start_time_us_) / kMicrosecondsPerMillisecond;
-    call.request_.set_lock_timeout_ms(std::max<int64_t>(call.lock_timeout_ms_ - elapsed_ms, 1));
+    call.request_.mutable_write()->set_lock_timeout_ms(
+        std::max<int64_t>(call.lock_timeout_ms_ - elapsed_ms, 1));
   }
   if (call.delivered_rows_ != nullptr) call.delivered_rows_->BeginAttempt();
   if (call.is_paused_) return;  // ContinueCall() dispatches it.

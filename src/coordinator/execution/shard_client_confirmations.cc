@@ -27,11 +27,10 @@ bool AreConfirmationsCostly(size_t call_count, size_t worker_count) {
 
 void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& location) {
   rpc::Request& request = call.request_;
-  request.set_is_confirmed_by_sender(false);
+  if (request.has_read()) request.mutable_read()->set_is_confirmed_by_sender(false);
   if (call.proof_ == ShardCall::Proof::kFailed) return;
   call.proof_ = ShardCall::Proof::kByLeader;
-  if (request.operation() != rpc::READ || request.has_transaction() ||
-      !location.members.HasFollower() ||
+  if (!request.has_read() || request.has_transaction() || !location.members.HasFollower() ||
       AreConfirmationsCostly(calls_in_flight_.size(), connections_.size())) {
     return;
   }
@@ -46,7 +45,7 @@ void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& loca
     confirmation.set_epoch(request.epoch());
     call.unconfirmed_follower_ids_[follower_count++] = follower.node_id;
   }
-  request.set_is_confirmed_by_sender(true);
+  request.mutable_read()->set_is_confirmed_by_sender(true);
   call.proof_ = ShardCall::Proof::kRequested;
 }
 

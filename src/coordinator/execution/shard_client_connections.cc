@@ -100,7 +100,7 @@ void ShardClient::DescribeWaits(rpc::WaitGraph& graph) const {
     const auto call = calls_in_flight_.find(sequence);
     if (call == calls_in_flight_.end()) continue;
     for (const int32_t id : entry.first.process_ids())
-      edges.emplace(call->second->request_.process_id(), id, entry.first.is_yielding());
+      edges.emplace(call->second->request_.write().process_id(), id, entry.first.is_yielding());
   }
   for (const auto& [source, target, is_yielding] : edges)
     AddWaitEdge(source, target, graph, is_yielding);
@@ -111,7 +111,7 @@ void ShardClient::EndYielding(int32_t process_id) {
     const auto found = calls_in_flight_.find(sequence);
     if (found == calls_in_flight_.end() || !entry.first.is_yielding()) continue;
     const ShardCall& call = *found->second;
-    if (call.request_.process_id() != process_id) continue;
+    if (call.request_.write().process_id() != process_id) continue;
     // The target of a probe stops yielding.
     rpc::DeadlockProbe& probe = *GetControlFields(*call.connection_).add_deadlock_probes();
     probe.set_shard_id(call.request_.shard_id());

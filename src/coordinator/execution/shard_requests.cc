@@ -10,6 +10,7 @@
 #include "coordinator/execution/shard_transaction.h"
 #include "io/future.h"
 #include "rpc/deferred_checks.h"
+#include "rpc/operations.h"
 #include "types/context.h"
 
 namespace kintsugi::coordinator {
@@ -58,7 +59,7 @@ class RunnerTransaction final : public ShardRunner::Transaction {
 
   Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
     CO_RETURN_IF_ERROR(co_await Begin());
-    rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
+    rpc::Request request = MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement));
     co_return co_await CallShardInTransaction(context_, *transaction_, std::move(request),
                                               process_id_);
   }
@@ -74,7 +75,7 @@ class RunnerTransaction final : public ShardRunner::Transaction {
       }
       rpc::Statement statement = rpc::MakeCheckStatement(pending.check);
       statement.mutable_transaction_state()->set_reference_change(reference_change);
-      rpc::Request request = MakeRequest(rpc::READ, shard_id, std::move(statement));
+      rpc::Request request = MakeRequest(rpc::Request::kRead, shard_id, std::move(statement));
       transaction_->AttachRead(request);
       const Result<rpc::Response> response = co_await CallShard(context_, std::move(request));
       CO_RETURN_IF_ERROR(response.status());
@@ -114,23 +115,22 @@ class LoopShardRunner final : public ShardRunner {
   }
 
   Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) override {
-    return FetchRows(MakeRequest(rpc::READ, shard_id, std::move(statement)));
+    return FetchRows(MakeRequest(rpc::Request::kRead, shard_id, std::move(statement)));
   }
   Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
-    return FetchRows(MakeRequest(rpc::WRITE, shard_id, std::move(statement)));
+    return FetchRows(MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement)));
   }
   Task<Result<std::string>> WriteKey(ShardId shard_id, rpc::Statement statement,
                                      uint64_t key_hash) override {
-    rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
+    rpc::Request request = MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement));
     request.add_key_hashes(key_hash);
     return FetchRows(std::move(request));
   }
   Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id,
                                                  std::string index_name) override {
     rpc::Request request;
-    request.set_operation(rpc::BUILD_INDEX);
     request.set_shard_id(shard_id);
-    request.set_index_name(std::move(index_name));
+    request.mutable_build_index()->set_index_name(std::move(index_name));
     CO_ASSIGN_OR_RETURN(const rpc::Response response,
                         co_await CallShard(context_, std::move(request)));
     co_return response.index_build_status();
@@ -168,7 +168,7 @@ Task<Result<std::string>> RunWrite(LoopContext& context, ShardTransaction& trans
 
 rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement) {
   rpc::Request request;
-  request.set_operation(operation);
+  rpc::SetOperation(request, operation);
   request.set_shard_id(shard_id);
   *request.mutable_statement() = std::move(statement);
   return request;
@@ -257,7 +257,7 @@ Task<Result<std::vector<ShardId>>> FindUnresolvedShards(LoopContext& context,
     return Status();
   };
   rpc::Request request;
-  request.set_operation(rpc::GET_UNRESOLVED);
+  request.mutable_get_unresolved();
   CO_RETURN_IF_ERROR(co_await CallShards(context, std::move(shard_ids), std::move(request),
                                          std::move(on_response), cancellation));
   std::ranges::sort(found_ids);

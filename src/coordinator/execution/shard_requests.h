@@ -11,7 +11,7 @@
 #include "coordinator/schema/shard_runner.h"
 #include "coordinator/schema/wait_graph.h"
 #include "io/task.h"
-#include "rpc/data.pb.h"
+#include "rpc/operations.h"
 
 // Requests to shards without a plan, for administration. They
 // take no table lock. The caller sets `operation`, `statement`, and optionally `key_hashes` and

@@ -10,6 +10,7 @@
 #include "coordinator/execution/concurrency_limits.h"
 #include "io/future.h"
 #include "rpc/deferred_checks.h"
+#include "rpc/operations.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -35,6 +36,11 @@ class SessionGuard final : public SchemaGuard {
   const uint64_t session_id_;
 };
 
+void SetWriteCount(rpc::Request& request, uint32_t write_count) {
+  if (request.has_prepare()) request.mutable_prepare()->set_write_count(write_count);
+  if (request.has_rollback_to()) request.mutable_rollback_to()->set_write_count(write_count);
+}
+
 // Sends `request` to each shard of `write_counts`, with that shard's count. Returns the first
 // error: at once for PREPARE, and after calling every shard for other operations.
 Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
@@ -48,12 +54,12 @@ Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
       ShardCall& call = group.Acquire();
       call.request() = request;
       call.request().set_shard_id(next->first);
-      call.request().set_write_count(next->second);
+      SetWriteCount(call.request(), next->second);
       call.Start(options);
     }
     ShardCall* call = co_await group.WaitForReadyCall();
     if (status.ok()) status = call->status();
-    if (!status.ok() && request.operation() == rpc::PREPARE) break;
+    if (!status.ok() && request.has_prepare()) break;
     group.Release(*call);
   }
   co_return status;
@@ -136,9 +142,10 @@ Task<Status> ShardTransaction::RollBackStatement(Cancellation* cancellation) {
 void ShardTransaction::AttachRead(rpc::Request& request) const {
   const auto entry = participants_.find(request.shard_id());
   if (entry == participants_.end()) return;
-  request.set_write_count(request.has_snapshot() ? CountWritesBeforeStatement(entry->second)
-                                                 : entry->second.write_count);
-  if (request.write_count() > 0) *request.mutable_transaction() = id_;
+  request.mutable_read()->set_write_count(request.has_snapshot()
+                                              ? CountWritesBeforeStatement(entry->second)
+                                              : entry->second.write_count);
+  if (request.read().write_count() > 0) *request.mutable_transaction() = id_;
 }
 
 Status ShardTransaction::AttachWrite(rpc::Request& request) {
@@ -156,7 +163,7 @@ Status ShardTransaction::AttachWrite(rpc::Request& request) {
   participant.statement_number = statement_number_;
   ++pending_write_count_;
   *request.mutable_transaction() = id_;
-  request.set_begins_transaction(participant.write_count == 0);
+  request.mutable_write()->set_begins_transaction(participant.write_count == 0);
   return {};
 }
 
@@ -213,7 +220,7 @@ Task<Status> ShardTransaction::AbortParticipants(std::vector<ShardId> shard_ids,
                                                  Cancellation* cancellation) {
   Savepoint shards;
   for (const ShardId shard_id : shard_ids) shards[shard_id] = 0;
-  rpc::Request request = MakeRequest(rpc::ABORT);
+  rpc::Request request = MakeRequest(rpc::Request::kAbort);
   const CallOptions options{.cancellation = cancellation};
   Status status =
       co_await SendToParticipants(client_, std::move(request), std::move(shards), options);
@@ -258,7 +265,7 @@ Task<Status> ShardTransaction::RollBackTo(const Savepoint& savepoint, Cancellati
     }
   }
   CO_RETURN_IF_ERROR(co_await AbortParticipants(std::move(aborted_shard_ids), cancellation));
-  rpc::Request request = MakeRequest(rpc::ROLLBACK_TO);
+  rpc::Request request = MakeRequest(rpc::Request::kRollbackTo);
   const CallOptions options{.cancellation = cancellation};
   Status status = co_await SendToParticipants(client_, std::move(request), shortened, options);
   if (!status.ok()) {
@@ -332,8 +339,8 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
 
   KINTSUGI_PROBE("coordinator.two_phase_commit_decided");
   ShardClient& client = transaction->client_;
-  rpc::Request request = transaction->MakeRequest(rpc::COMMIT_PREPARED);
-  *request.mutable_commit_timestamp() = transaction->commit_timestamp_;
+  rpc::Request request = transaction->MakeRequest(rpc::Request::kCommitPrepared);
+  *request.mutable_commit_prepared()->mutable_timestamp() = transaction->commit_timestamp_;
   const CallOptions options;
   status = co_await SendToParticipants(client, request, prepared, options);
   // Until every participant has committed durably, a later read could miss the writes, and the loss
@@ -341,8 +348,8 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
   if (!status.ok()) co_return state->Finish(MakeUnknownOutcomeError(status));
   state->Finish(Status());
   co_await Sleep(client.loop(), GetCleanupDelayUs(client.loop()));
-  transaction->background_tasks_.Spawn(
-      NotifyParticipants(client, transaction->MakeRequest(rpc::FORGET), {{deciding_shard_id, 0}}));
+  transaction->background_tasks_.Spawn(NotifyParticipants(
+      client, transaction->MakeRequest(rpc::Request::kForget), {{deciding_shard_id, 0}}));
 }
 
 Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepared,
@@ -350,8 +357,8 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
   SessionGuard guard(client_, session_id_);
   const CallOptions options{.cancellation = cancellation, .schema_guard = &guard};
   if (!prepared.empty()) {
-    rpc::Request request = MakeRequest(rpc::PREPARE);
-    request.set_deciding_shard_id(deciding_shard_id);
+    rpc::Request request = MakeRequest(rpc::Request::kPrepare);
+    request.mutable_prepare()->set_deciding_shard_id(deciding_shard_id);
     Savepoint unprepared = prepared;
     std::erase_if(unprepared,
                   [this](const auto& entry) { return participants_.at(entry.first).is_prepared; });
@@ -360,8 +367,8 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
       // prepares if that shard has failed since its last write. This request undoes nothing.
       const Savepoint deciding = {{deciding_shard_id, GetWriteCount(deciding_shard_id)}};
       const CallOptions check_options{.cancellation = cancellation};
-      Task<Status> check =
-          SendToParticipants(client_, MakeRequest(rpc::ROLLBACK_TO), deciding, check_options);
+      Task<Status> check = SendToParticipants(client_, MakeRequest(rpc::Request::kRollbackTo),
+                                              deciding, check_options);
       CO_RETURN_IF_ERROR(co_await check);
     }
     CO_RETURN_IF_ERROR(
@@ -370,10 +377,11 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
   }
 
   ShardCall call(client_);
-  call.request() = MakeRequest(rpc::COMMIT);
+  call.request() = MakeRequest(rpc::Request::kCommit);
   call.request().set_shard_id(deciding_shard_id);
-  call.request().set_write_count(GetWriteCount(deciding_shard_id));
-  for (const auto& entry : prepared) call.request().add_participant_shard_ids(entry.first);
+  call.request().mutable_commit()->set_write_count(GetWriteCount(deciding_shard_id));
+  for (const auto& entry : prepared)
+    call.request().mutable_commit()->add_participant_shard_ids(entry.first);
   // From here on only a definite failure of COMMIT allows an ABORT.
   std::map<ShardId, Participant> undecided;
   undecided.insert(participants_.extract(deciding_shard_id));
@@ -393,14 +401,15 @@ Status ShardTransaction::CheckIntact() const {
 
 rpc::Request ShardTransaction::MakeRequest(rpc::Operation operation) const {
   rpc::Request request;
-  request.set_operation(operation);
+  rpc::SetOperation(request, operation);
   *request.mutable_transaction() = id_;
   return request;
 }
 
 void ShardTransaction::AbortInBackground(Savepoint shards) {
   if (shards.empty()) return;
-  background_tasks_.Spawn(NotifyParticipants(client_, MakeRequest(rpc::ABORT), std::move(shards)));
+  background_tasks_.Spawn(
+      NotifyParticipants(client_, MakeRequest(rpc::Request::kAbort), std::move(shards)));
 }
 
 }  // namespace kintsugi::coordinator

@@ -16,7 +16,7 @@
 #include "coordinator/execution/shard_client.h"
 #include "io/event_loop.h"
 #include "io/task.h"
-#include "rpc/data.pb.h"
+#include "rpc/operations.h"
 
 namespace kintsugi::coordinator {
 

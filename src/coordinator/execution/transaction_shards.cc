@@ -24,7 +24,7 @@ bool TransactionShards::IsParticipant(ShardId shard_id) const {
 
 Task<Result<std::string>> TransactionShards::Read(ShardId shard_id, rpc::Statement statement) {
   if (!IsParticipant(shard_id)) return GetLoopRunner().Read(shard_id, std::move(statement));
-  return ReadInTransaction(MakeRequest(rpc::READ, shard_id, std::move(statement)));
+  return ReadInTransaction(MakeRequest(rpc::Request::kRead, shard_id, std::move(statement)));
 }
 
 Task<Result<std::string>> TransactionShards::ReadInTransaction(rpc::Request request) {
@@ -69,19 +69,19 @@ Task<Result<std::string>> TransactionShards::WriteInTransaction(ShardId shard_id
   if (session_.constraint_modes != nullptr && !statement.sql().empty()) {
     statement.mutable_transaction_state()->MergeFrom(*session_.constraint_modes);
   }
-  rpc::Request request = MakeRequest(rpc::WRITE, shard_id, std::move(statement));
+  rpc::Request request = MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement));
   if (key_hash) request.add_key_hashes(*key_hash);
   const int64_t timeout_ms = session_.settings.lock_timeout_ms;
-  request.set_lock_timeout_ms(timeout_ms != 0 ? timeout_ms
-                                              : session_.context.config().request_timeout_ms);
+  request.mutable_write()->set_lock_timeout_ms(
+      timeout_ms != 0 ? timeout_ms : session_.context.config().request_timeout_ms);
   return CallShardInTransaction(session_.context, session_.GetShardTransaction(),
                                 std::move(request), GetProcessId());
 }
 
 Task<Status> TransactionShards::MigrateParticipant(ShardId shard_id) {
-  rpc::Request request = MakeRequest(rpc::READ, shard_id, {});
+  rpc::Request request = MakeRequest(rpc::Request::kRead, shard_id, {});
   request.mutable_statement()->set_sql("SELECT 1");
-  request.set_has_own_migration(true);
+  request.mutable_read()->set_has_own_migration(true);
   const Result<std::string> rows = co_await ReadInTransaction(std::move(request));
   co_return rows.status();
 }

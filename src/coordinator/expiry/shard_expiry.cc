@@ -13,6 +13,7 @@
 #include "coordinator/execution/shard_requests.h"
 #include "coordinator/execution/table_locks.h"
 #include "io/future.h"
+#include "rpc/operations.h"
 #include "sql/tree/table_layout.h"
 #include "types/hash.h"
 #include "types/row.h"
@@ -127,7 +128,7 @@ class ShardExpiry final : private SchemaGuard {
   }
 
   Task<Result<std::vector<ExpiredRow>>> ReadRows() {
-    rpc::Request request = MakeRequest(rpc::READ, select_sql_);
+    rpc::Request request = MakeRequest(rpc::Request::kRead, select_sql_);
     types::AppendValue(types::ValueView::Integer(skipped_count_),
                        request.mutable_statement()->mutable_parameters());
     CO_ASSIGN_OR_RETURN(const rpc::Response response, co_await SendRequest(std::move(request)));
@@ -149,8 +150,8 @@ class ShardExpiry final : private SchemaGuard {
   }
 
   Task<Status> DeleteRows(std::span<const ExpiredRow> rows) {
-    rpc::Request request = MakeRequest(rpc::WRITE, delete_sql_);
-    request.set_lock_timeout_ms(kLockTimeoutMs);
+    rpc::Request request = MakeRequest(rpc::Request::kWrite, delete_sql_);
+    request.mutable_write()->set_lock_timeout_ms(kLockTimeoutMs);
     rpc::RowSet& input = *request.mutable_statement()->add_inputs();
     input.set_column_count(identity_indexes_.size());
     input.set_row_count(rows.size());
@@ -185,7 +186,7 @@ class ShardExpiry final : private SchemaGuard {
 
   rpc::Request MakeRequest(rpc::Operation operation, const std::string& sql) const {
     rpc::Request request;
-    request.set_operation(operation);
+    rpc::SetOperation(request, operation);
     request.set_shard_id(shard_id_);
     request.mutable_statement()->set_sql(sql);
     types::AppendValue(types::ValueView::Integer(cutoff_),

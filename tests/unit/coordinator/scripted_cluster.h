@@ -14,6 +14,7 @@
 #include "coordinator/execution/shard_client.h"
 #include "io/task.h"
 #include "rpc/channel.h"
+#include "rpc/operations.h"
 #include "simulator/io/network.h"
 #include "simulator/io/process.h"
 #include "simulator/io/scheduler.h"
@@ -97,12 +98,12 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
   // Waits for the worker's next request, which must be `operation`.
   rpc::Request TakeRequest(ScriptedWorker& worker, rpc::Operation operation) {
     if (!scheduler_.RunUntil([&worker] { return !worker.requests.empty(); }, 500'000)) {
-      ADD_FAILURE() << "no " << rpc::Operation_Name(operation) << " request within 500 ms";
+      ADD_FAILURE() << "no request with operation " << operation << " within 500 ms";
       return {};
     }
     rpc::Request request = std::move(worker.requests.front());
     worker.requests.pop_front();
-    EXPECT_EQ(rpc::Operation_Name(request.operation()), rpc::Operation_Name(operation));
+    EXPECT_EQ(request.operation_case(), operation);
     return request;
   }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/operations.h"
 #include "unit/coordinator/scripted_cluster.h"
 
 namespace kintsugi::coordinator {
@@ -21,7 +22,7 @@ class ShardClientTest : public ScriptedClusterTest {
 
   Task<Status> Call(rpc::Operation operation, ShardId shard_id) {
     ShardCall call(client_);
-    call.request().set_operation(operation);
+    rpc::SetOperation(call.request(), operation);
     call.request().set_shard_id(shard_id);
     call.Start({.cancellation = &cancellation_});
     while (true) {
@@ -40,16 +41,16 @@ class ShardClientTest : public ScriptedClusterTest {
 };
 
 TEST_F(ShardClientTest, SendsOneBatchPerWorkerAndIteration) {
-  for (int i = 0; i < 10; ++i) StartTask(Call(rpc::READ, 1));
+  for (int i = 0; i < 10; ++i) StartTask(Call(rpc::Request::kRead, 1));
   RunForMs(15);
   EXPECT_EQ(worker1_.requests.size(), 10);
   EXPECT_EQ(worker1_.batch_count, 1);
 }
 
 TEST_F(ShardClientTest, ReportsTheDurablePosition) {
-  StartTask(Call(rpc::WRITE, 1));
+  StartTask(Call(rpc::Request::kWrite, 1));
   rpc::ResponseBatch batch;
-  batch.add_responses()->set_sequence(TakeRequest(worker1_, rpc::WRITE).sequence());
+  batch.add_responses()->set_sequence(TakeRequest(worker1_, rpc::Request::kWrite).sequence());
   batch.set_durable_position(77);
   worker1_.Send(batch);
   EXPECT_EQ(WaitForResult(), "OK");
@@ -57,11 +58,11 @@ TEST_F(ShardClientTest, ReportsTheDurablePosition) {
 }
 
 TEST_F(ShardClientTest, RepeatsAWriteOnTheNewLeaderWithItsSequenceAndSchemaVersion) {
-  StartTask(Call(rpc::WRITE, 1));
-  const rpc::Request first = TakeRequest(worker1_, rpc::WRITE);
+  StartTask(Call(rpc::Request::kWrite, 1));
+  const rpc::Request first = TakeRequest(worker1_, rpc::Request::kWrite);
   shards_[1].schema_version = 5;
   PromoteFollower(1);
-  const rpc::Request second = AnswerRequest(worker2_, rpc::WRITE);
+  const rpc::Request second = AnswerRequest(worker2_, rpc::Request::kWrite);
   EXPECT_EQ(second.first_sequence(), first.sequence());
   EXPECT_EQ(second.schema_version(), 0);
   EXPECT_EQ(second.epoch(), 2);
@@ -71,11 +72,11 @@ TEST_F(ShardClientTest, RepeatsAWriteOnTheNewLeaderWithItsSequenceAndSchemaVersi
 
 TEST_F(ShardClientTest, IgnoresAnswersToAnEarlierAttemptOnTheSameConnection) {
   for (const rpc::Outcome outcome : {rpc::WRONG_LEADER, rpc::OK, rpc::FAILED}) {
-    StartTask(Call(rpc::WRITE, 1));
-    const rpc::Request first = TakeRequest(worker1_, rpc::WRITE);
+    StartTask(Call(rpc::Request::kWrite, 1));
+    const rpc::Request first = TakeRequest(worker1_, rpc::Request::kWrite);
     shards_[1].leader_epoch = ++shards_[1].epoch;
     client_.OnClusterChanged();
-    const rpc::Request second = TakeRequest(worker1_, rpc::WRITE);
+    const rpc::Request second = TakeRequest(worker1_, rpc::Request::kWrite);
     worker1_.Respond(first, MakeOutcome(outcome));
     ASSERT_EQ(WaitForResult(), "pending");
     ASSERT_TRUE(worker1_.requests.empty());
@@ -85,8 +86,8 @@ TEST_F(ShardClientTest, IgnoresAnswersToAnEarlierAttemptOnTheSameConnection) {
 }
 
 TEST_F(ShardClientTest, AnswersAPingWithoutACallInFlight) {
-  StartTask(Call(rpc::WRITE, 1));
-  AnswerRequest(worker1_, rpc::WRITE);
+  StartTask(Call(rpc::Request::kWrite, 1));
+  AnswerRequest(worker1_, rpc::Request::kWrite);
   RunForMs(100);
   const int batch_count = worker1_.batch_count;
   rpc::ResponseBatch ping;
@@ -97,18 +98,18 @@ TEST_F(ShardClientTest, AnswersAPingWithoutACallInFlight) {
 }
 
 TEST_F(ShardClientTest, ReportsADisconnectedLeaderAndReconnects) {
-  StartTask(Call(rpc::WRITE, 1));
-  const rpc::Request first = TakeRequest(worker1_, rpc::WRITE);
+  StartTask(Call(rpc::Request::kWrite, 1));
+  const rpc::Request first = TakeRequest(worker1_, rpc::Request::kWrite);
   const uint64_t connection_sequence = worker1_.control_fields.connection_sequence();
   worker1_.Disconnect();
-  EXPECT_EQ(AnswerRequest(worker1_, rpc::WRITE).first_sequence(), first.sequence());
+  EXPECT_EQ(AnswerRequest(worker1_, rpc::Request::kWrite).first_sequence(), first.sequence());
   EXPECT_GT(worker1_.control_fields.connection_sequence(), connection_sequence);
   EXPECT_EQ(WaitForResult(), "OK");
   EXPECT_THAT(worker2_.control_fields.suspected_node_ids(), testing::ElementsAre(1));
 }
 
 TEST_F(ShardClientTest, SuspectsOnlyAWorkerThatIgnoresPings) {
-  StartTask(Call(rpc::WRITE, 1));
+  StartTask(Call(rpc::Request::kWrite, 1));
   EXPECT_EQ(WaitForResult(2 * kUnavailableTimeoutMs), "pending");
   EXPECT_EQ(worker2_.batch_count, 0);
   worker1_.process().SetPaused(true);
@@ -119,62 +120,62 @@ TEST_F(ShardClientTest, SuspectsOnlyAWorkerThatIgnoresPings) {
 
 TEST_F(ShardClientTest, PingsBackOffInALargeClusterUntilTheNextRequest) {
   node_count_ = 400;
-  StartTask(Call(rpc::WRITE, 1));
+  StartTask(Call(rpc::Request::kWrite, 1));
   RunForMs(3000);
   EXPECT_LT(worker1_.batch_count, 20);
   worker1_.process().SetPaused(true);
-  StartTask(Call(rpc::WRITE, 3));
+  StartTask(Call(rpc::Request::kWrite, 3));
   RunForMs(80);
   EXPECT_THAT(worker2_.control_fields.suspected_node_ids(), testing::ElementsAre(1));
 }
 
 TEST_F(ShardClientTest, AWriteThatWasNeverSentFailsDefinitely) {
   worker1_.process().Kill(/*is_silent=*/false);
-  StartTask(Call(rpc::WRITE, 1));
+  StartTask(Call(rpc::Request::kWrite, 1));
   EXPECT_EQ(WaitForResult(kUnavailableTimeoutMs + 200), sqlstate::kSerializationFailure);
 }
 
 TEST_F(ShardClientTest, WaitsForTheNewerSchemaVersion) {
-  StartTask(Call(rpc::WRITE, 1));
-  AnswerRequest(worker1_, rpc::WRITE, MakeOutcome(rpc::STALE_SCHEMA));
+  StartTask(Call(rpc::Request::kWrite, 1));
+  AnswerRequest(worker1_, rpc::Request::kWrite, MakeOutcome(rpc::STALE_SCHEMA));
   RunForMs(100);
   EXPECT_TRUE(worker1_.requests.empty());
   shards_[1].schema_version = 1;
   client_.OnClusterChanged();
-  EXPECT_EQ(AnswerRequest(worker1_, rpc::WRITE).schema_version(), 1);
+  EXPECT_EQ(AnswerRequest(worker1_, rpc::Request::kWrite).schema_version(), 1);
   EXPECT_EQ(WaitForResult(), "OK");
 }
 
 TEST_F(ShardClientTest, CancelsAReadAtOnce) {
   worker1_.process().SetPaused(true);
-  StartTask(Call(rpc::READ, 1));
+  StartTask(Call(rpc::Request::kRead, 1));
   Cancel();
   EXPECT_EQ(WaitForResult(1), sqlstate::kQueryCanceled);
 }
 
 TEST_F(ShardClientTest, ACancelledWriteOnAFrozenWorkerHasAnUnknownOutcome) {
-  StartTask(Call(rpc::WRITE, 1));
-  TakeRequest(worker1_, rpc::WRITE);
+  StartTask(Call(rpc::Request::kWrite, 1));
+  TakeRequest(worker1_, rpc::Request::kWrite);
   worker1_.process().SetPaused(true);
   Cancel();
   EXPECT_EQ(WaitForResult(1000), sqlstate::kOutcomeUnknown);
 }
 
 TEST_F(ShardClientTest, ACancelledWriteLearnsItsOutcomeFromTheNewLeader) {
-  StartTask(Call(rpc::WRITE, 1));
-  TakeRequest(worker1_, rpc::WRITE);
+  StartTask(Call(rpc::Request::kWrite, 1));
+  TakeRequest(worker1_, rpc::Request::kWrite);
   Cancel();
   PromoteFollower(1);
-  EXPECT_TRUE(AnswerRequest(worker2_, rpc::WRITE).is_cancelled());
+  EXPECT_TRUE(AnswerRequest(worker2_, rpc::Request::kWrite).is_cancelled());
   EXPECT_EQ(WaitForResult(), "OK");
 }
 
 TEST_F(ShardClientTest, ResumesAStreamedReadIfTheNewLeaderReturnsTheSameRows) {
-  StartTask(Call(rpc::READ, 1));
-  AnswerRequest(worker1_, rpc::READ, MakeRows("abc", true));
+  StartTask(Call(rpc::Request::kRead, 1));
+  AnswerRequest(worker1_, rpc::Request::kRead, MakeRows("abc", true));
   RunForMs(10);
   PromoteFollower(1);
-  const rpc::Request request = AnswerRequest(worker2_, rpc::READ, MakeRows("ab", true));
+  const rpc::Request request = AnswerRequest(worker2_, rpc::Request::kRead, MakeRows("ab", true));
   RunForMs(10);
   ASSERT_EQ(worker2_.control_fields.continuations_size(), 1);
   worker2_.Respond(request, MakeRows("cde", false));
@@ -184,11 +185,11 @@ TEST_F(ShardClientTest, ResumesAStreamedReadIfTheNewLeaderReturnsTheSameRows) {
 }
 
 TEST_F(ShardClientTest, FailsAStreamedReadIfTheNewLeaderReturnsOtherRows) {
-  StartTask(Call(rpc::READ, 1));
-  AnswerRequest(worker1_, rpc::READ, MakeRows("abc", true));
+  StartTask(Call(rpc::Request::kRead, 1));
+  AnswerRequest(worker1_, rpc::Request::kRead, MakeRows("abc", true));
   RunForMs(10);
   PromoteFollower(1);
-  AnswerRequest(worker2_, rpc::READ, MakeRows("axcde", false));
+  AnswerRequest(worker2_, rpc::Request::kRead, MakeRows("axcde", false));
   EXPECT_EQ(WaitForResult(), sqlstate::kSerializationFailure);
   EXPECT_EQ(rows_, "abc");
 }
@@ -198,19 +199,20 @@ class ParallelConfirmationTest : public ShardClientTest {
   // Returns the sequence of a read whose rows have arrived without a proof.
   uint64_t StartUnprovenRead() {
     client_.set_requests_confirmations(true);
-    StartTask(Call(rpc::READ, 1));
+    StartTask(Call(rpc::Request::kRead, 1));
     rpc::Response response = MakeRows("old", false);
     response.set_needs_confirmation(true);
-    const rpc::Request request = AnswerRequest(worker1_, rpc::READ, response);
-    EXPECT_TRUE(request.is_confirmed_by_sender());
+    const rpc::Request request = AnswerRequest(worker1_, rpc::Request::kRead, response);
+    EXPECT_TRUE(request.read().is_confirmed_by_sender());
     EXPECT_EQ(WaitForResult(8), "pending");
     EXPECT_EQ(worker2_.control_fields.confirmations_size(), 1);
     return request.sequence();
   }
 
   void ExpectReadWithTheLeadersProof() {
-    EXPECT_FALSE(
-        AnswerRequest(worker1_, rpc::READ, MakeRows("new", false)).is_confirmed_by_sender());
+    EXPECT_FALSE(AnswerRequest(worker1_, rpc::Request::kRead, MakeRows("new", false))
+                     .read()
+                     .is_confirmed_by_sender());
     EXPECT_EQ(WaitForResult(), "OK");
     EXPECT_EQ(rows_, "new");
   }
