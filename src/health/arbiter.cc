@@ -1,212 +1,228 @@
 #include "health/arbiter.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "common/probe.h"
-#include "io/event_loop.h"
 
 namespace kintsugi::health {
 namespace {
 
-constexpr size_t kObserversPerSide = 2;
-constexpr int kMinReportCount = 2;
-constexpr size_t kWorkersPerExtraSuspect = 10;
-constexpr int64_t kFailureTimeoutsToConfirmSlowness = 10;
+// Budgets in failure timeouts of traffic: 0.05 s, 0.1 s and 0.3 s by default.
+constexpr double kBaseBudget = 1.0 / 6;
+constexpr double kIdleBudget = 1.0 / 3;
+constexpr double kMaxBudget = 1;
+// Light traffic has a budget of this many requests, up to kIdleBudget.
+constexpr double kMinBudgetRequestCount = 100;
+constexpr double kBudgetPerTransientCost = 4;
 
-// A worker that is slow only under load recovers as soon as it has lost its placements. So repeated
-// suspicions outlast their reports, by a time that doubles.
-constexpr int64_t kStablePeriodUs = 5 * kMicrosecondsPerSecond;
-constexpr int kFirstExtendedSuspicion = 3;
-constexpr int64_t kFirstExtensionUs = 250 * kMicrosecondsPerMillisecond;
-constexpr int kMaxExtensionDoublings = 7;
-// After this time its shards are being rebuilt elsewhere, so an early return would gain little.
-constexpr int64_t kChronicSlowTimeUs = 2 * kMicrosecondsPerSecond;
+// Durations in failure timeouts.
+constexpr int64_t kMaxSilence = 4;
+constexpr int64_t kMaxPeerTimeout = kMaxSilence + 1;
+constexpr double kVerdictDelay = 1.0 / 3;
+constexpr int64_t kMaxTransientEpisode = 10;
+// A worker is chronically slow after this long as a deactivated suspect, or as an active one.
+constexpr int64_t kMaxPostponement = 100;
+constexpr int64_t kMaxSuspicion = 1000;
+// Peers may act on a verdict after it has ended.
+constexpr int64_t kMaxRemovalDelay = 1;
 
-bool IsSilence(Symptom symptom) { return symptom == SILENCE || symptom == SHORT_SILENCE; }
+constexpr double kPlacementsPerRequest = 2;
 
 }  // namespace
 
-int64_t Arbiter::Member::ComputeExtensionUs() const {
-  const int doublings = slow_time_us >= kChronicSlowTimeUs && suspicion_count > 1
-                            ? kMaxExtensionDoublings
-                            : suspicion_count - kFirstExtendedSuspicion;
-  return doublings < 0 ? 0 : kFirstExtensionUs << std::min(doublings, kMaxExtensionDoublings);
-}
-
-Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarnation) {
-  for (const Finding& finding : datagram.report().findings()) {
-    if (finding.node_id() == node_id && finding.incarnation() == incarnation) {
-      return finding.symptom();
-    }
-  }
-  return HEALTHY;
-}
-
-void Arbiter::SetWorkers(const std::vector<Worker>& ring) {
-  std::map<NodeId, Member> previous_members = std::exchange(members_, {});
-  racks_with_down_workers_.clear();
-  up_counts_by_rack_.clear();
-  for (size_t index = 0; index < ring.size(); ++index) {
-    const Worker& worker = ring[index];
-    Member& member = members_[worker.node_id] = std::move(previous_members[worker.node_id]);
-    if (member.worker.incarnation != worker.incarnation) member = {};
-    member.worker = worker;
-    up_counts_by_rack_[worker.rack] += worker.is_up;
-    if (!worker.is_up) racks_with_down_workers_.insert(worker.rack);
-    std::set<NodeId> observer_ids;
-    for (size_t distance = 1; distance <= std::min(kObserversPerSide, ring.size() - 1);
-         ++distance) {
-      observer_ids.insert(ring[(index + distance) % ring.size()].node_id);
-      observer_ids.insert(ring[(index + ring.size() - distance) % ring.size()].node_id);
-    }
-    member.observer_ids.assign(observer_ids.begin(), observer_ids.end());
-  }
-  std::erase_if(suspects_, [this](const auto& entry) { return !members_.contains(entry.first); });
-}
-
-std::vector<NodeId> Arbiter::GetObserverIds(NodeId node_id) const {
-  const auto found = members_.find(node_id);
-  return found == members_.end() ? std::vector<NodeId>() : found->second.observer_ids;
+void Arbiter::SetRing(ObserverRing ring) {
+  std::erase_if(histories_, [&](const auto& entry) {
+    const ObserverRing::Worker* worker = ring.FindWorker(entry.first);
+    return worker == nullptr || worker->incarnation != ring_.FindWorker(entry.first)->incarnation;
+  });
+  std::erase_if(suspects_, [this](const auto& entry) { return !histories_.contains(entry.first); });
+  ring_ = std::move(ring);
 }
 
 void Arbiter::Update(const Reports& reports, int64_t now_us) {
-  const int64_t elapsed_us = now_us - std::exchange(updated_at_us_, now_us);
-  std::map<NodeId, Symptom> agreed;
-  for (const auto& [observer_id, datagram] : reports) {
-    for (const Finding& finding : datagram.report().findings()) {
-      const auto subject = members_.find(finding.node_id());
-      if (subject == members_.end() || agreed.contains(subject->first)) continue;
-      const Symptom symptom = FindAgreedSymptom(subject->second, reports);
-      if (symptom == HEALTHY || (!IsSilence(symptom) && CountsOnlySilence(subject->second)))
-        continue;
-      agreed[subject->first] = symptom;
-    }
-  }
-  const std::set<NodeId> silent_rack_ids = FindSilentRackWorkers(agreed);
-  std::erase_if(agreed, [&](const auto& entry) {
-    return entry.second == SHORT_SILENCE && !silent_rack_ids.contains(entry.first);
+  const int64_t elapsed_us =
+      std::min(now_us - std::exchange(now_us_, now_us), kMaxUpdateIntervalUs);
+  Conditions conditions =
+      ring_.FindAgreedConditions(reports, [this](NodeId id) { return HasSymptom(id); });
+  const std::set<NodeId> silent_rack_ids = ring_.FindSilentRackWorkers(conditions);
+  std::erase_if(conditions, [&](const auto& entry) {
+    return entry.second.symptom == SHORT_SILENCE && !silent_rack_ids.contains(entry.first) &&
+           !HasSymptom(entry.first);
   });
-  std::erase_if(suspects_, [&](const auto& entry) {
-    return !agreed.contains(entry.first) && now_us >= members_.at(entry.first).suspected_until_us;
+  if (KINTSUGI_SAFETY_RULE("limit_suspects")) IgnoreGeneralFaults(conditions);
+  EndEpisodes(conditions);
+
+  // The workers of a machine or a rack have one cause, and their requests wait together.
+  std::map<std::string_view, size_t> counts_by_rack;
+  for (const auto& [id, condition] : conditions) ++counts_by_rack[ring_.FindWorker(id)->rack];
+  for (const auto& [id, condition] : conditions) {
+    ExtendEpisode(histories_[id], condition, elapsed_us,
+                  ComputeRequestShare(counts_by_rack[ring_.FindWorker(id)->rack]));
+  }
+  UpdateBudget();
+  for (const auto& [id, condition] : conditions) {
+    Episode& episode = histories_[id].episode;
+    episode.is_deactivated =
+        episode.is_deactivated || ShouldDeactivate(id, condition, silent_rack_ids.contains(id));
+    episode.is_confirmed |=
+        episode.is_deactivated &&
+        (std::min(episode.silence_us, now_us - episode.started_at_us) >= failure_timeout_us_ ||
+         (silent_rack_ids.contains(id) && !ring_.has_one_machine()) || !IsRecent(episode));
+  }
+  UpdateVerdicts();
+}
+
+void Arbiter::RecordLostPlacement(NodeId node_id, int64_t now_us) {
+  if (ring_.FindWorker(node_id) == nullptr) return;
+  ActivationBackoff& backoff = histories_[node_id].backoff;
+  if (!backoff.WasActivatedAfter(now_us - kMaxRemovalDelay * failure_timeout_us_)) {
+    backoff.RecordDeactivation(now_us);
+  }
+}
+
+int64_t Arbiter::ComputePeerTimeoutUs() const {
+  int64_t count = 1;
+  for (; count < kMaxPeerTimeout; ++count) {
+    const auto silence_us = static_cast<int64_t>((count - kVerdictDelay) * failure_timeout_us_);
+    if (EstimateWaitingCostUs({SILENCE, silence_us}, silence_us, ComputeRequestShare(1),
+                              client_load_) >= budget_us_) {
+      break;
+    }
+  }
+  return count * failure_timeout_us_;
+}
+
+int64_t Arbiter::ComputePrimaryTimeoutUs() const {
+  return static_cast<int64_t>(budget_us_ / kBaseBudget);
+}
+
+bool Arbiter::HasSymptom(NodeId node_id) const {
+  const auto found = histories_.find(node_id);
+  return found != histories_.end() && found->second.episode.symptom != HEALTHY;
+}
+
+bool Arbiter::IsRecent(const Episode& episode) const {
+  return now_us_ - episode.started_at_us < kMaxTransientEpisode * failure_timeout_us_;
+}
+
+// Silence is judged by itself, so that slow machines elsewhere do not hide the loss of a rack.
+void Arbiter::IgnoreGeneralFaults(Conditions& conditions) const {
+  std::set<NodeId> reported_ids;
+  std::set<NodeId> silent_ids;
+  for (const auto& [id, condition] : conditions) {
+    reported_ids.insert(id);
+    if (condition.IsSilent()) silent_ids.insert(id);
+  }
+  const bool is_slowness_general = ring_.IsGeneralFault(reported_ids);
+  const bool is_silence_general = ring_.IsGeneralFault(silent_ids);
+  std::erase_if(conditions, [&](const auto& entry) {
+    return (entry.second.IsSilent() ? is_silence_general : is_slowness_general) &&
+           !HasSymptom(entry.first);
   });
-  std::map<NodeId, Symptom> candidates = agreed;
-  candidates.insert(suspects_.begin(), suspects_.end());
-  const bool admits_suspects = IsWithinLimit(candidates) || !KINTSUGI_SAFETY_RULE("limit_suspects");
-  for (const auto& [node_id, symptom] : agreed) {
-    Member& member = members_.at(node_id);
-    if (!suspects_.contains(node_id)) {
-      if (!admits_suspects) continue;
-      member.is_secondary_suspect = CountsOnlySilence(member);
-      suspects_[node_id] = symptom;
-      member.healthy_at_us = member.responsive_at_us = now_us;
-      if (member.is_secondary_suspect) continue;
-      if (now_us - member.suspected_until_us > kStablePeriodUs) {
-        member.suspicion_count = 0;
-        member.slow_time_us = 0;
-      }
-      ++member.suspicion_count;
-    } else if (!IsSilence(symptom)) {
-      member.slow_time_us += elapsed_us;
-    }
-    if (!member.is_secondary_suspect)
-      member.suspected_until_us = now_us + member.ComputeExtensionUs();
-  }
-  ConfirmSuspects(agreed, now_us);
-  for (const NodeId node_id : silent_rack_ids) {
-    if (suspects_.contains(node_id)) confirmed_ids_.insert(node_id);
-  }
 }
 
-std::set<NodeId> Arbiter::FindSilentRackWorkers(const std::map<NodeId, Symptom>& agreed) const {
-  std::map<std::string, std::vector<NodeId>> silent_ids_by_rack;
-  for (const auto& [node_id, symptom] : agreed) {
-    const Worker& worker = members_.at(node_id).worker;
-    if (worker.is_up && IsSilence(symptom)) silent_ids_by_rack[worker.rack].push_back(node_id);
-  }
-  std::set<NodeId> result;
-  for (const auto& [rack, node_ids] : silent_ids_by_rack) {
-    std::set<std::string_view> hosts;
-    for (const NodeId node_id : node_ids) hosts.insert(members_.at(node_id).worker.host);
-    if (hosts.size() > 1 && 2 * node_ids.size() > up_counts_by_rack_.at(rack)) {
-      result.insert(node_ids.begin(), node_ids.end());
-    }
-  }
-  return result;
-}
-
-void Arbiter::ConfirmSuspects(const std::map<NodeId, Symptom>& agreed, int64_t now_us) {
-  std::erase_if(confirmed_ids_, [this](NodeId node_id) { return !suspects_.contains(node_id); });
-  for (const auto& [node_id, first_symptom] : suspects_) {
-    Member& member = members_.at(node_id);
-    const auto symptom = agreed.find(node_id);
-    if (symptom == agreed.end()) member.healthy_at_us = now_us;
-    if (symptom == agreed.end() || !IsSilence(symptom->second)) member.responsive_at_us = now_us;
-    if (now_us - member.responsive_at_us >= failure_timeout_us_ ||
-        now_us - member.healthy_at_us >= kFailureTimeoutsToConfirmSlowness * failure_timeout_us_) {
-      confirmed_ids_.insert(node_id);
+void Arbiter::EndEpisodes(const Conditions& conditions) {
+  for (auto& [id, history] : histories_) {
+    if (history.episode.symptom == HEALTHY || conditions.contains(id)) continue;
+    const Episode episode = std::exchange(history.episode, {});
+    if (IsRecent(episode)) {
+      history.peak_transient_cost_us.RecordPeak(
+          std::min(episode.cost_us, kMaxBudget * failure_timeout_us_), now_us_);
     }
   }
 }
 
-Symptom Arbiter::FindAgreedSymptom(const Member& subject, const Reports& reports) const {
-  const auto is_in_other_rack = [&](NodeId node_id) {
-    return members_.at(node_id).worker.rack != subject.worker.rack;
-  };
-  const bool ignores_own_rack =
-      std::ranges::count_if(subject.observer_ids, is_in_other_rack) >= kMinReportCount;
-  int observer_count = 0;
-  int report_count = 0;
-  int silence_count = 0;
-  Symptom agreed_symptom = HEALTHY;
-  for (const NodeId observer_id : subject.observer_ids) {
-    const Worker& observer = members_.at(observer_id).worker;
-    if (!observer.is_up || suspects_.contains(observer_id)) continue;
-    if (ignores_own_rack && !is_in_other_rack(observer_id)) continue;
-    ++observer_count;
-    const auto report = reports.find(observer_id);
-    if (report == reports.end() || report->second.sender_incarnation() != observer.incarnation) {
-      continue;
-    }
-    const Symptom symptom =
-        FindSymptom(report->second, subject.worker.node_id, subject.worker.incarnation);
-    silence_count += IsSilence(symptom);
-    if (symptom == HEALTHY || symptom == SHORT_SILENCE) continue;
-    ++report_count;
-    agreed_symptom = symptom;
+// A worker's own episodes do not count, or one that keeps pausing would raise its own budget.
+void Arbiter::UpdateBudget() {
+  double peak_us = 0;
+  for (const auto& [id, history] : histories_) {
+    if (history.episode.symptom != HEALTHY) continue;
+    peak_us = std::max(peak_us, history.peak_transient_cost_us.GetValue(now_us_));
   }
-  const auto is_agreed = [&](int count) {
-    return KINTSUGI_SAFETY_RULE("observers_agree")
-               ? count >= kMinReportCount && 2 * count > observer_count
-               : count > 0;
-  };
-  if (is_agreed(report_count)) return agreed_symptom;
-  return is_agreed(silence_count) ? SHORT_SILENCE : HEALTHY;
+  budget_us_ = std::clamp(kBudgetPerTransientCost * peak_us, ComputeMinBudgetUs(),
+                          kMaxBudget * failure_timeout_us_);
 }
 
-bool Arbiter::CountsOnlySilence(const Member& subject) const {
-  if (suspects_.contains(subject.worker.node_id)) return subject.is_secondary_suspect;
+void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elapsed_us,
+                            double request_share) const {
+  Episode& episode = history.episode;
+  if (std::exchange(episode.symptom, condition.symptom) == HEALTHY) {
+    episode.started_at_us = now_us_;
+    elapsed_us = 0;
+  }
+  double cost_us = 0;
+  if (condition.IsSilent()) {
+    // A silence costs from its start, which precedes its first report.
+    condition.delay_us = episode.silence_us =
+        std::max(episode.silence_us + elapsed_us, condition.delay_us);
+    cost_us =
+        std::fdim(EstimateWaitingCostUs(condition, episode.silence_us, request_share, client_load_),
+                  episode.silence_cost_us);
+    episode.silence_cost_us += cost_us;
+  } else {
+    episode.silence_us = 0;
+    episode.silence_cost_us = 0;
+    cost_us = EstimateWaitingCostUs(condition, elapsed_us, request_share, client_load_);
+  }
+  episode.slow_time_us += elapsed_us * condition.EstimateSeverity();
+  episode.cost_us += cost_us;
+  history.recent_cost_us.AddAmount(cost_us, now_us_);
+}
+
+bool Arbiter::ShouldDeactivate(NodeId node_id, const Condition& condition,
+                               bool is_rack_silent) const {
+  if (!KINTSUGI_SAFETY_RULE("deactivate_by_cost")) return true;
+  if (is_rack_silent && !ring_.has_one_machine()) return true;
+  const History& history = histories_.at(node_id);
+  const bool is_over_budget =
+      history.recent_cost_us.GetValue(now_us_) >=
+          (is_rack_silent ? ComputeMinBudgetUs() : budget_us_) ||
+      history.episode.silence_us >= kMaxSilence * failure_timeout_us_ ||
+      history.episode.slow_time_us >= kMaxTransientEpisode * failure_timeout_us_;
+  return is_over_budget && (condition.IsSilent() || !IsOtherRackUnderRepair(node_id));
+}
+
+bool Arbiter::IsOtherRackUnderRepair(NodeId node_id) const {
   if (!has_degraded_shards_) return false;
-  const std::string& rack = subject.worker.rack;
-  return racks_with_down_workers_.size() > racks_with_down_workers_.count(rack) ||
-         std::ranges::any_of(suspects_, [&](const auto& entry) {
-           return members_.at(entry.first).worker.rack != rack;
+  const std::string& rack = ring_.FindWorker(node_id)->rack;
+  return ring_.HasDownWorkerOutside(rack) || std::ranges::any_of(suspects_, [&](const auto& entry) {
+           return entry.second.is_activation_postponed &&
+                  ring_.FindWorker(entry.first)->rack != rack;
          });
 }
 
-bool Arbiter::IsWithinLimit(const std::map<NodeId, Symptom>& suspects) const {
-  std::map<std::string_view, size_t> counts_by_rack;
-  size_t total_count = 0;
-  size_t max_rack_count = 0;
-  for (const auto& [node_id, symptom] : suspects) {
-    const Worker& worker = members_.at(node_id).worker;
-    if (!worker.is_up) continue;
-    ++total_count;
-    max_rack_count = std::max(max_rack_count, ++counts_by_rack[worker.rack]);
+void Arbiter::UpdateVerdicts() {
+  suspects_.clear();
+  for (auto& [id, history] : histories_) {
+    const Episode& episode = history.episode;
+    const bool is_healthy = episode.symptom == HEALTHY;
+    if (episode.is_deactivated) history.backoff.RecordDeactivation(now_us_);
+    history.backoff.Update(is_healthy, now_us_);
+    if (is_healthy && !history.backoff.is_postponed()) {
+      history.is_chronic = false;
+      continue;
+    }
+    history.is_chronic |=
+        !is_healthy &&
+        (history.backoff.GetPostponedTimeUs(now_us_) >= kMaxPostponement * failure_timeout_us_ ||
+         now_us_ - episode.started_at_us >= kMaxSuspicion * failure_timeout_us_);
+    suspects_[id] = {.is_recent = !is_healthy && IsRecent(episode),
+                     .is_deactivated = episode.is_deactivated,
+                     .is_confirmed = episode.is_confirmed,
+                     .is_activation_postponed = history.backoff.is_postponed(),
+                     .is_chronic = history.is_chronic};
   }
-  return total_count <= members_.size() / 2 &&
-         total_count - max_rack_count <= members_.size() / kWorkersPerExtraSuspect;
+}
+
+double Arbiter::ComputeRequestShare(size_t worker_count) const {
+  return std::min(1.0, kPlacementsPerRequest * worker_count / std::max<size_t>(ring_.size(), 1));
+}
+
+double Arbiter::ComputeMinBudgetUs() const {
+  return std::clamp(
+      kMinBudgetRequestCount * 1e6 / std::max<int64_t>(client_load_.statements_per_second, 1),
+      kBaseBudget * failure_timeout_us_, kIdleBudget * failure_timeout_us_);
 }
 
 }  // namespace kintsugi::health

@@ -2,91 +2,93 @@
 
 #include <cstdint>
 #include <map>
-#include <set>
-#include <string>
 #include <vector>
 
-#include "common/ids.h"
-#include "health/datagram.pb.h"
+#include "health/activation_backoff.h"
+#include "health/decaying_value.h"
+#include "health/observer_ring.h"
+#include "health/verdict.h"
 
 namespace kintsugi::health {
 
-// The current Datagram with a nonempty report of each observer.
-using Reports = std::map<NodeId, Datagram>;
+// A longer time between two looks at the reports is a pause of this node, and counts against no
+// other.
+inline constexpr int64_t kMaxUpdateIntervalUs = 50'000;
 
-inline std::string_view GetHost(std::string_view address) {
-  return address.substr(0, address.rfind(':'));
-}
-
-// Returns what `datagram` reports about that incarnation of the node.
-Symptom FindSymptom(const Datagram& datagram, NodeId node_id, Incarnation incarnation);
-
-// Decides from the observers' reports which workers are suspected. It does no I/O.
+// Decides from the observers' reports which workers are suspected, and which of those lose their
+// placements. It does no I/O. See docs/failure-detection.md.
 //
-// A worker is suspected while most of its observers in other racks, and at least two, report it.
-// Observers that are down or suspected themselves do not count. If more workers are reported than
-// one rack and a tenth of the cluster, the cause is general, and no further one is suspected.
-//
-// While shards wait for repair after a failure in another rack, only silence counts. The survivors
-// are then overloaded, and removing the slowest would add to their load.
-//
-// A suspicion is confirmed once the worker has been silent for the failure timeout, or has had any
-// symptom without a break for ten times as long. Machines pause independently, so the silence of
-// most of a rack is suspected even if it is short, and is confirmed at once.
+// A suspicion changes no epoch, so a false one costs nothing. A deactivation leaves shards on one
+// placement, so it follows only once the cost of waiting exceeds a budget. The budget rises with
+// the cost of other workers' recent symptoms that ended by themselves. Machines pause
+// independently, so a silent rack is not waited for.
 class Arbiter {
  public:
-  struct Worker {
-    NodeId node_id = 0;
-    Incarnation incarnation = 0;
-    std::string rack;
-    bool is_up = false;
-    std::string host;
-  };
-
+  // All timeouts and budgets are proportional to `failure_timeout_us`.
   explicit Arbiter(int64_t failure_timeout_us) : failure_timeout_us_(failure_timeout_us) {}
 
-  // Racks should alternate in `ring`.
-  void SetWorkers(const std::vector<Worker>& ring);
-  // Returns the worker's neighbours in the ring. The relation is symmetric.
-  std::vector<NodeId> GetObserverIds(NodeId node_id) const;
-  // Call it when the reports or the workers have changed, and periodically.
+  // A worker that has restarted loses its history.
+  void SetRing(ObserverRing ring);
+  // Call it when the reports or the ring have changed, and periodically.
   void Update(const Reports& reports, int64_t now_us);
+  // A peer has removed one of the worker's placements, perhaps without a verdict.
+  void RecordLostPlacement(NodeId node_id, int64_t now_us);
+
+  // The silence after which a worker removes a peer without a verdict. A verdict comes earlier.
+  int64_t ComputePeerTimeoutUs() const;
+  // For how long to wait for a silent or slow primary while no failover or write depends on it.
+  int64_t ComputePrimaryTimeoutUs() const;
+  // Requires a suspect. It is HEALTHY during the backoff.
+  Symptom GetSymptom(NodeId node_id) const { return histories_.at(node_id).episode.symptom; }
 
   void set_has_degraded_shards(bool value) { has_degraded_shards_ = value; }
-  const std::map<NodeId, Symptom>& suspects() const { return suspects_; }
-  const std::set<NodeId>& confirmed_ids() const { return confirmed_ids_; }
+  void set_client_load(const ClientLoad& load) { client_load_ = load; }
+  const ObserverRing& ring() const { return ring_; }
+  const Suspects& suspects() const { return suspects_; }
 
  private:
-  struct Member {
-    int64_t ComputeExtensionUs() const;
-
-    Worker worker;
-    std::vector<NodeId> observer_ids;
-    // Of the suspicions in close succession: their number, and their time with a symptom other
-    // than silence.
-    int suspicion_count = 0;
-    int64_t slow_time_us = 0;
-    int64_t suspected_until_us = 0;
-    // The last times at which a suspect was not agreed to have any symptom, and to be silent.
-    int64_t healthy_at_us = 0;
-    int64_t responsive_at_us = 0;
-    bool is_secondary_suspect = false;  // The suspicion began during another rack's repair.
+  // The time for which a worker has had any symptom without a break.
+  struct Episode {
+    Symptom symptom = HEALTHY;  // The latest.
+    int64_t started_at_us = 0;
+    double cost_us = 0;
+    double slow_time_us = 0;  // Weighted by the severity.
+    // Of the current silence, or zero.
+    int64_t silence_us = 0;
+    double silence_cost_us = 0;
+    bool is_deactivated = false;
+    bool is_confirmed = false;
+  };
+  struct History {
+    Episode episode;
+    DecayingValue<2'000'000> recent_cost_us;  // Episodes in close succession add up.
+    DecayingValue<120'000'000> peak_transient_cost_us;
+    ActivationBackoff backoff;
+    bool is_chronic = false;
   };
 
-  Symptom FindAgreedSymptom(const Member& subject, const Reports& reports) const;
-  bool CountsOnlySilence(const Member& subject) const;
-  bool IsWithinLimit(const std::map<NodeId, Symptom>& suspects) const;
-  // Returns the silent workers of the racks in which they are most, and on several machines.
-  std::set<NodeId> FindSilentRackWorkers(const std::map<NodeId, Symptom>& agreed) const;
-  void ConfirmSuspects(const std::map<NodeId, Symptom>& agreed, int64_t now_us);
+  bool HasSymptom(NodeId node_id) const;
+  bool IsRecent(const Episode& episode) const;
+  // Drops the workers that are not suspected yet, if too many have the same kind of symptom.
+  void IgnoreGeneralFaults(Conditions& conditions) const;
+  void EndEpisodes(const Conditions& conditions);
+  void UpdateBudget();
+  void ExtendEpisode(History& history, Condition condition, int64_t elapsed_us,
+                     double request_share) const;
+  bool ShouldDeactivate(NodeId node_id, const Condition& condition, bool is_rack_silent) const;
+  // The survivors are then overloaded, and removing the slowest would add to their load.
+  bool IsOtherRackUnderRepair(NodeId node_id) const;
+  void UpdateVerdicts();
+  double ComputeRequestShare(size_t worker_count) const;
+  double ComputeMinBudgetUs() const;
 
   const int64_t failure_timeout_us_;
-  std::map<NodeId, Member> members_;
-  std::map<NodeId, Symptom> suspects_;
-  std::set<NodeId> confirmed_ids_;
-  std::map<std::string, size_t> up_counts_by_rack_;
-  std::set<std::string> racks_with_down_workers_;
-  int64_t updated_at_us_ = 0;
+  ObserverRing ring_;
+  std::map<NodeId, History> histories_;  // Of the workers that have ever been suspected.
+  Suspects suspects_;
+  ClientLoad client_load_;
+  double budget_us_ = 0;
+  int64_t now_us_ = 0;
   bool has_degraded_shards_ = false;
 };
 

@@ -1,38 +1,23 @@
 #include "health/delay_signal.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace kintsugi::health {
 namespace {
 
-// Of the last 32 samples.
-constexpr int kSustainedExcessCount = 20;
-constexpr int kRecoveredExcessCount = 12;
-// An episode ends with two normal samples.
-constexpr uint32_t kEpisodeEndMask = 0b11;
-// A half-life of 12,000 intervals.
-constexpr double kJitterDecayFactor = 0.999942;
+// The sum rises if a peer is slow for more than a sixth of the time.
+constexpr int64_t kNormalTimeDivisor = 5;
 
 }  // namespace
 
-void DelaySignal::RecordSample(int64_t sample_us, const Limits& limits) {
-  excess_history_ = excess_history_ << 1 | (sample_us > limits.normal_us ? 1 : 0);
-  const int excess_count = std::popcount(excess_history_);
-  episode_peak_us_ = std::max(episode_peak_us_, sample_us);
-  has_timed_out_ |= sample_us > limits.timeout_us;
-  is_sustained_ |= excess_count >= kSustainedExcessCount;
-  if ((excess_history_ & kEpisodeEndMask) != 0) return;
-  if (is_sustained_ && excess_count > kRecoveredExcessCount) return;
-  if (!is_sustained_ && episode_peak_us_ <= limits.max_jitter_us) {
-    jitter_us_ = std::max(jitter_us_, static_cast<double>(episode_peak_us_));
-  }
-  episode_peak_us_ = 0;
-  has_timed_out_ = is_sustained_ = false;
-}
-
-void DelaySignal::DecayJitter() {
-  jitter_us_ = jitter_us_ < 1 ? 0 : jitter_us_ * kJitterDecayFactor;
+void DelaySignal::RecordSample(int64_t sample_us, int64_t elapsed_us, const Limits& limits) {
+  const int64_t change_us = sample_us > limits.normal_us ? std::min(sample_us, elapsed_us)
+                                                         : -elapsed_us / kNormalTimeDivisor;
+  sum_us_ = std::clamp<int64_t>(sum_us_ + change_us, 0, limits.max_sum_us);
+  is_sustained_ = sum_us_ == limits.max_sum_us || (is_sustained_ && sum_us_ > 0);
+  has_timed_out_ = sample_us > limits.timeout_us;
+  delay_us_ = is_sustained_ ? std::max(sample_us, last_sample_us_) : sample_us;
+  last_sample_us_ = sample_us;
 }
 
 }  // namespace kintsugi::health

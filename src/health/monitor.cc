@@ -1,6 +1,7 @@
 #include "health/monitor.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "common/log.h"
@@ -16,6 +17,8 @@ constexpr int64_t kMinFailureTimeoutMs = 150;
 constexpr int kTransmissionCount = 3;
 // In intervals.
 constexpr int64_t kReportPeriod = 7;
+constexpr int64_t kDelayReportPeriod = 2;  // While only the delays change.
+constexpr int64_t kMaxReportedDelay = 100;
 constexpr int64_t kIdleTickPeriod = 8;  // A node without peers only looks for announcements.
 constexpr int64_t kReportLifetime = 35;
 // An election waits for the slower of two observers, and a needless one exposes no data.
@@ -23,7 +26,7 @@ constexpr int64_t kMaxCoordinatorJitter = 4;
 
 constexpr int64_t kLoadSampleIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr double kLoadSampleWeight = 0.25;
-constexpr double kMaxMachineLoad = 0.8;
+constexpr double kMaxMachineLoad = 1.5;
 // In intervals. A loop that may use an idle core never waits this long.
 constexpr int64_t kMaxCoreWait = 2;
 
@@ -33,6 +36,13 @@ int64_t GetFailureTimeoutUs(const NodeConfig& config) {
 
 bool AreEqual(const Report& left, const Report& right) {
   return left.SerializeAsString() == right.SerializeAsString();
+}
+
+bool HaveEqualSymptoms(const Report& left, const Report& right) {
+  const auto get_key = [](const Finding& finding) {
+    return std::tuple(finding.node_id(), finding.incarnation(), finding.symptom());
+  };
+  return std::ranges::equal(left.findings(), right.findings(), {}, get_key, get_key);
 }
 
 }  // namespace
@@ -62,7 +72,7 @@ void Monitor::Start() {
   if (handlers_.on_reports) {
     on_readable = [this] {
       ReceiveDatagrams();
-      PublishReports();
+      if (are_symptoms_changed_) PublishReports();
     };
   }
   auto socket = loop_.OpenDatagramSocket(config_.listen_address, std::move(on_readable));
@@ -130,10 +140,10 @@ void Monitor::Tick() {
   SendReport();
   for (auto& [node_id, report] : reports_) {
     if (now_us_ - report.received_at_us <= kReportLifetime * interval_us_) continue;
-    are_reports_changed_ |= !report.datagram.report().findings().empty();
+    are_symptoms_changed_ |= !report.datagram.report().findings().empty();
     report.datagram.clear_report();
   }
-  PublishReports();
+  if (are_symptoms_changed_ || are_delays_changed_) PublishReports();
   silence_timeout_ms_.Set(observer_.GetMaxSilenceTimeoutUs() / kMicrosecondsPerMillisecond);
 }
 
@@ -168,12 +178,13 @@ void Monitor::StoreReport(const Datagram& datagram, int64_t received_at_us) {
       std::pair(stored.datagram.sender_incarnation(), stored.datagram.sent_at_us())) {
     return;
   }
-  are_reports_changed_ |= !AreEqual(stored.datagram.report(), datagram.report());
+  are_symptoms_changed_ |= !HaveEqualSymptoms(stored.datagram.report(), datagram.report());
+  are_delays_changed_ |= !AreEqual(stored.datagram.report(), datagram.report());
   stored = {datagram, received_at_us};
 }
 
 void Monitor::PublishReports() {
-  if (!std::exchange(are_reports_changed_, false)) return;
+  are_symptoms_changed_ = are_delays_changed_ = false;
   Reports reports;
   for (const auto& [node_id, report] : reports_) {
     if (!report.datagram.report().findings().empty()) reports[node_id] = report.datagram;
@@ -183,8 +194,9 @@ void Monitor::PublishReports() {
   }));
 }
 
-// A machine without idle cores delays any of its processes, and a failover among them gains
-// nothing. The run queue does not show it if the nodes may use only some of the cores.
+// A machine without idle cores stalls any of its event loops, and a failover among them gains
+// nothing. Heartbeats need little CPU time, so the other symptoms still count.
+// The run queue does not show it if the nodes may use only some of the cores.
 Report Monitor::MakeReport() {
   const bool is_machine_busy = machine_load_ > kMaxMachineLoad ||
                                stall_meter_.GetPeakCoreWaitUs() > kMaxCoreWait * interval_us_;
@@ -194,25 +206,28 @@ Report Monitor::MakeReport() {
     if (symptom == HEALTHY) continue;
     if (std::ranges::count(own_report_.findings(), uint32_t{peer.node_id}, &Finding::node_id) ==
         0) {
-      if (is_machine_busy && IsOnThisMachine(peer)) continue;
+      if (symptom == STALL && is_machine_busy && IsOnThisMachine(peer)) continue;
       finding_count_.Add();
     }
     Finding& finding = *report.add_findings();
     finding.set_node_id(peer.node_id);
     finding.set_incarnation(peer.incarnation);
     finding.set_symptom(symptom);
+    finding.set_delay_us(std::min({observer_.EstimateDelayUs(peer.node_id),
+                                   kMaxReportedDelay * interval_us_, int64_t{UINT32_MAX}}));
   }
   return report;
 }
 
 void Monitor::SendReport() {
   Report report = MakeReport();
-  own_report_tick_count_ = AreEqual(report, own_report_) ? own_report_tick_count_ + 1 : 0;
-  own_report_ = std::move(report);
+  own_report_tick_count_ = HaveEqualSymptoms(report, own_report_) ? own_report_tick_count_ + 1 : 0;
+  const int64_t period = AreEqual(report, own_report_) ? kReportPeriod : kDelayReportPeriod;
   if (own_report_tick_count_ >= kTransmissionCount &&
-      (own_report_.findings().empty() || own_report_tick_count_ % kReportPeriod != 0)) {
+      (report.findings().empty() || own_report_tick_count_ % period != 0)) {
     return;
   }
+  own_report_ = std::move(report);
   Datagram datagram = MakeDatagram();
   *datagram.mutable_report() = own_report_;
   StoreReport(datagram, now_us_);

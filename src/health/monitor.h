@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "common/config.h"
-#include "health/arbiter.h"
 #include "health/datagram_codec.h"
 #include "health/observer.h"
+#include "health/observer_ring.h"
 #include "health/stall_meter.h"
 #include "io/event_loop.h"
 
@@ -41,6 +41,8 @@ class Monitor {
   void Start();
   void SetTopology(Topology topology);
   void Announce(Announcement announcement);
+  // Whether heartbeats pass between this node and a peer.
+  bool IsObserved() const { return silence_timeout_ms_.value() > 0; }
   void NoteActivity() { stall_meter_.NoteActivity(); }
 
  private:
@@ -82,10 +84,11 @@ class Monitor {
   int64_t now_us_ = 0;
   int64_t next_tick_time_us_ = 0;
 
-  Report own_report_;
-  int64_t own_report_tick_count_ = INT32_MAX;  // Since it changed.
+  Report own_report_;                          // The last one that was sent.
+  int64_t own_report_tick_count_ = INT32_MAX;  // Since its symptoms changed.
   std::map<NodeId, ReceivedReport> reports_;
-  bool are_reports_changed_ = false;
+  bool are_symptoms_changed_ = false;
+  bool are_delays_changed_ = false;  // That is published only in a tick.
 
   Announcement announcement_;
   int remaining_announcement_count_ = 0;

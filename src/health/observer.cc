@@ -1,6 +1,7 @@
 #include "health/observer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "common/probe.h"
@@ -15,7 +16,11 @@ constexpr int64_t kMaxShortSilenceJitterMs = 25;
 constexpr int64_t kMinNetworkTimeoutMs = 65;
 constexpr int64_t kMinStallTimeoutMs = 100;
 constexpr int64_t kNormalDelayMs = 10;
+// A longer silence was a real failure, and says nothing about a healthy peer's jitter.
 constexpr int64_t kMaxJitterMs = 250;
+constexpr int64_t kMaxDelaySumMs = 60;
+// A single pause is a silence, and must not outlast its end as a finding.
+constexpr int64_t kMaxLatenessSampleMs = 40;
 // A process that has just started resolves names, opens connections and faults its memory in.
 constexpr uint64_t kWarmUpHeartbeatCount = 80;
 // A longer path has more queues, and so more jitter.
@@ -24,19 +29,20 @@ constexpr int64_t kRoundTripsPerShortSilence = 4;
 
 // More consecutive losses are an outage, which must not outlast its end as a finding.
 constexpr uint64_t kMaxLossBurstLength = 3;
-constexpr size_t kMinLossCount = 2;
+constexpr double kMinLossCount = 2;
+// A link is lossy if it also has this multiple of the other links' losses.
+constexpr double kLossFactor = 3;
+constexpr double kLossCountWeight = 1.0 / 512;
+// The last heartbeats, whose losses predict the delay of TCP's retransmissions. With a loss at each
+// of them, a request would wait for kFullLossDelayUs.
+constexpr size_t kRecentHeartbeatCount = 32;
+constexpr int64_t kFullLossDelayUs = 500'000;
 
 void UpdateMean(int64_t& mean, int64_t sample) { mean += (sample - mean) / 16; }
-
-int64_t ComputeTimeoutUs(int64_t min_timeout_us, int64_t jitter_us) {
-  return std::max(min_timeout_us, jitter_us * 3 / 2);
-}
 
 }  // namespace
 
 bool Observer::Link::IsEstablished() const { return echo_count >= kWarmUpHeartbeatCount; }
-
-bool Observer::Link::IsLossy() const { return loss_history.count() >= kMinLossCount; }
 
 void Observer::SetPeers(const std::vector<Endpoint>& peers) {
   std::map<NodeId, Link> previous_links = std::exchange(links_, {});
@@ -62,8 +68,6 @@ void Observer::Tick(int64_t own_stall_us) {
   peak_own_stall_.Record(now_us_, own_stall_us);
   UpdateMean(mean_own_stall_us_, own_stall_us);
   for (auto& [node_id, link] : links_) {
-    link.network.DecayJitter();
-    link.stall.DecayJitter();
     const int64_t lateness_us = GetLatenessUs(link, now_us_);
     link.is_silent |= lateness_us > GetShortSilenceTimeoutUs(link);
     link.is_silence_long |= lateness_us > GetNetworkTimeoutUs(link);
@@ -83,9 +87,7 @@ void Observer::HandleHeartbeat(const Datagram& datagram, int64_t received_at_us)
   received_at_us = std::max({received_at_us, link.received_at_us, ticked_at_us_ - interval_us_});
   link.interval_us = std::max(interval_us_, heartbeat.interval_us());
   if (link.IsEstablished()) {
-    const uint64_t lost_count = heartbeat.tick_count() - link.tick_count - 1;
-    link.loss_history <<= 1;
-    link.loss_history[0] = lost_count > 0 && lost_count <= kMaxLossBurstLength && !link.is_silent;
+    RecordLoss(link, heartbeat);
     RecordNetworkDelay(link, heartbeat, received_at_us);
     RecordStall(link, heartbeat.stall_us());
   }
@@ -94,7 +96,30 @@ void Observer::HandleHeartbeat(const Datagram& datagram, int64_t received_at_us)
   link.sent_at_us = datagram.sent_at_us();
   link.received_at_us = received_at_us;
   link.tick_count = heartbeat.tick_count();
-  link.reports_loss = heartbeat.is_lossy();
+  link.outbound_loss_count = heartbeat.loss_count();
+}
+
+void Observer::RecordLoss(Link& link, const Heartbeat& heartbeat) {
+  const uint64_t lost_count = heartbeat.tick_count() - link.tick_count - 1;
+  const bool has_inbound_loss =
+      lost_count > 0 && lost_count <= kMaxLossBurstLength && !link.is_silent;
+  link.inbound_loss_count += has_inbound_loss;
+  link.loss_history <<= 1;
+  link.loss_history[0] = has_inbound_loss || heartbeat.loss_count() > link.outbound_loss_count;
+  link.mean_loss_count += kLossCountWeight * (link.loss_history.count() - link.mean_loss_count);
+}
+
+// A failover gains nothing if the other links lose as many packets. Their median is the reference.
+bool Observer::IsLossy(const Link& link) const {
+  if (link.loss_history.count() < kMinLossCount) return false;
+  std::vector<double> counts;
+  for (const auto& [node_id, other] : links_) {
+    if (&other == &link || !other.IsEstablished() || other.is_silence_long) continue;
+    counts.push_back(std::max<double>(other.loss_history.count(), other.mean_loss_count));
+  }
+  std::ranges::sort(counts);
+  const double reference_count = counts.empty() ? 0 : counts[(counts.size() - 1) / 2];
+  return link.loss_history.count() >= std::round(kMinLossCount + kLossFactor * reference_count);
 }
 
 void Observer::RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_t received_at_us) {
@@ -114,11 +139,18 @@ void Observer::RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_
   const int64_t outbound_lateness_us =
       std::min(heartbeat.hold_us(), received_at_us - resumed_at_us_ - reference_us) -
       link.interval_us;
-  link.network.RecordSample(std::max({round_trip_us - reference_us, outbound_lateness_us,
-                                      GetLatenessUs(link, received_at_us)}),
-                            {.normal_us = ScaleToUs(link, kNormalDelayMs) + reference_us,
-                             .timeout_us = GetNetworkTimeoutUs(link),
-                             .max_jitter_us = ScaleToUs(link, kMaxJitterMs)});
+  const int64_t lateness_us = GetLatenessUs(link, received_at_us);
+  if (lateness_us <= ScaleToUs(link, kMaxJitterMs)) {
+    link.jitter_us.RecordPeak(std::min(lateness_us, ScaleToUs(link, kMaxShortSilenceJitterMs)),
+                              now_us_);
+  }
+  link.network.RecordSample(
+      std::max({round_trip_us - reference_us, outbound_lateness_us,
+                std::min(lateness_us, ScaleToUs(link, kMaxLatenessSampleMs))}),
+      received_at_us - link.received_at_us,
+      {.normal_us = ScaleToUs(link, kNormalDelayMs) + reference_us,
+       .timeout_us = GetNetworkTimeoutUs(link),
+       .max_sum_us = ScaleToUs(link, kMaxDelaySumMs)});
 }
 
 // A peer is compared with this node and its healthy peers, because a failover gains nothing if
@@ -132,13 +164,12 @@ void Observer::RecordStall(Link& link, int64_t stall_us) {
     sum_us += other.mean_stall_us;
     ++node_count;
   }
-  const int64_t timeout_us =
-      ComputeTimeoutUs(ScaleToUs(link, kMinStallTimeoutMs), GetJitterUs(link, &Link::stall));
-  link.stall.RecordSample(stall_us,
-                          {.normal_us = ScaleToUs(link, kNormalDelayMs) +
-                                        3 * std::max(sum_us / node_count, mean_own_stall_us_),
-                           .timeout_us = timeout_us + 2 * peak_own_stall_.GetDurationUs(),
-                           .max_jitter_us = ScaleToUs(link, kMaxJitterMs)});
+  link.stall.RecordSample(
+      stall_us, link.interval_us,
+      {.normal_us =
+           ScaleToUs(link, kNormalDelayMs) + 3 * std::max(sum_us / node_count, mean_own_stall_us_),
+       .timeout_us = ScaleToUs(link, kMinStallTimeoutMs) + 2 * peak_own_stall_.GetDurationUs(),
+       .max_sum_us = ScaleToUs(link, kMaxDelaySumMs) + 2 * peak_own_stall_.GetDurationUs()});
 }
 
 Heartbeat Observer::MakeHeartbeat(NodeId node_id) const {
@@ -149,7 +180,7 @@ Heartbeat Observer::MakeHeartbeat(NodeId node_id) const {
   heartbeat.set_echoed_time_us(link.sent_at_us);
   heartbeat.set_hold_us(now_us_ - link.received_at_us);
   heartbeat.set_stall_us(own_stall_us_);
-  heartbeat.set_is_lossy(link.IsLossy());
+  heartbeat.set_loss_count(link.inbound_loss_count);
   return heartbeat;
 }
 
@@ -158,9 +189,21 @@ Symptom Observer::GetSymptom(NodeId node_id) const {
   if (!link.IsEstablished()) return HEALTHY;
   if (link.is_silence_long) return SILENCE;
   if (link.network.is_faulty()) return NETWORK_DELAY;
-  if (link.IsLossy() || link.reports_loss) return PACKET_LOSS;
+  if (IsLossy(link)) return PACKET_LOSS;
   if (link.stall.is_faulty()) return STALL;
   return link.is_silent ? SHORT_SILENCE : HEALTHY;
+}
+
+int64_t Observer::EstimateDelayUs(NodeId node_id) const {
+  const Link& link = links_.at(node_id);
+  const int64_t lateness_us = GetLatenessUs(link, now_us_);
+  if (link.is_silence_long || GetSymptom(node_id) == SHORT_SILENCE) {
+    return std::max<int64_t>(lateness_us + link.interval_us / 2, 0);
+  }
+  const size_t loss_count =
+      (link.loss_history << (link.loss_history.size() - kRecentHeartbeatCount)).count();
+  return std::max({lateness_us, link.network.delay_us(), link.stall.delay_us(),
+                   static_cast<int64_t>(kFullLossDelayUs * loss_count / kRecentHeartbeatCount)});
 }
 
 int64_t Observer::GetMaxSilenceTimeoutUs() const {
@@ -182,27 +225,25 @@ int64_t Observer::GetLatenessUs(const Link& link, int64_t time_us) const {
 }
 
 int64_t Observer::GetShortSilenceTimeoutUs(const Link& link) const {
-  return ComputeTimeoutUs(
-      ScaleToUs(link, kShortSilenceMs) - link.interval_us +
-          kRoundTripsPerShortSilence * link.reference_round_trip_us,
-      std::min(GetJitterUs(link, &Link::network), ScaleToUs(link, kMaxShortSilenceJitterMs)));
+  return std::max(ScaleToUs(link, kShortSilenceMs) - link.interval_us +
+                      kRoundTripsPerShortSilence * link.reference_round_trip_us,
+                  GetJitterUs(link) * 3 / 2);
 }
 
 int64_t Observer::GetNetworkTimeoutUs(const Link& link) const {
-  return ComputeTimeoutUs(
-      ScaleToUs(link, kMinNetworkTimeoutMs) + kRoundTripsPerTimeout * link.reference_round_trip_us,
-      GetJitterUs(link, &Link::network));
+  return ScaleToUs(link, kMinNetworkTimeoutMs) +
+         kRoundTripsPerTimeout * link.reference_round_trip_us;
 }
 
-int64_t Observer::GetJitterUs(const Link& link, DelaySignal Link::*signal) const {
+int64_t Observer::GetJitterUs(const Link& link) const {
   int64_t highest_us = 0;
   int64_t second_highest_us = 0;
   for (const auto& [node_id, other] : links_) {
-    const int64_t jitter_us = (other.*signal).jitter_us();
+    const auto jitter_us = static_cast<int64_t>(other.jitter_us.GetValue(now_us_));
     second_highest_us = std::max(second_highest_us, std::min(highest_us, jitter_us));
     highest_us = std::max(highest_us, jitter_us);
   }
-  return std::max((link.*signal).jitter_us(), second_highest_us);
+  return std::max(static_cast<int64_t>(link.jitter_us.GetValue(now_us_)), second_highest_us);
 }
 
 }  // namespace kintsugi::health

@@ -8,6 +8,7 @@
 
 #include "common/ids.h"
 #include "health/datagram.pb.h"
+#include "health/decaying_value.h"
 #include "health/delay_signal.h"
 #include "health/recent_peak.h"
 
@@ -39,16 +40,17 @@ class Observer {
   void Tick(int64_t own_stall_us);
   void HandleHeartbeat(const Datagram& datagram, int64_t received_at_us);
 
-  // Both require a peer's id.
+  // These require a peer's id.
   Heartbeat MakeHeartbeat(NodeId node_id) const;
   Symptom GetSymptom(NodeId node_id) const;
+  // See Finding.delay_us.
+  int64_t EstimateDelayUs(NodeId node_id) const;
   // The longest silence that is tolerated of any peer at present.
   int64_t GetMaxSilenceTimeoutUs() const;
 
  private:
   struct Link {
     bool IsEstablished() const;
-    bool IsLossy() const;
 
     Endpoint peer;
     int64_t interval_us = 0;  // The longer of the two nodes'.
@@ -59,9 +61,15 @@ class Observer {
     int64_t sent_at_us = 0;
     int64_t received_at_us = 0;
     uint64_t tick_count = 0;
-    bool reports_loss = false;
+    uint64_t outbound_loss_count = 0;
 
+    uint64_t inbound_loss_count = 0;
+    // One bit per heartbeat, set if one was lost before it in either direction. The lowest is the
+    // latest.
     std::bitset<128> loss_history;
+    double mean_loss_count = 0;  // Of `loss_history`.
+    // The lateness of heartbeats that arrived after all.
+    DecayingValue<180'000'000> jitter_us;
     int64_t mean_round_trip_us = 0;
     // A distant peer is not slow: only an increase over this counts.
     int64_t min_round_trip_us = INT64_MAX;
@@ -73,6 +81,8 @@ class Observer {
 
   void RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_t received_at_us);
   void RecordStall(Link& link, int64_t stall_us);
+  static void RecordLoss(Link& link, const Heartbeat& heartbeat);
+  bool IsLossy(const Link& link) const;
   // Converts a duration that suits the default failure timeout to the longer one of both nodes.
   int64_t ScaleToUs(const Link& link, int64_t duration_ms) const;
   // Returns by how much the next heartbeat is overdue at `time_us`.
@@ -80,7 +90,7 @@ class Observer {
   int64_t GetShortSilenceTimeoutUs(const Link& link) const;
   int64_t GetNetworkTimeoutUs(const Link& link) const;
   // Returns the jitter of `link`, or the highest one that two links have reached.
-  int64_t GetJitterUs(const Link& link, DelaySignal Link::*signal) const;
+  int64_t GetJitterUs(const Link& link) const;
 
   const int64_t interval_us_;
   const int64_t failure_timeout_us_;

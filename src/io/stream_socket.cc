@@ -21,6 +21,10 @@ void SetSocketOptions(int descriptor) {
     setsockopt(descriptor, level, name, &value, sizeof(value));
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // A lost packet then delays a request by less than 100 ms, instead of over 200. It is above a
+  // peer's usual delay of acknowledgments, 40 ms. Kernels before Linux 6.15 refuse the option.
+  constexpr int kTcpRtoMinUsOption = 45;
+  set_option(IPPROTO_TCP, kTcpRtoMinUsOption, 50'000);
   // An idle connection to a machine that vanished is closed after a minute.
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);

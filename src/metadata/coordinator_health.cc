@@ -4,13 +4,18 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "metadata/placement.h"
 
 namespace kintsugi::metadata {
 namespace {
 
 using Role = consensus::Raft::Role;
 
-constexpr int kMinReportCount = 2;
+constexpr size_t kMinReportCount = 2;
+// Even a mild delay slows all metadata changes, so the primary is replaced if it lasts.
+constexpr double kMinSeverity = 0.1;
+// The share of the timeout for a primary that is awaited, and slow but not silent.
+constexpr double kAwaitedTimeoutShare = 0.1;
 // Bounds the rate of elections if every coordinator is slow as the primary.
 constexpr int64_t kMinTransferIntervalUs = 5 * kMicrosecondsPerSecond;
 
@@ -26,19 +31,37 @@ CoordinatorHealth::CoordinatorHealth(const NodeConfig& config, EventLoop& loop,
       loop_(loop),
       log_(log),
       monitor_(config, loop, probe_loop,
-               {.on_reports = [this, on_reports =
-                                         std::move(on_reports)](health::Reports reports) mutable {
-                 reports_ = std::move(reports);
-                 SupervisePrimary();
-                 on_reports();
-               }}) {
+               {.on_reports =
+                    [this, on_reports = std::move(on_reports)](health::Reports reports) mutable {
+                      reports_ = std::move(reports);
+                      arbiter_.Update(reports_, loop_.GetMonotonicTimeUs());
+                      SupervisePrimary();
+                      on_reports();
+                    }}),
+      arbiter_(config.failure_timeout_ms * kMicrosecondsPerMillisecond) {
+  UpdateRing();
   monitor_.Start();
 }
 
 void CoordinatorHealth::Tick(bool is_heartbeat_due) {
   monitor_.NoteActivity();
-  if (is_heartbeat_due) UpdateTopology();
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  if (is_heartbeat_due) {
+    UpdateTopology();
+    load_meter_.TakeSample(loop_.metrics(), now_us);
+  }
+  arbiter_.Update(reports_, now_us);
   SupervisePrimary();
+}
+
+void CoordinatorHealth::UpdateRing() {
+  std::vector<health::ObserverRing::Worker> workers;
+  for (const NodeId id : BuildRing(log_.state())) {
+    const Node& node = *log_.state().FindNode(id);
+    workers.push_back({id, node.incarnation, node.rack, node.is_up, std::string(GetHost(node))});
+  }
+  arbiter_.SetRing(health::ObserverRing(workers));
+  arbiter_.Update(reports_, loop_.GetMonotonicTimeUs());
 }
 
 // A candidate has won the pre-vote, so it will almost certainly lead. The workers connect to it
@@ -77,37 +100,63 @@ void CoordinatorHealth::UpdateTopology() {
 }
 
 void CoordinatorHealth::SupervisePrimary() {
-  if (reports_.empty()) return;
-  const State& state = log_.state();
-  const Node* self = state.FindNode(config_.name);
-  const Node* primary = state.FindNode(log_.raft().leader_id());
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  const int64_t elapsed_us =
+      std::min(now_us - std::exchange(supervised_at_us_, now_us), health::kMaxUpdateIntervalUs);
+  const Node* self = log_.state().FindNode(config_.name);
+  const Node* primary = log_.state().FindNode(log_.raft().leader_id());
   if (self == nullptr || primary == nullptr) return;
-  const auto report_count = std::ranges::count_if(reports_, [&](const auto& entry) {
-    const Node* observer = state.FindNode(entry.first);
-    return observer != nullptr && FindSymptom(*observer, *primary) != health::HEALTHY;
-  });
-  if (report_count < kMinReportCount) return;
+  const health::Condition condition = FindAgreedCondition(*primary);
+  if (std::exchange(supervised_id_, primary->id) != primary->id ||
+      condition.symptom == health::HEALTHY) {
+    primary_slow_time_us_ = 0;
+    return;
+  }
+  primary_slow_time_us_ += elapsed_us * std::max(condition.EstimateSeverity(), kMinSeverity);
+  if (!ShouldReplacePrimary(condition)) return;
   // A primary with a stuck event loop cannot hand its role over, and one that still sends entries
   // cannot be voted out, so both sides act.
   if (primary != self) {
     KINTSUGI_PROBE("health.primary_suspected");
     LOG_WARNING("suspecting the primary", "primary", primary->name, "symptom",
-                health::Symptom_Name(FindSymptom(*self, *primary)));
+                health::Symptom_Name(condition.symptom));
     return log_.ReportDisconnected(primary->name);
   }
-  const int64_t now_us = loop_.GetMonotonicTimeUs();
   if (now_us < next_transfer_time_us_ || !log_.TransferLeadership()) return;
   KINTSUGI_PROBE("health.slow_primary_resigns");
   LOG_WARNING("handing over the primary's role, because the other coordinators find this one slow");
   next_transfer_time_us_ = now_us + kMinTransferIntervalUs;
 }
 
-health::Symptom CoordinatorHealth::FindSymptom(const Node& observer, const Node& subject) const {
-  const auto report = reports_.find(observer.id);
-  if (report == reports_.end() || report->second.sender_incarnation() != observer.incarnation) {
-    return health::HEALTHY;
+health::Condition CoordinatorHealth::FindAgreedCondition(const Node& subject) const {
+  std::vector<health::Condition> conditions;
+  for (const auto& [observer_id, datagram] : reports_) {
+    const Node* observer = log_.state().FindNode(observer_id);
+    if (observer == nullptr || observer->role != NodeRole::kCoordinator) continue;
+    const health::Condition condition = health::FindReportedCondition(
+        reports_, observer_id, observer->incarnation, subject.id, subject.incarnation);
+    if (condition.symptom != health::HEALTHY) conditions.push_back(condition);
   }
-  return health::FindSymptom(report->second, subject.id, subject.incarnation);
+  if (conditions.size() < kMinReportCount) return {};
+  return std::ranges::min(conditions, {}, &health::Condition::EstimateSeverity);
+}
+
+bool CoordinatorHealth::ShouldReplacePrimary(const health::Condition& condition) const {
+  const double timeout_share = primary_slow_time_us_ / arbiter_.ComputePrimaryTimeoutUs();
+  return timeout_share >= 1 ||
+         ((condition.IsSilent() || timeout_share >= kAwaitedTimeoutShare) && IsPrimaryAwaited());
+}
+
+bool CoordinatorHealth::IsPrimaryAwaited() const {
+  const State& state = log_.state();
+  // A worker that is down, or chronically slow, has lost its placements already.
+  bool is_awaited = std::ranges::any_of(arbiter_.suspects(), [&](const auto& entry) {
+    return entry.second.is_deactivated && !entry.second.is_chronic &&
+           state.FindNode(entry.first)->is_up;
+  });
+  if (is_awaited) return true;
+  state.shards.Visit([&](const Shard& shard) { is_awaited |= shard.GetActiveCount() == 1; });
+  return is_awaited;
 }
 
 }  // namespace kintsugi::metadata

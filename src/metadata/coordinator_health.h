@@ -1,20 +1,27 @@
 #pragma once
 
+#include "health/arbiter.h"
+#include "health/client_load_meter.h"
 #include "health/monitor.h"
 #include "metadata/replicated_log.h"
 
 namespace kintsugi::metadata {
 
 // A coordinator's part in failure detection. The voting coordinators observe each other, replace a
-// primary that is silent or slow, and tell the workers of its successor. All coordinators collect
-// the workers' reports, so that a new primary can act on them at once.
+// primary that is silent or slow, and tell the workers of its successor. All coordinators judge
+// the workers' reports, so that they know whether a failover waits for the primary, and a new
+// primary can act at once.
 class CoordinatorHealth {
  public:
-  // `on_reports` runs after each change of reports().
+  // `on_reports` runs after the arbiter has seen changed reports.
   CoordinatorHealth(const NodeConfig& config, EventLoop& loop, EventLoop& probe_loop,
                     ReplicatedLog& log, Callback on_reports);
 
-  const health::Reports& reports() const { return reports_; }
+  health::Arbiter& arbiter() { return arbiter_; }
+  // Of this coordinator.
+  const health::ClientLoad& client_load() const { return load_meter_.load(); }
+  // Call it after each change of a node.
+  void UpdateRing();
   void Tick(bool is_heartbeat_due);
   // Call it whenever Raft's role may have changed.
   void AnnounceCandidacy();
@@ -22,13 +29,23 @@ class CoordinatorHealth {
  private:
   void UpdateTopology();
   void SupervisePrimary();
-  health::Symptom FindSymptom(const Node& observer, const Node& subject) const;
+  // Returns what at least two observers report, by the milder report.
+  health::Condition FindAgreedCondition(const Node& subject) const;
+  bool ShouldReplacePrimary(const health::Condition& condition) const;
+  // Whether a failover, or the writes of a sole placement, wait for the primary.
+  bool IsPrimaryAwaited() const;
 
   const NodeConfig& config_;
   EventLoop& loop_;
   ReplicatedLog& log_;
   health::Monitor monitor_;
   health::Reports reports_;
+  health::Arbiter arbiter_;
+  health::ClientLoadMeter load_meter_;
+  // For how long the current primary has had symptoms, weighted by their severity.
+  double primary_slow_time_us_ = 0;
+  NodeId supervised_id_;
+  int64_t supervised_at_us_ = 0;
   consensus::Term announced_term_ = 0;
   int64_t next_transfer_time_us_ = 0;
 };

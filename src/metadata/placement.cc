@@ -50,18 +50,6 @@ std::vector<NodeId> InterleaveMachines(const Snapshot& snapshot, const std::vect
   return InterleaveLists(machines);
 }
 
-// Spaces the workers of each rack, and of each machine, evenly around the ring.
-std::vector<NodeId> BuildRing(const Snapshot& snapshot) {
-  std::map<std::string_view, std::vector<NodeId>> racks;
-  snapshot.nodes.Visit([&](const Node& node) {
-    if (node.role == NodeRole::kWorker && node.membership == MEMBER) {
-      racks[node.rack].push_back(node.id);
-    }
-  });
-  for (auto& [rack, ids] : racks) ids = InterleaveMachines(snapshot, ids);
-  return InterleaveLists(racks);
-}
-
 // Gives each shard one of its leader's `follower_choices`, which is indexed by node id.
 void ChooseFollowers(const Snapshot& snapshot,
                      const std::vector<std::vector<NodeId>>& follower_choices,
@@ -107,10 +95,21 @@ std::string_view GetHost(const Node& node) {
   return std::string_view(node.address).substr(0, node.address.rfind(':'));
 }
 
+std::vector<NodeId> BuildRing(const Snapshot& snapshot) {
+  std::map<std::string_view, std::vector<NodeId>> racks;
+  snapshot.nodes.Visit([&](const Node& node) {
+    if (node.role == NodeRole::kWorker && node.membership == MEMBER) {
+      racks[node.rack].push_back(node.id);
+    }
+  });
+  for (auto& [rack, ids] : racks) ids = InterleaveMachines(snapshot, ids);
+  return InterleaveLists(racks);
+}
+
 PlacementPolicy::PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config,
-                                 std::set<NodeId> suspended_ids)
+                                 std::set<NodeId> suspected_ids)
     : min_free_disk_bytes_(config.min_free_disk_bytes),
-      suspended_ids_(std::move(suspended_ids)),
+      suspected_ids_(std::move(suspected_ids)),
       ring_(BuildRing(snapshot)),
       has_one_machine_(std::ranges::all_of(
           ring_, [&](NodeId id) { return AreOnSameMachine(snapshot, id, ring_[0]); })),
@@ -149,11 +148,15 @@ WorkerLoads PlacementPolicy::ComputeLoads(const Snapshot& snapshot) {
 bool PlacementPolicy::IsUsable(const Snapshot& snapshot, NodeId node_id) const {
   const Node* node = snapshot.FindNode(node_id);
   return node != nullptr && node->role == NodeRole::kWorker && node->membership == MEMBER &&
-         node->is_up && !node->is_stopping && !suspended_ids_.contains(node_id);
+         node->is_up && !node->is_stopping;
 }
 
 bool PlacementPolicy::CanReceive(const Snapshot& snapshot, NodeId node_id,
                                  uint64_t size_bytes) const {
+  return !suspected_ids_.contains(node_id) && HasRoom(snapshot, node_id, size_bytes);
+}
+
+bool PlacementPolicy::HasRoom(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const {
   const Observations::FreeDisk* disk = snapshot.observations.free_disk.Find(node_id);
   return IsUsable(snapshot, node_id) &&
          (disk == nullptr || disk->free_bytes >= min_free_disk_bytes_ + size_bytes);
@@ -166,24 +169,11 @@ bool PlacementPolicy::CanTakeBack(const Snapshot& snapshot, NodeId node_id, Shar
   const uint64_t size_bytes = snapshot.GetShardSize(shard_id);
   // A nearly full worker frees the pages of a deletion only once it has replayed that.
   if (held != nullptr && held_bytes >= size_bytes) return IsUsable(snapshot, node_id);
-  return CanReceive(snapshot, node_id, size_bytes - held_bytes + incoming_bytes);
+  return HasRoom(snapshot, node_id, size_bytes - held_bytes + incoming_bytes);
 }
 
 bool PlacementPolicy::CanShareShard(const Snapshot& snapshot, NodeId left, NodeId right) const {
   return left != right && (has_one_machine_ || !AreOnSameMachine(snapshot, left, right));
-}
-
-bool PlacementPolicy::IsRequiredForRedundancy(const Snapshot& snapshot, NodeId node_id) const {
-  NodeId first_id = 0;
-  for (const NodeId id : ring_) {
-    if (id == node_id || !CanReceive(snapshot, id, 0)) continue;
-    if (first_id == 0) first_id = id;
-    if (CanShareShard(snapshot, id, first_id) &&
-        (!AreInSameRack(snapshot, id, first_id) || AreInSameRack(snapshot, id, node_id))) {
-      return false;
-    }
-  }
-  return true;
 }
 
 Result<GroupPlacement> PlacementPolicy::PlaceGroup(const Snapshot& snapshot, ColocationId id,

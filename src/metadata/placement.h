@@ -13,6 +13,9 @@ namespace kintsugi::metadata {
 
 std::string_view GetHost(const Node& node);
 
+// Returns the workers that are members, with those of each rack and machine spaced evenly.
+std::vector<NodeId> BuildRing(const Snapshot& snapshot);
+
 // What each worker holds or is about to hold, indexed by node id.
 struct WorkerLoad {
   int64_t placement_count = 0;
@@ -40,26 +43,23 @@ class PlacementPolicy {
  public:
   // O(worker count * copyset_width). Build a new one when workers join or leave.
   PlacementPolicy(const Snapshot& snapshot, const NodeConfig& config,
-                  std::set<NodeId> suspended_ids = {});
+                  std::set<NodeId> suspected_ids = {});
 
   // O(shard count).
   static WorkerLoads ComputeLoads(const Snapshot& snapshot);
 
-  // Whether the worker is an undrained member that is up, is not suspended and has room for
+  // Whether the worker is an undrained member that is up, is not suspected and has room for
   // `size_bytes` more.
   bool CanReceive(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const;
   // The same for a shard of which the worker may have a placement. That needs room for what the
-  // shard has grown by and for `incoming_bytes`, or none if the shard has not grown.
+  // shard has grown by and for `incoming_bytes`, or none if the shard has not grown. It may be
+  // suspected.
   bool CanTakeBack(const Snapshot& snapshot, NodeId node_id, ShardId shard_id,
                    uint64_t incoming_bytes = 0) const;
 
   // Whether two workers may hold the placements of one shard. Workers that advertise the same host
   // are on one machine and may not, unless the cluster has no other machine.
   bool CanShareShard(const Snapshot& snapshot, NodeId left, NodeId right) const;
-
-  // Whether the other workers cannot hold two placements of a shard, or only in one rack while
-  // this worker is in another.
-  bool IsRequiredForRedundancy(const Snapshot& snapshot, NodeId node_id) const;
 
   // Spreads the leaders, the placements and the RackSharing of a new group evenly. Fails with 53000
   // if no worker can receive a placement.
@@ -84,8 +84,10 @@ class PlacementPolicy {
 
  private:
   bool IsUsable(const Snapshot& snapshot, NodeId node_id) const;
+  bool HasRoom(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const;
+
   uint64_t min_free_disk_bytes_;
-  std::set<NodeId> suspended_ids_;
+  std::set<NodeId> suspected_ids_;
   std::vector<NodeId> ring_;
   bool has_one_machine_;
   std::vector<std::vector<NodeId>> partner_ids_;  // By node id.

@@ -175,6 +175,8 @@ void Replica::HandleMessage(const std::string& from, CoordinatorMessage& message
         primary_->HandleAppliedReport(FindCoordinatorId(from), message.applied_report());
       return;
     case CoordinatorMessage::kClusterReport:
+      health_->arbiter().set_client_load({message.cluster_report().client_session_count(),
+                                          message.cluster_report().statements_per_second()});
       session_->OnAppliedEverywhere(message.cluster_report().control_applied_index());
       if (message.cluster_report().applied_index() >= cluster_report_.applied_index()) {
         cluster_report_ = message.cluster_report();
@@ -292,6 +294,8 @@ void Replica::ReportApplied(bool is_forced) {
   sent_report_ = report;
   report.set_control_applied_index(snapshot_->index);
   report.set_commit_time_us(commit_time_offset_us_ + now_us);
+  report.set_client_session_count(health_->client_load().session_count);
+  report.set_statements_per_second(health_->client_load().statements_per_second);
   CoordinatorMessage message;
   *message.mutable_applied_report() = std::move(report);
   SendTo(log_->raft().leader_id(), std::move(message));
@@ -304,7 +308,10 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
     snapshot_ = std::make_shared<const State>(log_->state());
     are_observations_changed_ = false;
     applied_index_metric_.Set(static_cast<int64_t>(snapshot_->index));
-    if (was_restored || !changes.node_ids.empty()) IndexCoordinators();
+    if (was_restored || !changes.node_ids.empty()) {
+      IndexCoordinators();
+      health_->UpdateRing();
+    }
     UpdateSessionClocks(*snapshot_, loop_.GetMonotonicTimeUs(), session_clocks_);
     session_->OnApplied(changes, was_restored);
     for (const SnapshotPtr& snapshot : changes.content_snapshots) {
@@ -347,7 +354,7 @@ void Replica::UpdatePrimary(const Changes& changes) {
   if (primary_ != nullptr) return primary_->OnApplied(snapshot_, changes);
   if (!log_->raft().IsReadyLeader()) return;
   primary_ = std::make_unique<Primary>(
-      loop_, config_, *log_, primary_metrics_, session_clocks_, health_->reports(),
+      loop_, config_, *log_, primary_metrics_, session_clocks_, health_->arbiter(),
       [this](NodeId to, const CoordinatorMessage& message) {
         SendTo(std::string(log_->state().GetNodeName(to)), message);
       });

@@ -176,7 +176,9 @@ bool Source::StepCutover(shard::Leader& leader) {
                       .is_granted = placement_.config().repair().is_cutover_granted(),
                       .has_other_proposal = placement_.protocol().has_proposed()},
                      *target);
-  leader.set_throttled(cutover_->is_throttled());
+  // The target was deactivated so that writes need not wait for it.
+  leader.set_throttled(cutover_->is_throttled() &&
+                       !host_.cluster().IsActivationPostponed(order_.target_node_id()));
   // Reading the log for a target that is far behind must not meet a trimmed record.
   store_.PinLog(cutover_->start_lsn());
   switch (action) {

@@ -79,6 +79,8 @@ struct ClusterView {
   virtual Incarnation GetIncarnation(NodeId node_id) const = 0;
   // Whether the primary has marked the node down.
   virtual bool IsNodeDown(NodeId /*node_id*/) const { return false; }
+  // See rpc::HealthConfig.postponed_node_ids.
+  virtual bool IsActivationPostponed(NodeId /*node_id*/) const { return false; }
   // Null if that version has not arrived.
   virtual const rpc::SchemaChange* FindSchemaChange(ColocationId colocation_id,
                                                     uint64_t version) const = 0;

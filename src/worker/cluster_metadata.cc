@@ -21,6 +21,10 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
     const uint64_t generation = consensus::GetGeneration(update.metadata_index());
     if (std::exchange(generation_, generation) != generation) schema_changes_.clear();
   }
+  if (update.has_health()) {
+    const auto& ids = update.health().postponed_node_ids();
+    postponed_node_ids_ = {ids.begin(), ids.end()};
+  }
   ApplySchemaChanges(update);
   snapshots_.NoteMetadataIndex(update.metadata_index());
   // Each change is one version, and the last is the update's.

@@ -29,6 +29,9 @@ class ClusterMetadata : public replication::ClusterView {
 
   const std::set<NodeId>& down_node_ids() const { return down_node_ids_; }
   const rpc::NodeState* FindNode(NodeId node_id) const;
+  bool IsActivationPostponed(NodeId node_id) const override {
+    return postponed_node_ids_.contains(node_id);
+  }
   bool IsNodeDown(NodeId node_id) const override { return down_node_ids_.contains(node_id); }
   Incarnation GetIncarnation(NodeId node_id) const override;
   const rpc::SchemaChange* FindSchemaChange(ColocationId colocation_id,
@@ -60,6 +63,7 @@ class ClusterMetadata : public replication::ClusterView {
   uint64_t generation_ = 0;
   std::map<NodeId, rpc::NodeState> nodes_;
   std::set<NodeId> down_node_ids_;
+  std::set<NodeId> postponed_node_ids_;
   std::map<ColocationId, metadata::SchemaHistory> schema_changes_;
   Lifetime lifetime_;
 };

@@ -102,7 +102,7 @@ void PeerNetwork::Flush() {
   incoming_with_output_.clear();
 }
 
-bool PeerNetwork::Tick() {
+bool PeerNetwork::Tick(int64_t peer_timeout_us) {
   const int64_t now_us = host_.GetRunningTimeUs();
   bool is_awaiting = false;
   for (auto& [node_id, link] : links_) {
@@ -112,7 +112,7 @@ bool PeerNetwork::Tick() {
     if (std::exchange(link.last_receive_time_us, receive_time_us) != receive_time_us) {
       link.silent_since_us = now_us;
     }
-    const int64_t timeout_ms = host_.config().failure_timeout_ms *
+    const int64_t timeout_ms = peer_timeout_us / kMicrosecondsPerMillisecond *
                                (link.channel->was_opened() ? 1 : kConnectTimeoutFactor);
     if (replication::HasPeerTimedOut(host_.loop(), now_us - link.silent_since_us,
                                      timeout_ms * kMicrosecondsPerMillisecond)) {

@@ -17,8 +17,8 @@ namespace kintsugi::worker {
 // The `peer` service, in both directions: one outgoing link to each worker that shares a shard with
 // this one, and theirs to this one. Each carries one batch per loop iteration for all shards.
 //
-// A link fails when it is reset, when a confirmation is awaited and nothing arrives for the failure
-// timeout, or when the primary suspects its worker.
+// A link fails when it is reset, when a confirmation is awaited and nothing arrives for the peer
+// timeout, or when the primary deactivates its worker.
 class PeerNetwork : public replication::PeerTransport {
  public:
   PeerNetwork(replication::Host& host, Scheduler& scheduler, const rpc::Credentials& credentials,
@@ -50,7 +50,7 @@ class PeerNetwork : public replication::PeerTransport {
   uint64_t AddPeerPositions(uint64_t version, rpc::ResponseBatch& batch) const;
   void Flush();
   // Returns whether another tick is needed.
-  bool Tick();
+  bool Tick(int64_t peer_timeout_us);
 
   rpc::Append& AddAppend(NodeId node_id) override;
   void SendReport(NodeId node_id, const rpc::PlacementReport& report) override;

@@ -34,28 +34,34 @@ WorkerHealth::WorkerHealth(replication::Host& host, EventLoop& probe_loop, Contr
 
 void WorkerHealth::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.has_health() || !update.coordinators().empty()) UpdateTopology(update);
-  if (update.has_health()) UpdateSuspects(update.health());
-  if (suspects_.empty() || IsSuspected()) return;
+  if (update.has_health()) {
+    is_suspected_ = update.health().is_suspected();
+    peer_timeout_us_ = update.health().peer_timeout_us();
+    TestDiskWhileSuspected();
+    UpdateDeactivations(update.health());
+  }
+  if (deactivations_.empty() || IsDeactivated()) return;
   for (const rpc::ShardConfig& config : update.shards()) {
     shard::Placement* placement = placements_.FindAndPoll(config.shard_id());
     if (placement == nullptr) continue;
-    const auto suspect = suspects_.find(placement->GetPeerNodeId());
-    if (suspect == suspects_.end()) continue;
+    const auto suspect = deactivations_.find(placement->GetPeerNodeId());
+    if (suspect == deactivations_.end()) continue;
     placement->HandlePeerFailure(suspect->first, kSuspicionReason, suspect->second);
   }
 }
 
-void WorkerHealth::UpdateSuspects(const rpc::HealthConfig& config) {
-  // Of two suspected workers, neither removes the other.
-  const bool was_suspected = IsSuspected();
-  const Suspects previous = was_suspected ? Suspects() : suspects_;
-  suspects_.clear();
-  for (const NodeId id : config.suspected_node_ids()) suspects_[id] = shard::Evidence::kSuspicion;
-  for (const NodeId id : config.confirmed_node_ids()) suspects_[id] = shard::Evidence::kConfirmed;
-  const Suspects current = IsSuspected() ? Suspects() : suspects_;
+void WorkerHealth::UpdateDeactivations(const rpc::HealthConfig& config) {
+  // Of two deactivated workers, neither removes the other.
+  const bool was_deactivated = IsDeactivated();
+  const Deactivations previous = was_deactivated ? Deactivations() : deactivations_;
+  deactivations_.clear();
+  for (const NodeId id : config.deactivated_node_ids())
+    deactivations_[id] = shard::Evidence::kSuspicion;
+  for (const NodeId id : config.confirmed_node_ids())
+    deactivations_[id] = shard::Evidence::kConfirmed;
+  const Deactivations current = IsDeactivated() ? Deactivations() : deactivations_;
 
-  TestDiskWhileSuspected();
-  if (IsSuspected() != was_suspected) HoldNewTransactions(IsSuspected());
+  if (IsDeactivated() != was_deactivated) HoldNewTransactions(IsDeactivated());
   placements_.VisitAll([&](shard::Placement& placement) {
     if (!current.contains(placement.GetPeerNodeId())) placement.HandlePeerRecovery();
     return false;
@@ -64,6 +70,12 @@ void WorkerHealth::UpdateSuspects(const rpc::HealthConfig& config) {
     if (previous.contains(node_id) && previous.at(node_id) == evidence) continue;
     peers_.FailPeer(node_id, kSuspicionReason, evidence);
   }
+}
+
+// Without heartbeats, no verdict would precede the timeout.
+int64_t WorkerHealth::GetPeerTimeoutUs() const {
+  return std::max(host_.config().failure_timeout_ms * kMicrosecondsPerMillisecond,
+                  monitor_.IsObserved() ? peer_timeout_us_ : 0);
 }
 
 void WorkerHealth::HoldNewTransactions(bool should_hold) {
@@ -87,7 +99,7 @@ void WorkerHealth::UpdateTopology(const rpc::PrimaryMessage& update) {
 }
 
 void WorkerHealth::TestDiskWhileSuspected() {
-  if (!IsSuspected()) return;
+  if (!is_suspected_) return;
   host_.log().RequestSync();
   monitor_.NoteActivity();
   disk_test_timer_.Start(kDiskTestIntervalUs, [this] { TestDiskWhileSuspected(); });

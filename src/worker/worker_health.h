@@ -12,7 +12,7 @@
 namespace kintsugi::worker {
 
 // A worker's part in failure detection. It observes the workers that the primary assigns to it, and
-// removes the peers that the primary suspects from its shards.
+// removes the peers that the primary deactivates from its shards.
 class WorkerHealth {
  public:
   WorkerHealth(replication::Host& host, EventLoop& probe_loop, ControlClient& control,
@@ -22,25 +22,28 @@ class WorkerHealth {
   void NoteActivity() { monitor_.NoteActivity(); }
   // Call it after the placements have been configured from `update`.
   void ApplyUpdate(const rpc::PrimaryMessage& update);
+  int64_t GetPeerTimeoutUs() const;
 
  private:
-  using Suspects = std::map<NodeId, shard::Evidence>;
+  using Deactivations = std::map<NodeId, shard::Evidence>;
 
-  void UpdateSuspects(const rpc::HealthConfig& config);
-  // A follower takes over from a suspected leader once that has no open transaction. So the leaders
-  // delay new ones, for a limited time because the open ones may be long.
+  void UpdateDeactivations(const rpc::HealthConfig& config);
+  // A follower takes over from a deactivated leader once that has no open transaction. So the
+  // leaders delay new ones, for a limited time because the open ones may be long.
   void HoldNewTransactions(bool should_hold);
   void UpdateTopology(const rpc::PrimaryMessage& update);
-  // A suspected worker has no traffic that would show whether its disk has recovered.
+  // A suspected worker may have no traffic that would show whether its disk has recovered.
   void TestDiskWhileSuspected();
-  bool IsSuspected() const { return suspects_.contains(host_.cluster().own_node_id); }
+  bool IsDeactivated() const { return deactivations_.contains(host_.cluster().own_node_id); }
 
   replication::Host& host_;
   PeerNetwork& peers_;
   PlacementTable& placements_;
   health::Monitor monitor_;
   health::Monitor::Topology topology_;
-  Suspects suspects_;
+  Deactivations deactivations_;
+  bool is_suspected_ = false;
+  int64_t peer_timeout_us_ = 0;
   Timer hold_timer_;
   Timer disk_test_timer_;
 };

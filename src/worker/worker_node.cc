@@ -37,7 +37,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                             [this] {
                               scheduler_.AdaptTickInterval(GetPeakSyncWaitUs());
                               offload_policy_.RecordUtilization(loop_.MeasureUtilization());
-                              const bool peers_wait = peers_.Tick();
+                              const bool peers_wait = peers_.Tick(health_.GetPeerTimeoutUs());
                               return placements_.Tick() || peers_wait;
                             }}),
       copies_(*this, copy_loop, budget_, credentials_, directory_,

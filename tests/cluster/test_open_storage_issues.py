@@ -6,7 +6,6 @@ from unittest import mock
 from harness import run_command, wait_until
 from limit_checks import MIB
 from open_bugs import expect_fixed, mark_open_bug
-from test_open_outages import does_hold_soon
 from test_page_recovery import wait_for_checkpoint
 from test_shard_files import create_shard, flip_bit
 
@@ -24,7 +23,6 @@ def test_a_sole_placement_with_a_damaged_table_gets_a_peer(start_cluster):
     expect_fixed(("done",) in phases, "the intact rows have one copy")
 
 
-@mark_open_bug("repair-delays-other-shards")
 def test_a_silent_rack_on_a_busy_machine_is_suspected(start_cluster, tmp_path):
     library = tmp_path / "one_core.so"
     run_command("cc", "-shared", "-fPIC", "-o", library, "-xc", "-", input="""
@@ -37,6 +35,5 @@ def test_a_silent_rack_on_a_busy_machine_is_suspected(start_cluster, tmp_path):
     wait_until(lambda: all(cluster.get_metrics(name)["kintsugi_heartbeat_timeout_milliseconds"]
                            for name in cluster.get_node_names("worker")))
     cluster.pause("rack-2")
-    expect_fixed(does_hold_soon(
-        lambda: cluster.get_metrics("coordinator-1")["kintsugi_agreed_suspicions_total"]),
-        "only failure_timeout_ms detects the silence")
+    log_file = cluster.directory / "logs" / "coordinator-1.log"
+    wait_until(lambda: "SILENCE" in log_file.read_text(), description="a reported silence")

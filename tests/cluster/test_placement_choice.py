@@ -21,22 +21,17 @@ def create_items(cluster, shard_count):
     cluster.query("INSERT INTO items SELECT generate_series(1, 1000)")
 
 
-def test_a_flapping_worker_gets_no_placements_until_it_restarts(start_cluster):
-    cluster = start_cluster(workers=6, repair_grace_ms=4000)
+def test_a_flapping_worker_causes_no_rebuild(start_cluster):
+    cluster = start_cluster(workers=6, repair_grace_ms=10000)
     create_items(cluster, 12)
+    expected_count = count_active_placements(cluster, "worker-1")
     for _ in range(3):
-        wait_until(lambda: count_active_placements(cluster, "worker-1") > 0)
         cluster.pause("worker-1")
         wait_until(lambda: count_active_placements(cluster, "worker-1") == 0)
-        time.sleep(0.5)  # An absence shorter than failure_timeout_ms is a false suspicion.
+        wait_until(lambda: cluster.query("SELECT 1 FROM kintsugi.nodes WHERE NOT is_up"))
         cluster.resume("worker-1")
         cluster.wait_for_redundancy()
-    cluster.query("SELECT kintsugi.rebalance()")
-    assert count_active_placements(cluster, "worker-1") == 0
-
-    cluster.restart("worker-1")
-    cluster.query("SELECT kintsugi.rebalance()")
-    assert count_active_placements(cluster, "worker-1") > 0
+    assert count_active_placements(cluster, "worker-1") == expected_count
     assert cluster.query_value("SELECT count(*) FROM items") == 1000
 
 

@@ -130,17 +130,22 @@ void Simulation::DetectNoFailure(const Cast& cast) {
   RequireDetection(suspicions.GetCount() == 0, "a healthy worker is suspected");
 }
 
-// Each pause outlasts the timeout that the observers have learnt from the previous one.
+// The first pause costs less than any budget. The others may deactivate the worker, which then
+// rejoins.
 void Simulation::DetectShortPauses(const Cast& cast) {
-  const HitCounter suspensions("metadata.worker_suspended");
   for (const int64_t duration_ms : {100, 170, 270}) {
-    RunFor(6 * kSecondUs);
+    RunFor(5 * kSecondUs);
+    const HitCounter deactivations("health.worker_deactivated");
     Impose("pause", cast.leader);
     RunFor(duration_ms * kMillisecondUs);
     Heal();
+    RunFor(kSecondUs);
+    RequireDetection(duration_ms > 100 || deactivations.GetCount() == 0,
+                     "a short pause deactivates a worker");
+    RequireDetection(!cast.primary.is_running() || cast.primary.process().loop().metrics().GetValue(
+                                                       "kintsugi_workers_suspected") == 0,
+                     "a suspicion outlasts a short pause by a second");
   }
-  RunFor(kSecondUs);
-  RequireDetection(suspensions.GetCount() == 0, "short pauses cause a suspension");
 }
 
 void Simulation::DetectGeneralSlowness(const Cast& cast) {

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "common/probe.h"
 #include "simulator/session.h"
 
 namespace kintsugi::simulator {
@@ -105,16 +106,13 @@ class SuspectedLeaderTest : public FailureDetectionTest {
     ASSERT_TRUE(transaction_.QueryBlocking("INSERT INTO items VALUES (2)").ok());
   }
 
-  bool IsAnyWorkerSuspected() {
-    return std::ranges::any_of(cluster_.coordinators(), [](Machine* coordinator) {
-      return coordinator->process().loop().metrics().GetValue("kintsugi_workers_suspected") > 0;
-    });
-  }
-  void RunUntilSuspected() {
-    for (int time_ms = 0; time_ms < 1000 && !IsAnyWorkerSuspected(); ++time_ms) {
+  void RunUntilDeactivated() {
+    const Probe& probe = *GetProbes().at("health.worker_deactivated");
+    const uint64_t initial_count = probe.hit_count();
+    for (int time_ms = 0; time_ms < 1000 && probe.hit_count() == initial_count; ++time_ms) {
       scheduler_.RunFor(kMicrosecondsPerMillisecond);
     }
-    ASSERT_TRUE(IsAnyWorkerSuspected());
+    ASSERT_GT(probe.hit_count(), initial_count);
     scheduler_.RunFor(20 * kMicrosecondsPerMillisecond);
   }
 
@@ -123,7 +121,7 @@ class SuspectedLeaderTest : public FailureDetectionTest {
 
 TEST_F(SuspectedLeaderTest, ShortPauseAbortsNoTransaction) {
   leader_->AdjustCondition(&Machine::Conditions::pause_count, 1);
-  RunUntilSuspected();
+  RunUntilDeactivated();
   leader_->AdjustCondition(&Machine::Conditions::pause_count, -1);
   scheduler_.RunFor(kMicrosecondsPerSecond);
   EXPECT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
@@ -136,7 +134,7 @@ TEST_F(SuspectedLeaderTest, HandoverAfterAFailoverWaitsForAnOlderSnapshot) {
   ASSERT_EQ(transaction_.QueryBlocking("SELECT * FROM items").rows.size(), 2);
   ASSERT_TRUE(InsertRow());
   leader_->AdjustCondition(&Machine::Conditions::pause_count, 1);
-  RunUntilSuspected();
+  RunUntilDeactivated();
   leader_->AdjustCondition(&Machine::Conditions::pause_count, -1);
   scheduler_.RunFor(kMicrosecondsPerSecond);
   const auto has_new_leader = testing::Contains(testing::ElementsAre(follower_->name(), "t"));
@@ -170,7 +168,7 @@ TEST_F(SuspectedLeaderTest, RepairLeavesATargetThatStaysSlow) {
 
 TEST_F(SuspectedLeaderTest, SlowLeaderIsRemovedAsSoonAsItsTransactionHasCommitted) {
   cluster_.network().SetExtraDelay(leader_->name(), 100 * kMicrosecondsPerMillisecond);
-  RunUntilSuspected();
+  RunUntilDeactivated();
   EXPECT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
   scheduler_.RunFor(100 * kMicrosecondsPerMillisecond);
   EXPECT_THAT(ListActivePlacements().rows,
@@ -193,7 +191,7 @@ TEST_F(SuspectedLeaderTest, LeaderThatReceivesNothingDoesNotRemoveItsFollower) {
 
 TEST_F(SuspectedLeaderTest, IdleTransactionDoesNotKeepASlowLeader) {
   cluster_.network().SetExtraDelay(leader_->name(), 100 * kMicrosecondsPerMillisecond);
-  RunUntilSuspected();
+  RunUntilDeactivated();
   scheduler_.RunFor(11 * leader_->config().failure_timeout_ms * kMicrosecondsPerMillisecond);
   EXPECT_THAT(transaction_.QueryBlocking("INSERT INTO items VALUES (3)").message,
               testing::HasSubstr("the shard's leader changed"));

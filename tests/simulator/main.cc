@@ -24,7 +24,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"clock_follows_metadata", "hide_reference_write"},
       {"commit_at_decision_timestamp", "delay_snapshot_reads"},
       {"commit_removal_first", "isolate_leader"},
-      {"confirm_flaps", "detect_short_pauses"},
+      {"deactivate_by_cost", "detect_short_pauses"},
       {"coordinator_clock_follows_metadata", "hide_cascade_commit"},
       {"cascade_stops_after_takeover", "hide_cascade_commit"},
       {"coordinator_merges_clocks", "delay_snapshot_reads"},

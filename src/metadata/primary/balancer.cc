@@ -148,7 +148,7 @@ void Balancer::RequestMove(const Shard& shard, NodeId follower_id, NodeId target
 void Balancer::RequestSwap(const Shard& shard) {
   decided_shard_ids_.insert(shard.id);
   const NodeId follower_id = shard.members.successor().node_id;
-  if (!context_.CheckReachable(follower_id) ||
+  if (context_.suspects.contains(follower_id) || !context_.CheckReachable(follower_id) ||
       promotion_counts_[follower_id]++ >
           loads_[follower_id].placement_count / kPlacementsPerPromotion) {
     has_postponed_swap_ = true;
@@ -282,7 +282,7 @@ bool Balancer::ReturnDisplacedPlacements() {
   return !pending_by_worker.empty();
 }
 
-// Runs in every round, because free space and suspensions change without a change of the state.
+// Runs in every round, because free space and suspicions change without a change of the state.
 bool Balancer::SeparateRacks() {
   const State& state = context_.state();
   const PlacementPolicy& policy = context_.GetPolicy();
@@ -390,6 +390,11 @@ void Balancer::ShedLoad() {
   }
 }
 
+bool Balancer::HasNewSuspect() const {
+  return std::ranges::any_of(context_.suspects,
+                             [](const auto& entry) { return entry.second.is_recent; });
+}
+
 void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   const int64_t now_us = context_.GetTimeUs();
   if (are_repairs_pending) repairing_at_us_ = now_us;
@@ -411,7 +416,9 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   ReplacePartlyUnreachableLeaders();
   for (bool swaps_leaders : {false, true}) {
     state.nodes.Visit([&](const Node& node) {
-      if (node.membership == DRAINING) MoveAway(node.id, kAnyDifference, swaps_leaders);
+      if (node.membership == DRAINING || context_.GetVerdict(node.id).is_chronic) {
+        MoveAway(node.id, kAnyDifference, swaps_leaders);
+      }
     });
   }
   has_changes_ = now_us - repairing_at_us_ < kQuietPeriodUs;
@@ -424,7 +431,7 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
     ticket_ = context_.Propose(std::move(command));
   } else if (!state.is_rebalancing) {
     if (context_.config.balance_leaders) BalanceLeaders();
-  } else if (!BalancePlacements(are_moves_pending)) {
+  } else if (!BalancePlacements(are_moves_pending) && !HasNewSuspect()) {
     LOG_INFO("rebalance finished");
     // The targets of moves are all followers.
     if (context_.config.balance_leaders) BalanceLeaders();

@@ -10,11 +10,12 @@
 
 namespace kintsugi::metadata {
 
-// Requests moves and leader swaps, a few per worker at a time. It empties draining workers,
-// gives returned workers their displaced placements back, separates placements that share a rack or
-// a machine, evens out placement counts while a rebalance lasts, and evens out leader counts. It
-// starts a rebalance itself if a returned worker stays short of placements. It moves leaderships
-// away from overloaded workers. All but that and draining wait until repairs have finished.
+// Requests moves and leader swaps, a few per worker at a time. It empties draining and chronically
+// slow workers, gives returned workers their displaced placements back, separates placements that
+// share a rack or a machine, evens out placement counts while a rebalance lasts, and evens out
+// leader counts. It starts a rebalance itself if a returned worker stays short of placements. It
+// moves leaderships away from overloaded workers. All but that and draining wait until repairs have
+// finished.
 class Balancer {
  public:
   explicit Balancer(PrimaryContext& context) : context_(context) {}
@@ -37,6 +38,8 @@ class Balancer {
   bool BalancePlacements(bool are_moves_pending);
   void BalanceLeaders();
   void ShedLoad();
+  // A rebalance waits for such a worker, which can probably take placements again in a moment.
+  bool HasNewSuspect() const;
   void RecordAbsentWorkers();
   bool HasUnreportedDisplacement(NodeId node_id) const;
   // Forgets the absent workers that are back and have reported their displaced placements, and
@@ -70,7 +73,7 @@ class Balancer {
   std::optional<RackSharing> sharing_;          // The same. Built by the round's first MoveAway().
   std::set<ShardId> decided_shard_ids_;         // In this round.
   std::map<NodeId, int64_t> promotion_counts_;  // In this round.
-  std::set<NodeId> absent_worker_ids_;          // Down or suspended since the last check.
+  std::set<NodeId> absent_worker_ids_;          // Down or suspected since the last check.
   std::map<NodeId, int64_t> unreachable_since_us_;  // Of followers, while swaps are postponed.
   LoadModel load_model_;
   int64_t shed_at_us_ = 0;

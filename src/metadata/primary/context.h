@@ -6,10 +6,10 @@
 
 #include "common/config.h"
 #include "common/metrics.h"
+#include "health/arbiter.h"
 #include "io/event_loop.h"
 #include "metadata/coordinator_message.pb.h"
 #include "metadata/placement.h"
-#include "metadata/primary/flap_detector.h"
 #include "metadata/primary/reachability_tracker.h"
 #include "metadata/primary/shard_index.h"
 #include "metadata/replicated_log.h"
@@ -60,11 +60,15 @@ struct PrimaryContext {
   }
   bool CheckReachable(NodeId id) { return reachability.CheckReachable(state(), id, GetTimeUs()); }
   uint64_t GetRepairConcurrency() const { return state().GetRepairConcurrency(config); }
+  health::Verdict GetVerdict(NodeId id) const { return health::GetVerdict(suspects, id); }
+  // Whether the worker's inactive placements are to be rebuilt elsewhere, although it answers.
+  bool NeedsReplacement(NodeId id) const {
+    return GetVerdict(id).is_chronic || stalled_ids.contains(id);
+  }
   const PlacementPolicy& GetPolicy() {
     if (policy) return *policy;
-    std::set<NodeId> excluded_ids = flaps.suspended_ids();
-    excluded_ids.insert(suspected_ids.begin(), suspected_ids.end());
-    excluded_ids.insert(stalled_ids.begin(), stalled_ids.end());
+    std::set<NodeId> excluded_ids = stalled_ids;
+    for (const auto& [id, verdict] : suspects) excluded_ids.insert(id);
     return policy.emplace(state(), config, std::move(excluded_ids));
   }
 
@@ -72,13 +76,13 @@ struct PrimaryContext {
   const NodeConfig& config;
   ReplicatedLog& log;
   PrimaryMetrics& metrics;
+  health::Arbiter& arbiter;
   // Delivers at once if `to` is this coordinator.
   Sender send;
 
   int64_t started_at_us = 0;
   ShardIndex index;
-  FlapDetector flaps;
-  std::set<NodeId> suspected_ids;
+  health::Suspects suspects;
   // See rpc::HealthConfig.
   std::set<NodeId> stalled_ids;
   std::set<NodeId> unreachable_ids;
@@ -86,7 +90,7 @@ struct PrimaryContext {
   // timeout.
   std::set<NodeId> partly_unreachable_ids;
   ReachabilityTracker reachability;
-  std::optional<PlacementPolicy> policy;  // Reset when nodes, suspensions or suspicions change.
+  std::optional<PlacementPolicy> policy;  // Reset when nodes, stalls or suspects change.
   std::vector<int64_t> heard_at_us;       // By node id.
   // Shards whose requested repair target was active until a moment ago.
   std::set<ShardId> rejoining_shard_ids;

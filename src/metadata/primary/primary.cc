@@ -37,11 +37,11 @@ void UpdateSessionClocks(const Snapshot& snapshot, int64_t now_us, SessionClocks
 
 Primary::Primary(EventLoop& loop, const NodeConfig& config, ReplicatedLog& log,
                  PrimaryMetrics& metrics, const SessionClocks& session_clocks,
-                 const health::Reports& reports, PrimaryContext::Sender send)
+                 health::Arbiter& arbiter, PrimaryContext::Sender send)
     : term_(log.raft().term()),
       session_clocks_(session_clocks),
-      context_{loop, config, log, metrics, std::move(send), loop.GetMonotonicTimeUs()},
-      suspicions_(context_, reports),
+      context_{loop, config, log, metrics, arbiter, std::move(send), loop.GetMonotonicTimeUs()},
+      suspicions_(context_),
       workers_(context_, suspicions_, [this](NodeId id, const rpc::WorkerMessage& message) {
         HandleWorkerMessage(id, message);
       }) {}
@@ -80,10 +80,7 @@ void Primary::OnApplied(SnapshotPtr snapshot, Changes changes) {
   SortAndDeduplicate(changes.node_ids);
   SortAndDeduplicate(changes.repair_ids);
   SortAndDeduplicate(changes.group_ids);
-  if (!changes.node_ids.empty()) {
-    context_.policy.reset();
-    suspicions_.UpdateWorkers();
-  }
+  if (!changes.node_ids.empty()) context_.policy.reset();
   are_gauges_stale_ |= !changes.node_ids.empty() || !changes.shard_ids.empty();
 
   context_.index.Update(*previous, *snapshot_, changes.shard_ids);
@@ -129,8 +126,8 @@ void Primary::LogPlacementEvents(const Changes& changes) {
 }
 
 void Primary::UpdateSuspicions() {
-  const SuspicionTracker::Outcome outcome =
-      suspicions_.Update(!planner_ || planner_->degraded_count() > 0);
+  context_.arbiter.set_has_degraded_shards(!planner_ || planner_->degraded_count() > 0);
+  const SuspicionTracker::Outcome outcome = suspicions_.Update();
   if (outcome.is_changed) workers_.SendHealthConfigs();
   HandleRecovery(outcome.recovered_ids);
 }
@@ -149,11 +146,9 @@ void Primary::SuperviseProgress() {
 }
 
 void Primary::HandleRecovery(const std::vector<NodeId>& worker_ids) {
-  if (!planner_) return;
-  for (const NodeId id : worker_ids) {
-    scheduler_->HandleRecovery(id);
-    planner_->HandleRecovery(id);
-  }
+  if (!planner_ || worker_ids.empty()) return;
+  for (const NodeId id : worker_ids) planner_->HandleRecovery(id);
+  scheduler_->RetryPostponedCutovers();
 }
 
 void Primary::Tick() {
@@ -289,12 +284,15 @@ void Primary::UpdateClusterReport(bool is_forced) {
   report.set_applied_index(snapshot_->index);
   std::set<LockId> undrained_ids;
   LogIndex control_applied_index = snapshot_->index;
+  health::ClientLoad load;
   for (const Session& session : snapshot_->sessions) {
     const AppliedReport& member = applied_reports_[session.node_id];
     if (member.session_id() != session.id) return;
     report.set_applied_index(std::min(report.applied_index(), member.applied_index()));
     control_applied_index =
         std::min<LogIndex>(control_applied_index, member.control_applied_index());
+    load.session_count += member.client_session_count();
+    load.statements_per_second += member.statements_per_second();
     undrained_ids.insert(member.undrained_lock_ids().begin(), member.undrained_lock_ids().end());
   }
   report.mutable_undrained_lock_ids()->Add(undrained_ids.begin(), undrained_ids.end());
@@ -305,6 +303,8 @@ void Primary::UpdateClusterReport(bool is_forced) {
   CoordinatorMessage message;
   *message.mutable_cluster_report() = cluster_report_ = report;
   message.mutable_cluster_report()->set_control_applied_index(control_applied_index);
+  message.mutable_cluster_report()->set_client_session_count(load.session_count);
+  message.mutable_cluster_report()->set_statements_per_second(load.statements_per_second);
   SendToCoordinators(message);
 }
 

@@ -30,7 +30,7 @@ void UpdateSessionClocks(const Snapshot& snapshot, int64_t now_us, SessionClocks
 class Primary {
  public:
   Primary(EventLoop& loop, const NodeConfig& config, ReplicatedLog& log, PrimaryMetrics& metrics,
-          const SessionClocks& session_clocks, const health::Reports& reports,
+          const SessionClocks& session_clocks, health::Arbiter& arbiter,
           PrimaryContext::Sender send);
   ~Primary();
 
@@ -38,7 +38,7 @@ class Primary {
   void Start(SnapshotPtr snapshot, AdminPassword& admin_password);
   void OnApplied(SnapshotPtr snapshot, Changes changes);
   void Tick();
-  // Call it when the health reports have changed.
+  // Call it after each update of the arbiter.
   void UpdateSuspicions();
   // The last call, when the term has ended.
   void Resign() { workers_.RedirectWorkers(); }

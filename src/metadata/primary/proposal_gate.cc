@@ -29,14 +29,15 @@ NodeId ProposalGate::FindAccused(const rpc::ShardProposal& proposal) const {
 }
 
 bool ProposalGate::SeemsAlive(NodeId id) const {
-  return id != 0 && !context_.suspected_ids.contains(id) && context_.state().FindNode(id)->is_up &&
+  return id != 0 && !context_.GetVerdict(id).is_deactivated &&
+         context_.state().FindNode(id)->is_up &&
          context_.GetTimeUs() - context_.GetHeardTimeUs(id) < kAliveTimeoutUs;
 }
 
 bool ProposalGate::IsSuspicious(const Accuser& accuser) const {
   const int64_t held_us = context_.GetTimeUs() - accuser.first_accusation_at_us;
   // While a transaction is open, the accused follower waits until the suspicion is confirmed.
-  if (context_.suspected_ids.contains(accuser.event.node_id())) {
+  if (context_.suspects.contains(accuser.event.node_id())) {
     return held_us < health::GetStallTimeoutUs(context_.config) + kMaxHoldUs;
   }
   if (held_us >= kMaxHoldUs) return false;
@@ -107,6 +108,17 @@ void ProposalGate::Submit(const Node& proposer, rpc::WorkerMessage& message) {
   Propose(std::move(event));
 }
 
+void ProposalGate::ReleaseProposals(Accuser& accuser) {
+  const bool is_suspicious = IsSuspicious(accuser);
+  WorkerEvent event = accuser.event;
+  std::erase_if(accuser.held_proposals, [&](const auto& entry) {
+    if (is_suspicious && SeemsAlive(FindAccused(entry.second))) return false;
+    Admit(entry.second, event);
+    return true;
+  });
+  Propose(std::move(event));
+}
+
 void ProposalGate::Tick() {
   for (; !delayed_events_.empty() &&
          delayed_events_.front().index <= context_.everywhere_applied_index;
@@ -115,12 +127,7 @@ void ProposalGate::Tick() {
   }
   for (auto next = accusers_.begin(); next != accusers_.end();) {
     Accuser& accuser = next->second;
-    if (!accuser.held_proposals.empty() && !IsSuspicious(accuser)) {
-      WorkerEvent event = accuser.event;
-      for (auto& [shard_id, proposal] : accuser.held_proposals) Admit(std::move(proposal), event);
-      accuser.held_proposals.clear();
-      Propose(std::move(event));
-    }
+    if (!accuser.held_proposals.empty()) ReleaseProposals(accuser);
     const bool has_expired =
         context_.GetTimeUs() - accuser.first_accusation_at_us > kAccusationWindowUs &&
         !IsSuspicious(accuser);

@@ -45,6 +45,7 @@ class ProposalGate {
   bool SeemsAlive(NodeId id) const;
   bool IsSuspicious(const Accuser& accuser) const;
   void Admit(rpc::ShardProposal proposal, WorkerEvent& event);
+  void ReleaseProposals(Accuser& accuser);
   void Propose(WorkerEvent event);
 
   PrimaryContext& context_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/log.h"
 #include "common/probe.h"
 #include "metadata/primary/repair_scheduler.h"
 
@@ -16,6 +15,8 @@ constexpr int kMaxRetryDoublings = 5;
 constexpr int kMaxTargetFailureCount = 2;
 // A placement that returns within this time has so little to replay that it skips the queue.
 constexpr int64_t kMaxRejoinAbsenceUs = 2 * kMicrosecondsPerSecond;
+constexpr uint64_t kCopyBytesPerMicrosecond = 222;
+constexpr int64_t kCopyTimePerGrace = 16;
 // Free disk space changes without a change of the state.
 constexpr int64_t kUnparkIntervalUs = 5 * kMicrosecondsPerSecond;
 
@@ -57,7 +58,7 @@ void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
     need.evicted_id = previous->evicted_node_id;
     const NodeId lost_id = shard->former_node_ids[0];
     if (lost_id != 0 && lost_id != need.evicted_id) {
-      RecordDeactivation(lost_id);
+      context_.arbiter.RecordLostPlacement(lost_id, now_us);
       awaiting_shard_ids_[lost_id].insert(id);
       need.may_rejoin = true;
     }
@@ -94,32 +95,9 @@ void RepairPlanner::HandleWorkerMessage(NodeId node_id) {
 }
 
 void RepairPlanner::HandleRecovery(NodeId node_id) {
-  unconfirmed_flap_times_us_.erase(node_id);
   unparked_at_us_ = -kUnparkIntervalUs;
   CancelCopiesFor(node_id);
   HandleWorkerMessage(node_id);
-}
-
-void RepairPlanner::RecordDeactivation(NodeId node_id) {
-  if (!context_.suspected_ids.contains(node_id) || !KINTSUGI_SAFETY_RULE("confirm_flaps")) {
-    return RecordFlap(node_id);
-  }
-  unconfirmed_flap_times_us_.try_emplace(node_id, context_.GetTimeUs());
-}
-
-void RepairPlanner::RecordFlap(NodeId node_id) {
-  if (context_.flaps.suspended_ids().contains(node_id)) {
-    return context_.flaps.ExtendSuspension(node_id, context_.GetTimeUs());
-  }
-  const PlacementPolicy& policy = context_.GetPolicy();
-  const int64_t duration_us =
-      context_.flaps.RecordDeactivation(node_id, context_.GetTimeUs(), policy.worker_ids().size(),
-                                        policy.IsRequiredForRedundancy(context_.state(), node_id));
-  if (duration_us == 0) return;
-  KINTSUGI_PROBE("metadata.worker_suspended");
-  LOG_WARNING("suspending a flapping worker", "worker", context_.state().GetNodeName(node_id),
-              "duration_ms", duration_us / kMicrosecondsPerMillisecond);
-  context_.policy.reset();
 }
 
 void RepairPlanner::RecordFailure(const Repair& repair) {
@@ -128,18 +106,33 @@ void RepairPlanner::RecordFailure(const Repair& repair) {
   Need& need = entry->second;
   if (need.failed_target_id != repair.target.node_id) need.target_failure_count = 0;
   need.failed_target_id = repair.target.node_id;
-  if (repair.started_at_us != 0 && repair.end_reason != kLongCatchUpReason) {
+  need.needs_copy |= repair.end_reason == kNeedsCopyReason;
+  // A suspect is expected to fail, and the arbiter decides when to give it up.
+  if (repair.started_at_us != 0 && !context_.suspects.contains(repair.target.node_id)) {
     ++need.target_failure_count;
   }
   need.retry_at_us = context_.GetTimeUs() +
                      (kFirstRetryDelayUs << std::min(need.failure_count++, kMaxRetryDoublings));
 }
 
+bool RepairPlanner::MayFollowLog(NodeId id) const {
+  return !context_.NeedsReplacement(id) &&
+         (context_.config.repair_mode == RepairMode::kOnline || !context_.suspects.contains(id));
+}
+
+// A copy that a return cancels is wasted, and a short wait adds little to a long one.
+int64_t RepairPlanner::ComputeGraceUs(ShardId id) const {
+  const int64_t min_grace_us = context_.config.repair_grace_ms * kMicrosecondsPerMillisecond;
+  const auto copy_time_us =
+      static_cast<int64_t>(context_.state().GetShardSize(id) / kCopyBytesPerMicrosecond);
+  return min_grace_us == 0 ? 0 : std::max(min_grace_us, copy_time_us / kCopyTimePerGrace);
+}
+
 NodeId RepairPlanner::FindReturnedPlacement(const Shard& shard, const Need& need) {
   for (NodeId id : shard.former_node_ids) {
     bool has_failed =
         id == need.failed_target_id && need.target_failure_count >= kMaxTargetFailureCount;
-    if (id != 0 && id != need.evicted_id && !has_failed &&
+    if (id != 0 && id != need.evicted_id && !has_failed && MayFollowLog(id) &&
         context_.GetHeardTimeUs(id) > need.degraded_at_us &&
         context_.GetPolicy().CanShareShard(context_.state(), id, shard.leader().node_id) &&
         context_.GetPolicy().CanTakeBack(context_.state(), id, shard.id)) {
@@ -160,8 +153,12 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
   }
   NodeId target_id = FindReturnedPlacement(shard, need);
   const NodeId lost_id = shard.former_node_ids[0];
-  if (target_id != 0 && target_id == lost_id && need.may_rejoin && need.failure_count == 0 &&
-      now_us - need.degraded_at_us < kMaxRejoinAbsenceUs) {
+  const bool is_absence_short = target_id == lost_id && need.may_rejoin &&
+                                need.target_failure_count == 0 &&
+                                now_us - need.degraded_at_us < kMaxRejoinAbsenceUs;
+  // One that waits for its activation must not keep the source's other shards waiting.
+  if (target_id != 0 && !need.needs_copy &&
+      (is_absence_short || context_.GetVerdict(target_id).is_activation_postponed)) {
     context_.rejoining_shard_ids.insert(shard.id);
   } else {
     context_.rejoining_shard_ids.erase(shard.id);
@@ -171,8 +168,7 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
     if (lost_id != need.evicted_id) {
       lost_at_us = std::min(lost_at_us, context_.GetHeardTimeUs(lost_id));
     }
-    int64_t grace_end_us =
-        lost_at_us + context_.config.repair_grace_ms * kMicrosecondsPerMillisecond;
+    const int64_t grace_end_us = lost_at_us + ComputeGraceUs(shard.id);
     if (now_us < grace_end_us) {
       awaiting_shard_ids_[lost_id].insert(shard.id);
       return Schedule(shard.id, need, std::min(grace_end_us, now_us + kGracePollIntervalUs));
@@ -185,8 +181,6 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
         {.shard = shard, .source_id = source.id, .excluded_id = excluded_id});
   }
   if (target_id == 0) {
-    // A second placement on a flapping worker is better than none.
-    context_.flaps.EndSuspensions(now_us);
     parked_shard_ids_.insert(shard.id);
     return;
   }
@@ -208,22 +202,6 @@ void RepairPlanner::Unpark() {
 void RepairPlanner::Tick() {
   const int64_t now_us = context_.GetTimeUs();
   AccumulateDegradedTime();
-  std::erase_if(unconfirmed_flap_times_us_, [&](const auto& entry) {
-    const bool is_confirmed =
-        now_us - entry.second >= context_.config.failure_timeout_ms * kMicrosecondsPerMillisecond;
-    if (is_confirmed) RecordFlap(entry.first);
-    return is_confirmed;
-  });
-  // A suspended worker has no placements to lose, so its failures show only as suspicions, or as
-  // missing heartbeats.
-  for (NodeId id : context_.flaps.suspended_ids()) {
-    if (context_.suspected_ids.contains(id)) unconfirmed_flap_times_us_.try_emplace(id, now_us);
-  }
-  for (NodeId id : context_.flaps.ExpireSuspensions(now_us)) {
-    context_.policy.reset();
-    unparked_at_us_ = -kUnparkIntervalUs;
-    CancelCopiesFor(id);
-  }
   if (now_us - unparked_at_us_ > kUnparkIntervalUs) Unpark();
   for (int count = 0; count < kMaxPlansPerTick; ++count) {
     if (schedule_.empty() || schedule_.begin()->first > now_us) return;
@@ -264,20 +242,12 @@ void RepairPlanner::OnApplied(const Snapshot& previous, const Changes& changes) 
     const Repair* repair = state.repairs.Find(id);
     if (repair == nullptr) continue;
     if (repair->stage == Repair::Stage::kAbandoned) RecordFailure(*repair);
-    if (repair->stage == Repair::Stage::kDone) {
-      context_.flaps.RecordActivation(repair->target.node_id);
-    }
   }
   for (ShardId id : changes.shard_ids) UpdateNeed(id, previous.FindShard(id));
   for (NodeId id : changes.node_ids) {
     const Node& node = *state.FindNode(id);
-    if (!node.is_up && context_.flaps.suspended_ids().contains(id)) RecordFlap(id);
     if (node.role != NodeRole::kWorker || !node.is_up) continue;
     const Node* previous_node = previous.FindNode(id);
-    if (previous_node != nullptr && previous_node->incarnation != node.incarnation) {
-      if (context_.flaps.suspended_ids().contains(id)) context_.policy.reset();
-      context_.flaps.RecordRestart(id);
-    }
     unparked_at_us_ = -kUnparkIntervalUs;
     // Another disk most likely has none of the placements.
     if (previous_node == nullptr || previous_node->disk_id == node.disk_id) CancelCopiesFor(id);

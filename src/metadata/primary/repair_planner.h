@@ -10,8 +10,8 @@ namespace kintsugi::metadata {
 Command MakeRepairCommand(const Shard& shard, NodeId target_id, RepairMode mode);
 
 // Decides when and where each shard with one active placement gets its second, and queues the
-// repair. A former placement that is back is chosen at once, because it can catch up from the log.
-// Any other target is chosen only after repair_grace_ms.
+// repair. A former placement whose worker answers is chosen at once, even if that is suspected,
+// because it can catch up from the log. Any other target is chosen only after a grace period.
 class RepairPlanner {
  public:
   explicit RepairPlanner(PrimaryContext& context);
@@ -35,6 +35,7 @@ class RepairPlanner {
     int64_t retry_at_us = 0;
     NodeId evicted_id = 0;    // The placement that an operator deactivated.
     bool may_rejoin = false;  // This primary saw the failure, so it knows the absence's length.
+    bool needs_copy = false;  // A rejoin has shown that.
     NodeId failed_target_id = 0;
     int target_failure_count = 0;  // Consecutive, of failed_target_id.
     int failure_count = 0;
@@ -45,11 +46,11 @@ class RepairPlanner {
   };
 
   void UpdateNeed(ShardId id, const Shard* previous);
-  void RecordDeactivation(NodeId node_id);
-  void RecordFlap(NodeId node_id);
   void RecordFailure(const Repair& repair);
   void Schedule(ShardId id, Need& need, int64_t due_at_us);
   void Plan(const Shard& shard, Need& need);
+  bool MayFollowLog(NodeId id) const;
+  int64_t ComputeGraceUs(ShardId id) const;
   NodeId FindReturnedPlacement(const Shard& shard, const Need& need);
   void CancelCopiesFor(NodeId returned_id);
   void Unpark();
@@ -63,9 +64,6 @@ class RepairPlanner {
   int64_t unparked_at_us_ = 0;
   // Shards in their grace period, by the worker that they lost. It may list others too.
   std::map<NodeId, std::set<ShardId>> awaiting_shard_ids_;
-  // When each suspected worker lost placements. That is a flap only if the suspicion lasts for the
-  // failure timeout, so false suspicions cause no suspension, and thus no copy.
-  std::map<NodeId, int64_t> unconfirmed_flap_times_us_;
   int64_t accumulated_until_ms_ = 0;
 };
 

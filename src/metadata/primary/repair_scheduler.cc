@@ -16,10 +16,6 @@ constexpr int64_t kCheckIntervalUs = 250 * kMicrosecondsPerMillisecond;
 constexpr int64_t kWorkerLossTimeoutUs = 2 * kMicrosecondsPerSecond;
 // In addition to the session lease, for which a dead coordinator still counts as live.
 constexpr int64_t kUnreachableTargetTimeoutMs = 3000;
-// Bounds the time for which a rejoin that has not caught up delays schema changes.
-const ShrinkableLimit<int64_t> kEarlyCutoverTimeoutUs("repair.early_cutover_timeout_us",
-                                                      2 * kMicrosecondsPerSecond,
-                                                      10 * kMicrosecondsPerMillisecond);
 // The bytes of such a shard, and not the round trips of its repair, decide how long that takes.
 const ShrinkableLimit<uint64_t> kMinLargeShardBytes("repair.min_large_shard_bytes", 32 << 20, 0);
 // As numbers of placements. See journal/repair-targets.md.
@@ -71,12 +67,8 @@ void RepairScheduler::AdmitTask(const Repair& repair, Task& task) {
   ProposeStart(repair.id);
 }
 
-void RepairScheduler::HandleRecovery(NodeId node_id) {
-  workers_[node_id].early_cutovers_until_us = context_.GetTimeUs() + kEarlyCutoverTimeoutUs;
-}
-
 void RepairScheduler::RequestCutover(RepairId id, Task& task) {
-  const int64_t now_us = context_.GetTimeUs();
+  int64_t now_us = context_.GetTimeUs();
   if (!std::exchange(task.is_cutover_requested, true) && !TryStartCutover(id, now_us)) {
     postponed_cutovers_.emplace(id, now_us);
   }
@@ -125,12 +117,6 @@ void RepairScheduler::UpdateTask(RepairId id) {
     unacknowledged_cutovers_.emplace(repair->stage_index, id);
   }
   if (repair->stage == Repair::Stage::kCopying) KINTSUGI_PROBE("repair.copy_locked");
-  if (repair->stage == Repair::Stage::kCopying && task.is_rejoin && !task.is_cutover_requested &&
-      context_.GetTimeUs() < workers_[task.target_id].early_cutovers_until_us) {
-    KINTSUGI_PROBE("repair.early_cutover");
-    task.catch_up_deadline_us = context_.GetTimeUs() + kEarlyCutoverTimeoutUs;
-    RequestCutover(id, task);
-  }
   if (repair->stage == Repair::Stage::kCutoverGranted) KINTSUGI_PROBE("repair.cutover_granted");
 }
 
@@ -307,23 +293,24 @@ void RepairScheduler::HandleReport(NodeId source_id, const rpc::RepairReport& re
   }
   if (report.bytes_total() != 0 && std::exchange(task.is_rejoin, false)) {
     OccupySlots(task);
-    if (task.catch_up_deadline_us != 0 ||
-        std::max<uint64_t>(workers_[source_id].running_target_ids.size(),
+    if (std::max<uint64_t>(workers_[source_id].running_target_ids.size(),
                            workers_[task.target_id].target_count) >
-            context_.GetRepairConcurrency()) {
-      return Abandon(entry->first, task,
-                     "the placement needs a copy, which must wait in the queue");
+        context_.GetRepairConcurrency()) {
+      return Abandon(entry->first, task, kNeedsCopyReason);
     }
   }
-  if (report.is_ready_for_cutover() && task.is_started) {
-    task.catch_up_deadline_us = 0;
-    RequestCutover(entry->first, task);
-  }
+  if (report.is_ready_for_cutover() && task.is_started) RequestCutover(entry->first, task);
 }
 
-bool RepairScheduler::TryStartCutover(RepairId id, int64_t ready_at_us) {
+bool RepairScheduler::TryStartCutover(RepairId id, int64_t& ready_at_us) {
   Task& task = tasks_.at(id);
-  if (!context_.CheckReachable(task.target_id)) {
+  const bool is_reachable = context_.CheckReachable(task.target_id);
+  if (task.priority != Priority::kManual && context_.config.repair_mode == RepairMode::kOnline &&
+      context_.GetVerdict(task.target_id).is_activation_postponed) {
+    ready_at_us = context_.GetTimeUs();
+    return false;
+  }
+  if (!is_reachable) {
     if (context_.GetTimeUs() - ready_at_us < GetReachabilityTimeoutUs(context_.config))
       return false;
     // Only an optional move gives up: a second placement or a drain matters more than the read
@@ -343,8 +330,10 @@ bool RepairScheduler::TryStartCutover(RepairId id, int64_t ready_at_us) {
 }
 
 void RepairScheduler::RetryPostponedCutovers() {
-  std::erase_if(postponed_cutovers_,
-                [this](const auto& entry) { return TryStartCutover(entry.first, entry.second); });
+  for (auto next = postponed_cutovers_.begin(); next != postponed_cutovers_.end();) {
+    next = TryStartCutover(next->first, next->second) ? postponed_cutovers_.erase(next)
+                                                      : std::next(next);
+  }
 }
 
 void RepairScheduler::OnAppliedEverywhere(LogIndex index) {
@@ -355,6 +344,22 @@ void RepairScheduler::OnAppliedEverywhere(LogIndex index) {
     context_.Propose(std::move(command));
     unacknowledged_cutovers_.erase(unacknowledged_cutovers_.begin());
   }
+}
+
+// A former placement is the cheapest target, so it follows the log for as long as it is expected
+// back.
+bool RepairScheduler::HasTargetStayedSlow(RepairId id, Task& task) {
+  task.suspected_check_count = context_.GetVerdict(task.target_id).is_activation_postponed
+                                   ? task.suspected_check_count + 1
+                                   : 0;
+  const Repair* repair = context_.state().repairs.Find(id);
+  if (repair == nullptr || repair->has_ended() || task.priority == Priority::kManual ||
+      task.suspected_check_count * kCheckIntervalUs <= kWorkerLossTimeoutUs) {
+    return false;
+  }
+  const auto& former_ids = context_.state().FindShard(repair->shard_id)->former_node_ids;
+  return std::ranges::count(former_ids, task.target_id) == 0 ||
+         context_.NeedsReplacement(task.target_id);
 }
 
 void RepairScheduler::Tick() {
@@ -372,14 +377,7 @@ void RepairScheduler::Tick() {
   if (now_us - checked_at_us_ < kCheckIntervalUs) return;
   checked_at_us_ = now_us;
   for (auto& [id, task] : tasks_) {
-    if (task.catch_up_deadline_us != 0 && now_us > task.catch_up_deadline_us) {
-      KINTSUGI_PROBE("repair.early_cutover_abandoned");
-      Abandon(id, task, kLongCatchUpReason);
-    }
-    task.suspected_check_count =
-        context_.suspected_ids.contains(task.target_id) ? task.suspected_check_count + 1 : 0;
-    if (task.priority == Priority::kRepair &&
-        task.suspected_check_count * kCheckIntervalUs > kWorkerLossTimeoutUs) {
+    if (HasTargetStayedSlow(id, task)) {
       Abandon(id, task, context_.state().FindNode(task.target_id)->name + " stays suspected");
     }
     for (NodeId node_id : {task.source_id, task.target_id}) {

@@ -11,9 +11,9 @@ namespace kintsugi::metadata {
 // How long a move or a drain waits for every coordinator to reach a worker.
 int64_t GetReachabilityTimeoutUs(const NodeConfig& config);
 
-// Ends a rejoin through no fault of its target.
-inline constexpr const char* kLongCatchUpReason =
-    "the catch-up is long, and must continue without the cutover lock";
+// Ends a rejoin.
+inline constexpr const char* kNeedsCopyReason =
+    "the placement needs a copy, which must wait in the queue";
 
 // Takes queued repairs and moves through their stages. Each worker is the source of at most
 // repair_concurrency running ones, and the target of as many. Every step follows an event, and
@@ -23,6 +23,7 @@ inline constexpr const char* kLongCatchUpReason =
 // only one source, so its copy is redirected at its start if the planned target is overloaded.
 //
 // A rejoin, which follows a short absence, needs no copy. It starts at once, outside those limits.
+// Its cutover waits until the deactivated worker has recovered.
 class RepairScheduler {
  public:
   // Takes over the repairs of earlier terms, each in its stage.
@@ -32,8 +33,7 @@ class RepairScheduler {
   // Every coordinator with a live session has applied `index`.
   void OnAppliedEverywhere(LogIndex index);
   void OnApplied(const Snapshot& previous, const Changes& changes);
-  // The worker is no longer suspected. Its rejoins take their cutover locks while they catch up.
-  void HandleRecovery(NodeId node_id);
+  void RetryPostponedCutovers();
   void Tick();
 
   bool has_tasks() const { return !tasks_.empty(); }
@@ -53,9 +53,7 @@ class RepairScheduler {
     bool is_cutover_requested = false;
     bool is_cutover_locked = false;
     bool is_ending = false;
-    // Nonzero while its cutover is requested although the target has not caught up.
-    int64_t catch_up_deadline_us = 0;
-    int suspected_check_count = 0;  // Consecutive checks at which the target was suspected.
+    int suspected_check_count = 0;  // Consecutive checks at which the target was deactivated.
   };
   struct WorkerState {
     std::map<NodeId, std::set<QueueKey>> queues;  // As the source, by target. None is empty.
@@ -83,9 +81,10 @@ class RepairScheduler {
   NodeId ChooseRedirection(RepairId id);
   void StartTask(RepairId id, NodeId target_id);
   // Returns false if the cutover, ready since `ready_at_us`, must wait until the target is
-  // reachable.
-  bool TryStartCutover(RepairId id, int64_t ready_at_us);
-  void RetryPostponedCutovers();
+  // reachable. While the target's activation is postponed, it advances `ready_at_us`.
+  bool TryStartCutover(RepairId id, int64_t& ready_at_us);
+  // Call it once per check.
+  bool HasTargetStayedSlow(RepairId id, Task& task);
   void Abandon(RepairId id, Task& task, const std::string& reason);
 
   PrimaryContext& context_;

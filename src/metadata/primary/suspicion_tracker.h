@@ -2,12 +2,11 @@
 
 #include <vector>
 
-#include "health/arbiter.h"
 #include "metadata/primary/context.h"
 
 namespace kintsugi::metadata {
 
-// Runs the primary's health::Arbiter, and keeps PrimaryContext::suspected_ids current.
+// Keeps PrimaryContext::suspects equal to the arbiter's verdicts, and describes them for workers.
 class SuspicionTracker {
  public:
   struct Outcome {
@@ -15,17 +14,17 @@ class SuspicionTracker {
     std::vector<NodeId> recovered_ids;
   };
 
-  SuspicionTracker(PrimaryContext& context, const health::Reports& reports);
+  explicit SuspicionTracker(PrimaryContext& context) : context_(context) { Update(); }
 
-  // Call it after each change of a node, and then call Update().
-  void UpdateWorkers();
-  Outcome Update(bool has_degraded_shards);
+  // Call it after each update of the arbiter.
+  Outcome Update();
   rpc::HealthConfig MakeHealthConfig(NodeId worker_id) const;
 
  private:
+  void LogChanges(const health::Suspects& previous) const;
+
   PrimaryContext& context_;
-  const health::Reports& reports_;
-  health::Arbiter arbiter_;
+  int64_t peer_timeout_us_ = 0;
 };
 
 }  // namespace kintsugi::metadata

@@ -9,35 +9,72 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Key;
 
-// Workers 1 to 6 in three alternating racks.
+constexpr int64_t kNeverMs = 60'000;
+
+// By default, workers 1 to 6 in three alternating racks, each on its own machine.
 class ArbiterTest : public testing::Test {
  protected:
   ArbiterTest() {
-    for (NodeId id = 1; id <= 6; ++id)
-      ring_.push_back({id, 1, std::to_string(id % 3), true, std::to_string(id)});
-    arbiter_.SetWorkers(ring_);
+    CreateWorkers(6, 3, 6);
+    arbiter_.set_client_load({.session_count = 1024, .statements_per_second = 3000});
   }
 
-  void AddFinding(NodeId observer_id, NodeId subject_id, Symptom symptom = PACKET_LOSS) {
+  void CreateWorkers(uint32_t worker_count, uint32_t rack_count, uint32_t machine_count) {
+    workers_.clear();
+    for (NodeId id = 1; id <= worker_count; ++id) {
+      workers_.push_back(
+          {id, 1, std::to_string(id % rack_count), true, std::to_string(id % machine_count)});
+    }
+    UpdateRing();
+  }
+  void UpdateRing() { arbiter_.SetRing(ObserverRing(workers_)); }
+
+  void AddFinding(NodeId observer_id, NodeId subject_id, Symptom symptom = PACKET_LOSS,
+                  uint32_t delay_ms = 0) {
     reports_[observer_id].set_sender_incarnation(1);
     Finding& finding = *reports_[observer_id].mutable_report()->add_findings();
     finding.set_node_id(subject_id);
     finding.set_incarnation(1);
     finding.set_symptom(symptom);
+    finding.set_delay_us(1000 * delay_ms);
+  }
+  void ReportWorker(NodeId node_id, Symptom symptom, uint32_t delay_ms = 0) {
+    for (const NodeId observer_id : arbiter_.ring().GetObserverIds(node_id)) {
+      AddFinding(observer_id, node_id, symptom, delay_ms);
+    }
   }
   // Both ends of each of the worker's links report it.
   void FailLinks(NodeId node_id) {
-    for (const NodeId observer_id : arbiter_.GetObserverIds(node_id)) {
-      AddFinding(observer_id, node_id);
-      AddFinding(node_id, observer_id);
+    ReportWorker(node_id, PACKET_LOSS, 100);
+    for (const NodeId observer_id : arbiter_.ring().GetObserverIds(node_id)) {
+      AddFinding(node_id, observer_id, PACKET_LOSS, 100);
     }
   }
-  std::map<NodeId, Symptom> UpdateAfter(int64_t delay_ms) {
-    arbiter_.Update(reports_, now_us_ += delay_ms * 1000);
+  Suspects RunFor(int64_t duration_ms) {
+    for (; duration_ms > 0; --duration_ms) arbiter_.Update(reports_, now_us_ += 1000);
     return arbiter_.suspects();
   }
+  // Returns kNeverMs if that field of the worker's verdict does not become `expected`.
+  int64_t MeasureTimeMs(NodeId node_id, bool Verdict::*field, bool expected = true) {
+    int64_t time_ms = 0;
+    while (time_ms < kNeverMs && GetVerdict(RunFor(1), node_id).*field != expected) ++time_ms;
+    return time_ms;
+  }
+  int64_t MeasureDeactivationMs(NodeId node_id) {
+    return MeasureTimeMs(node_id, &Verdict::is_deactivated);
+  }
+  int64_t MeasureBackoffMs(NodeId node_id) {
+    reports_.clear();
+    return MeasureTimeMs(node_id, &Verdict::is_activation_postponed, false);
+  }
+  void PauseWorker(NodeId node_id, int64_t duration_ms) {
+    ReportWorker(node_id, SILENCE);
+    RunFor(duration_ms);
+    reports_.clear();
+    RunFor(20'000);
+  }
 
-  std::vector<Arbiter::Worker> ring_;
+  std::vector<ObserverRing::Worker> workers_;
   Arbiter arbiter_{/*failure_timeout_us=*/300'000};
   Reports reports_;
   int64_t now_us_ = 0;
@@ -46,107 +83,134 @@ class ArbiterTest : public testing::Test {
 TEST_F(ArbiterTest, NeedsMostObservers) {
   AddFinding(2, 1);
   AddFinding(3, 1);
-  EXPECT_THAT(UpdateAfter(1), IsEmpty());
+  EXPECT_THAT(RunFor(1), IsEmpty());
   AddFinding(5, 1);
-  EXPECT_THAT(UpdateAfter(1), ElementsAre(Key(1)));
+  EXPECT_THAT(RunFor(1), ElementsAre(Key(1)));
 }
 
 TEST_F(ArbiterTest, SuspectsTheFaultyRackAndNotThoseThatItReports) {
   FailLinks(1);
   FailLinks(4);
-  UpdateAfter(1);
-  EXPECT_THAT(UpdateAfter(1), ElementsAre(Key(1), Key(4)));
+  EXPECT_THAT(RunFor(2), ElementsAre(Key(1), Key(4)));
 }
 
 TEST_F(ArbiterTest, ConfirmsSilenceAfterTheFailureTimeout) {
-  for (const NodeId observer_id : {2, 3, 5}) AddFinding(observer_id, 1, SILENCE);
-  UpdateAfter(1000);
-  UpdateAfter(299);
-  EXPECT_THAT(arbiter_.confirmed_ids(), IsEmpty());
-  UpdateAfter(1);
-  EXPECT_THAT(arbiter_.confirmed_ids(), ElementsAre(1));
+  ReportWorker(1, SILENCE);
+  EXPECT_EQ(MeasureTimeMs(1, &Verdict::is_confirmed), 300);
   reports_.clear();
-  UpdateAfter(1);
-  EXPECT_THAT(arbiter_.confirmed_ids(), IsEmpty());
+  EXPECT_THAT(RunFor(1), IsEmpty());
 }
 
 TEST_F(ArbiterTest, ConfirmsTheSilenceOfARackAtOnceUnlessItIsOneMachine) {
-  for (const NodeId observer_id : {2, 3, 5}) {
-    for (const NodeId subject_id : {1, 4}) AddFinding(observer_id, subject_id, SILENCE);
-  }
-  for (const size_t expected_count : {0, 2}) {
-    ring_[3].host = expected_count == 0 ? ring_[0].host : "other";
-    arbiter_.SetWorkers(ring_);
-    UpdateAfter(1);
-    EXPECT_EQ(arbiter_.confirmed_ids().size(), expected_count);
+  for (const NodeId id : {1, 4}) ReportWorker(id, SILENCE);
+  for (const uint32_t machine_count : {3, 6}) {
+    CreateWorkers(6, 3, machine_count);
+    EXPECT_EQ(RunFor(1).at(1).is_confirmed, machine_count == 6);
   }
 }
 
 TEST_F(ArbiterTest, ShortSilenceCountsOnlyForARack) {
-  for (const NodeId observer_id : {2, 3, 5}) AddFinding(observer_id, 1, SHORT_SILENCE);
-  EXPECT_THAT(UpdateAfter(1), IsEmpty());
-  for (const NodeId observer_id : {2, 3, 5}) AddFinding(observer_id, 4, SHORT_SILENCE);
-  EXPECT_THAT(UpdateAfter(1), ElementsAre(Key(1), Key(4)));
+  ReportWorker(1, SHORT_SILENCE);
+  EXPECT_THAT(RunFor(1), IsEmpty());
+  ReportWorker(4, SHORT_SILENCE);
+  EXPECT_THAT(RunFor(1), ElementsAre(Key(1), Key(4)));
 }
 
 TEST_F(ArbiterTest, ConfirmsSlownessAfterTenFailureTimeouts) {
   FailLinks(1);
-  UpdateAfter(1000);
-  UpdateAfter(2999);
-  EXPECT_THAT(arbiter_.confirmed_ids(), IsEmpty());
-  UpdateAfter(1);
-  EXPECT_THAT(arbiter_.confirmed_ids(), ElementsAre(1));
+  EXPECT_EQ(MeasureTimeMs(1, &Verdict::is_confirmed), 3000);
 }
 
 TEST_F(ArbiterTest, SuspectsNobodyForAGeneralFault) {
   for (NodeId id = 1; id <= 6; ++id) FailLinks(id);
-  EXPECT_THAT(UpdateAfter(1), IsEmpty());
+  EXPECT_THAT(RunFor(1), IsEmpty());
 }
 
-TEST_F(ArbiterTest, ExtendsTheThirdSuspicionInCloseSuccession) {
-  for (const size_t expected_count : {0, 0, 1}) {
-    FailLinks(1);
-    UpdateAfter(1000);
+TEST_F(ArbiterTest, SlowMachinesDoNotHideASilentRack) {
+  CreateWorkers(20, 10, 20);
+  for (const NodeId id : {3, 4, 6}) ReportWorker(id, STALL);
+  RunFor(1);
+  for (const NodeId id : {9, 10, 11}) ReportWorker(id, STALL);
+  for (const NodeId id : {5, 15}) ReportWorker(id, SHORT_SILENCE);
+  EXPECT_EQ(MeasureDeactivationMs(5), 0);
+}
+
+TEST_F(ArbiterTest, WaitsLongerForAWorkerThatFewerRequestsNeed) {
+  ReportWorker(1, SILENCE, 80);
+  EXPECT_NEAR(MeasureDeactivationMs(1), 150 - 80, 10);
+  EXPECT_EQ(arbiter_.ComputePeerTimeoutUs(), 300'000);
+  CreateWorkers(400, 20, 400);
+  ReportWorker(100, SILENCE, 80);
+  EXPECT_EQ(MeasureDeactivationMs(100), 1200 - 80);
+  EXPECT_EQ(arbiter_.ComputePeerTimeoutUs(), 1'500'000);
+}
+
+TEST_F(ArbiterTest, StopsWaitingOnceTheRequestsFillTheClientsSessions) {
+  CreateWorkers(400, 20, 400);
+  arbiter_.set_client_load({.session_count = 192, .statements_per_second = 120'000});
+  ReportWorker(1, SILENCE);
+  EXPECT_NEAR(MeasureDeactivationMs(1), 340, 10);
+}
+
+TEST_F(ArbiterTest, DrainsAMildlySlowWorkerWithoutDeactivatingIt) {
+  ReportWorker(1, NETWORK_DELAY, 20);
+  EXPECT_FALSE(RunFor(299'000).at(1).is_chronic);
+  EXPECT_EQ(RunFor(2000).at(1), Verdict{.is_chronic = true});
+}
+
+TEST_F(ArbiterTest, ToleratesPausesLikeThoseOfOtherWorkers) {
+  for (const NodeId paused_id : {1, 2}) {
+    PauseWorker(paused_id, 400);
+    ReportWorker(1, SILENCE);
+    EXPECT_EQ(MeasureDeactivationMs(1) > 400, paused_id == 2);
     reports_.clear();
-    EXPECT_EQ(UpdateAfter(1).size(), expected_count);
   }
-  EXPECT_THAT(UpdateAfter(1000), IsEmpty());
+  for (const NodeId id : {3, 6}) ReportWorker(id, SHORT_SILENCE);
+  EXPECT_EQ(MeasureDeactivationMs(3), 0);
 }
 
-TEST_F(ArbiterTest, KeepsSuspectingAWorkerThatRelapsesAfterLongSlowness) {
-  for (const size_t expected_count : {0, 1}) {
+TEST_F(ArbiterTest, DoublesTheBackoffOfAWorkerThatRelapses) {
+  for (const int64_t expected_ms : {0, 250, 500, 1000, 2000, 4000, 8000, 16'000, 16'000, 0}) {
+    RunFor(expected_ms == 0 ? 30'000 : 5000);
     FailLinks(1);
-    UpdateAfter(1);
-    UpdateAfter(1500);
-    reports_.clear();
-    EXPECT_EQ(UpdateAfter(4000).size(), expected_count);
+    MeasureDeactivationMs(1);
+    EXPECT_NEAR(MeasureBackoffMs(1), expected_ms, 1);
   }
-  EXPECT_THAT(UpdateAfter(30'000), IsEmpty());
 }
 
-TEST_F(ArbiterTest, CountsOnlySilenceDuringTheRepairOfAnotherRack) {
-  ring_[1].is_up = false;
-  arbiter_.SetWorkers(ring_);
-  arbiter_.set_has_degraded_shards(true);
-  for (const NodeId observer_id : {3, 5, 6}) AddFinding(observer_id, 1);
-  for (int round = 0; round < 5; ++round) {
+TEST_F(ArbiterTest, BacksOffAfterRemovalsWithoutAVerdict) {
+  for (const int64_t expected_ms : {0, 250, 500}) {
+    RunFor(1000);
+    arbiter_.RecordLostPlacement(1, now_us_);
+    EXPECT_NEAR(MeasureBackoffMs(1), expected_ms, 1);
+  }
+}
+
+TEST_F(ArbiterTest, GivesUpADeactivatedWorkerThatStaysSlow) {
+  FailLinks(1);
+  MeasureDeactivationMs(1);
+  EXPECT_NEAR(MeasureTimeMs(1, &Verdict::is_chronic), 30'000, 1);
+}
+
+TEST_F(ArbiterTest, DeactivatesOnlyForSilenceDuringTheRepairOfAnotherRack) {
+  workers_[1].is_up = false;
+  UpdateRing();
+  for (const bool has_degraded_shards : {true, false}) {
+    arbiter_.set_has_degraded_shards(has_degraded_shards);
     for (const Symptom symptom : {STALL, SILENCE, NETWORK_DELAY}) {
-      for (auto& [observer_id, datagram] : reports_) {
-        datagram.mutable_report()->mutable_findings(0)->set_symptom(symptom);
-      }
-      EXPECT_EQ(UpdateAfter(1).contains(1), symptom == SILENCE);
+      ReportWorker(1, symptom, 100);
+      EXPECT_EQ(MeasureDeactivationMs(1) < kNeverMs, symptom == SILENCE || !has_degraded_shards);
+      MeasureBackoffMs(1);
     }
   }
-  arbiter_.set_has_degraded_shards(false);
-  EXPECT_THAT(UpdateAfter(1), ElementsAre(Key(1)));
 }
 
 TEST_F(ArbiterTest, RestartEndsTheSuspicion) {
   FailLinks(1);
-  UpdateAfter(1);
-  ++ring_[0].incarnation;
-  arbiter_.SetWorkers(ring_);
-  EXPECT_THAT(UpdateAfter(1), IsEmpty());
+  RunFor(1);
+  ++workers_[0].incarnation;
+  UpdateRing();
+  EXPECT_THAT(RunFor(1), IsEmpty());
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "health/datagram_codec.h"
 
 namespace kintsugi::health {
@@ -42,6 +44,7 @@ class ObserverTest : public testing::Test {
                                 : to == kSubjectId ? input_loss_period_
                                                    : 0;
     if (loss_period != 0 && now_us_ / kIntervalUs % loss_period == 0) return;
+    if (random_() % 100 < general_loss_percent_) return;
     Datagram datagram;
     datagram.set_sender_id(from);
     datagram.set_sender_incarnation(1);
@@ -68,6 +71,8 @@ class ObserverTest : public testing::Test {
   int64_t delay_us_ = 0;
   int64_t output_loss_period_ = 0;
   int64_t input_loss_period_ = 0;
+  uint32_t general_loss_percent_ = 0;
+  std::mt19937 random_{1};
   std::map<NodeId, int64_t> stalls_us_;
 };
 
@@ -80,11 +85,33 @@ TEST_F(ObserverTest, FindsSilenceAfterFourIntervals) {
 
 TEST_F(ObserverTest, LearnsFromShortSilencesButNotFromOutages) {
   EXPECT_EQ(RunSilence(2000), SILENCE);
-  EXPECT_EQ(RunSilence(100), SILENCE);
-  EXPECT_EQ(RunSilence(100), SHORT_SILENCE);
+  EXPECT_EQ(RunSilence(40), SHORT_SILENCE);
   EXPECT_EQ(RunSilence(40), HEALTHY);
-  RunFor(600'000);
   EXPECT_EQ(RunSilence(100), SILENCE);
+  RunFor(600'000);
+  EXPECT_EQ(RunSilence(40), SHORT_SILENCE);
+}
+
+TEST_F(ObserverTest, SumsShortPauses) {
+  RunFor(2000);
+  for (int pause_count = 0; pause_count < 3; ++pause_count) {
+    output_loss_period_ = 1;
+    RunFor(40);
+    output_loss_period_ = 0;
+    RunFor(60);
+  }
+  EXPECT_EQ(GetSymptom(), NETWORK_DELAY);
+}
+
+TEST_F(ObserverTest, AcceptsLossThatItsOtherLinkHasToo) {
+  general_loss_percent_ = 1;
+  RunFor(20'000);
+  int finding_count = 0;
+  for (int tick_count = 0; tick_count < 10'000; ++tick_count) {
+    RunFor(10);
+    finding_count += GetSymptom() != HEALTHY;
+  }
+  EXPECT_LT(finding_count, 100);
 }
 
 TEST_F(ObserverTest, NeverReportsAPeerWhoseHeartbeatsWereAlwaysBlocked) {

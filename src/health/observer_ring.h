@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "health/datagram.pb.h"
+#include "health/waiting_cost.h"
+
+namespace kintsugi::health {
+
+// The current Datagram with a nonempty report of each observer.
+using Reports = std::map<NodeId, Datagram>;
+using Conditions = std::map<NodeId, Condition>;
+
+inline std::string_view GetHost(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
+}
+
+// Returns what one incarnation of the observer reports about one incarnation of the subject.
+Condition FindReportedCondition(const Reports& reports, NodeId observer_id,
+                                Incarnation observer_incarnation, NodeId subject_id,
+                                Incarnation subject_incarnation);
+
+// Knows which workers observe each other, and finds what their reports agree on.
+class ObserverRing {
+ public:
+  struct Worker {
+    NodeId node_id = 0;
+    Incarnation incarnation = 0;
+    std::string rack;
+    bool is_up = false;
+    std::string host;
+  };
+  using WorkerPredicate = absl::FunctionRef<bool(NodeId)>;
+
+  // Racks should alternate in `workers`.
+  explicit ObserverRing(const std::vector<Worker>& workers = {});
+
+  const Worker* FindWorker(NodeId node_id) const;
+  // Returns the worker's neighbours in the ring. The relation is symmetric.
+  std::vector<NodeId> GetObserverIds(NodeId node_id) const;
+
+  // Returns the workers that most of their healthy observers in other racks report, and at least
+  // two observers in all. An observer for which `has_symptom` holds can only second a report.
+  Conditions FindAgreedConditions(const Reports& reports, WorkerPredicate has_symptom) const;
+  // Returns the silent workers of the racks in which they are most. They must be on several
+  // machines, unless the cluster has only one.
+  std::set<NodeId> FindSilentRackWorkers(const Conditions& conditions) const;
+  // Whether `node_ids` are more than one rack and a tenth of the workers.
+  bool IsGeneralFault(const std::set<NodeId>& node_ids) const;
+  bool HasDownWorkerOutside(const std::string& rack) const {
+    return racks_with_down_workers_.size() > racks_with_down_workers_.count(rack);
+  }
+
+  size_t size() const { return members_.size(); }
+  bool has_one_machine() const { return has_one_machine_; }
+
+ private:
+  struct Member {
+    Worker worker;
+    std::vector<NodeId> observer_ids;
+  };
+
+  Condition FindAgreedCondition(const Member& subject, const Reports& reports,
+                                WorkerPredicate has_symptom) const;
+
+  std::map<NodeId, Member> members_;
+  std::map<std::string, size_t> up_counts_by_rack_;
+  std::set<std::string> racks_with_down_workers_;
+  bool has_one_machine_ = true;
+};
+
+}  // namespace kintsugi::health

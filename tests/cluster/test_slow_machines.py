@@ -1,0 +1,75 @@
+"""Slow machines and lossy links cost neither placements nor copies."""
+
+import random
+from pathlib import Path
+
+import pytest
+
+from accounts import add_to_balance, create_accounts
+from harness import wait_until
+from routed_cluster import run_routed_cluster
+from routed_network import LinkConditions, can_create_network, list_links
+from single_shard import Repeater
+from test_failure_detection import wait_for_heartbeats
+from test_placement_choice import count_active_placements
+
+pytestmark = pytest.mark.skipif(not can_create_network(), reason="needs network namespaces")
+
+ACCOUNT_COUNT = 200
+
+
+@pytest.fixture(name="cluster")
+def start_routed_cluster():
+    with run_routed_cluster() as cluster:
+        create_accounts(cluster, account_count=ACCOUNT_COUNT, shard_count=24)
+        cluster.wait_for_redundancy()
+        wait_for_heartbeats(cluster)
+        yield cluster
+
+
+def write_account(connection):
+    add_to_balance(connection, random.randint(1, ACCOUNT_COUNT), 1)
+
+
+def assert_never_holds(condition, seconds):
+    with pytest.raises(TimeoutError):
+        wait_until(condition, timeout=seconds)
+
+
+def test_packet_loss_on_all_links_removes_no_worker_and_no_primary(cluster):
+    names = cluster.get_node_names()
+
+    def has_acted_on_loss():
+        return any("PACKET_LOSS" in line and "level=warning" in line for node in cluster.nodes
+                   for line in Path(node["log_file"]).read_text().splitlines())
+
+    def count_deactivations():
+        return sum(cluster.get_metrics(name)["kintsugi_placements_deactivated_total"]
+                   for name in cluster.get_node_names("coordinator"))
+
+    # A busy test machine may stall a worker, which has 8 placements, once or twice.
+    max_count = count_deactivations() + 20
+    with cluster.network.apply_conditions(
+            list_links(names, names), LinkConditions(tcp_loss_percent=1, udp_loss_percent=1)):
+        assert_never_holds(lambda: has_acted_on_loss() or count_deactivations() > max_count, 10)
+
+
+def test_a_slow_worker_follows_the_log_and_rejoins_without_a_copy(cluster):
+    links = list_links(["worker-1"], cluster.get_node_names(), is_one_way=True)
+
+    def list_targets():
+        return {name for name, in cluster.query(
+            "SELECT target_node_name FROM kintsugi.repairs WHERE shard_id IN (SELECT shard_id FROM "
+            "kintsugi.placements WHERE node_name = 'worker-1' AND state = 'inactive') "
+            "AND phase = 'catch_up'")}
+
+    expected_count = count_active_placements(cluster, "worker-1")
+    with Repeater(cluster, write_account) as writer:
+        with cluster.network.apply_conditions(links, LinkConditions(delay_ms=120)):
+            wait_until(lambda: list_targets() == {"worker-1"}, description="the catch-ups")
+            assert_never_holds(lambda: cluster.query(
+                "SELECT 1 FROM kintsugi.repairs WHERE bytes_copied > 0"), 3)
+        cluster.wait_for_redundancy()
+        writer.wait_for_successes()
+    assert count_active_placements(cluster, "worker-1") == expected_count
+    cluster.assert_placements_match()
