@@ -93,7 +93,8 @@ def count_elections(machine: Machine) -> int:
 
 def measure_without_fault(machine: Machine, options: dict[str, str]) -> Report:
     rows = machine.query_rows(ACTIVE_PLACEMENTS) if machine.is_client else []
-    known_placements = set(map(tuple, rows)) | read_coordinator_logs(machine, ACTIVATION_PATTERN)
+    known_placements = read_coordinator_logs(machine, ACTIVATION_PATTERN)
+    known_placements.update(tuple(row) for row in rows)
     initial_election_count = count_elections(machine)
     initial_metrics = read_metrics(machine)
     start_time = time.monotonic()
@@ -134,4 +135,6 @@ def run_noise(machine: Machine, seed: str = "1", burst_interval: str = "20", los
             conditions.enter_context(
                 lose_packets(machine, float(loss), ("input",), spares_clients=True))
         report = measure_without_fault(machine, options)
-        return {**report, "cut": measure_cut(machine, cut, options)} if cut else report
+        if cut:
+            report["cut"] = measure_cut(machine, cut, options)
+    return report
