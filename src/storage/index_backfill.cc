@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
@@ -53,7 +54,7 @@ Status IndexBackfill::ReadLayout(Database& database, const rpc::HiddenIndex& ind
                                        index_name_, table_name_)));
   std::vector<std::string> values;
   std::vector<std::string> orderings;
-  std::string key_condition;
+  std::map<int64_t, size_t> key_columns;  // From the position in a row to that in an entry.
   types::RowReader reader(rows);
   for (std::array<types::ValueView, 5> row; reader.ReadRow(row);) {
     const auto& [column_index, name, collation, is_descending, is_primary_key] = row;
@@ -64,10 +65,13 @@ Status IndexBackfill::ReadLayout(Database& database, const rpc::HiddenIndex& ind
                                                            : name.bytes());
     orderings.push_back(fmt::format("{} COLLATE {}{}", values.size(), collation.bytes(),
                                     is_descending.integer() != 0 ? " DESC" : ""));
-    if (!is_row_id && is_primary_key.integer() == 0) continue;
+    if (is_row_id || is_primary_key.integer() != 0)
+      key_columns[column_index.integer()] = value_index;
+  }
+  std::string key_condition;
+  for (const auto& [column_index, value_index] : key_columns) {
     key_value_indexes_.push_back(value_index);
-    key_condition += fmt::format(" AND {} = ?{}", values.back(), key_value_indexes_.size());
-    if (!is_row_id) key_column_indexes_.push_back(static_cast<int>(column_index.integer()));
+    key_condition += fmt::format(" AND {} = ?{}", values[value_index], key_value_indexes_.size());
   }
   KINTSUGI_CHECK(!key_value_indexes_.empty());
   column_count_ = values.size();
@@ -76,7 +80,7 @@ Status IndexBackfill::ReadLayout(Database& database, const rpc::HiddenIndex& ind
                             table_name_, index.predicate_sql());
   lookup_sql_ = select_sql_ + key_condition;
   sort_sql_ = select_sql_;
-  if (key_column_indexes_.empty()) {
+  if (key_columns.contains(kRowIdColumn)) {
     next_local_row_id_ = 0;
     sort_sql_ += fmt::format(" AND rowid >= {}", kFirstReplicatedRowId);
   }
@@ -88,7 +92,7 @@ std::shared_ptr<ChangedRowFilter> IndexBackfill::Start(
     std::shared_ptr<const ShardSnapshot> snapshot) {
   snapshot_ = std::move(snapshot);
   changed_rows_ = std::make_shared<ChangedRowFilter>(
-      table_name_, key_column_indexes_,
+      table_name_,
       std::min(snapshot_->GetSizeBytes() / kShardBytesPerFilterBit, kMaxFilterBitCount));
   return changed_rows_;
 }

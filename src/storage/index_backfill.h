@@ -52,8 +52,8 @@ class IndexBackfill {
   std::string sort_sql_;
   std::string lookup_sql_;  // Selects one row's entry, by the values at key_value_indexes_.
   size_t column_count_ = 0;
-  std::vector<int> key_column_indexes_;    // Of the primary key in a row.
-  std::vector<size_t> key_value_indexes_;  // Of the primary key or row id in an entry.
+  // The positions in an entry of the values that RowImage::HashIdentity hashes.
+  std::vector<size_t> key_value_indexes_;
   // Placements may differ in the row ids that SQLite chose, so each selects the entries of those
   // rows by itself. This is the start of the next such range.
   std::optional<int64_t> next_local_row_id_;

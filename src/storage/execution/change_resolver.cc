@@ -26,11 +26,7 @@ void AppendInteger(int64_t value, std::string* output) {
 }  // namespace
 
 Status ChangeResolver::AddChange(const RowChange& change) {
-  const TableLayout* table = nullptr;
-  const int code =
-      connection_.table_layouts().Find(connection_.handle(), change.table_name, &table);
-  if (ExecuteOutcome outcome{}; code != SQLITE_OK)
-    return connection_.TranslateError(code, &outcome);
+  ASSIGN_OR_RETURN(const TableLayout* table, change.GetLayout());
   TableStatements& statements = tables_[table->name];
   if (change.operation == SQLITE_UPDATE) ExtendAssignedColumns(change, statements);
 
@@ -43,18 +39,19 @@ Status ChangeResolver::AddChange(const RowChange& change) {
   std::string* output = resolved.mutable_executions();
   AppendInteger(statements.sql_numbers[shape] - 1, output);
   if (table->key_indexes.empty()) {
-    KINTSUGI_CHECK(change.old_row_id == change.new_row_id);
-    AppendInteger(change.old_row_id, output);
+    KINTSUGI_CHECK(change.old_row.row_id == change.new_row.row_id);
+    AppendInteger(change.old_row.row_id, output);
   } else if (shape != kInsert) {
-    for (const int index : table->key_indexes) types::AppendValue(change.old_values[index], output);
+    for (const int index : table->key_indexes)
+      types::AppendValue(change.old_row.values[index], output);
   }
   if (shape >= kUpdateByContent) {
-    ASSIGN_OR_RETURN(const int64_t hash, ReadRowHash(*table, change.old_row_id));
+    ASSIGN_OR_RETURN(const int64_t hash, ReadRowHash(*table, change.old_row.row_id));
     AppendInteger(hash, output);
   }
-  for (size_t index = 0; index < change.new_values.size(); ++index) {
+  for (size_t index = 0; index < change.new_row.values.size(); ++index) {
     if (shape == kInsert || statements.is_assigned[index]) {
-      types::AppendValue(change.new_values[index], output);
+      types::AppendValue(change.new_row.values[index], output);
     }
   }
 
@@ -73,7 +70,8 @@ Result<LoggedWrite> ChangeResolver::Finish() {
 
 ChangeResolver::Shape ChangeResolver::GetShape(const TableLayout& table, const RowChange& change) {
   if (change.operation == SQLITE_INSERT) return kInsert;
-  const bool is_by_content = table.key_indexes.empty() && change.old_row_id < kFirstReplicatedRowId;
+  const bool is_by_content =
+      table.key_indexes.empty() && change.old_row.row_id < kFirstReplicatedRowId;
   if (change.operation == SQLITE_UPDATE) return is_by_content ? kUpdateByContent : kUpdate;
   return is_by_content ? kDeleteByContent : kDelete;
 }
@@ -81,11 +79,11 @@ ChangeResolver::Shape ChangeResolver::GetShape(const TableLayout& table, const R
 void ChangeResolver::ExtendAssignedColumns(const RowChange& change, TableStatements& statements) {
   std::vector<bool>& is_assigned = statements.is_assigned;
   const bool is_first_update = is_assigned.empty();
-  is_assigned.resize(change.new_values.size());
+  is_assigned.resize(change.new_row.values.size());
   for (size_t index = 0; index < is_assigned.size(); ++index) {
     // An old NULL may stand for the default of an added column.
-    const types::ValueView old_value = change.old_values[index];
-    if (is_assigned[index] || (!old_value.is_null() && old_value == change.new_values[index])) {
+    const types::ValueView old_value = change.old_row.values[index];
+    if (is_assigned[index] || (!old_value.is_null() && old_value == change.new_row.values[index])) {
       continue;
     }
     is_assigned[index] = true;
@@ -131,7 +129,7 @@ std::string ChangeResolver::RenderStatement(const TableLayout& table,
                      fmt::join(conditions, " AND "));
 }
 
-// RowChange::old_values lacks the defaults of added columns, which a query sees.
+// RowChange::old_row.values lacks the defaults of added columns, which a query sees.
 Result<int64_t> ChangeResolver::ReadRowHash(const TableLayout& table, int64_t row_id) {
   std::string& sql = tables_[table.name].hash_query;
   if (sql.empty()) {

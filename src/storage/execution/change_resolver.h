@@ -13,17 +13,15 @@
 
 namespace kintsugi::storage {
 
-class SqliteConnection;
-
 // Turns the row changes of one write into resolved statements. It keeps their order and never
 // merges them, so that each passes the unique indexes as it did here.
-class ChangeResolver {
+class ChangeResolver final : public RowChangeConsumer {
  public:
   explicit ChangeResolver(SqliteConnection& connection) : connection_(connection) {}
 
-  // Call it in the pre-update hook, before the row changes.
-  Status AddChange(const RowChange& change);
+  Status AddChange(const RowChange& change) override;
   Result<LoggedWrite> Finish();
+  bool has_changes() const { return !tables_.empty(); }
   uint64_t GetTailBytes() const { return write_.tail ? write_.tail->bytes.size_bytes() : 0; }
 
  private:

@@ -50,7 +50,7 @@ std::unique_ptr<InsertChecker> InsertChecker::Create(sqlite3* connection,
       !FindColumns(query.get(), checks.not_null_column_names(), &checker->not_null_indexes_)) {
     return nullptr;
   }
-  checker->row_.resize(sqlite3_column_count(query.get()));
+  checker->column_count_ = sqlite3_column_count(query.get());
   for (const rpc::InsertChecks::KeyCheck& definition : checks.key_checks()) {
     KeyCheck& check = checker->key_checks_.emplace_back();
     check.sql = definition.sql();
@@ -59,13 +59,16 @@ std::unique_ptr<InsertChecker> InsertChecker::Create(sqlite3* connection,
   return checker;
 }
 
-void InsertChecker::AddRow() {
-  for (const int index : not_null_indexes_) has_forbidden_null_ |= row_[index].is_null();
+Status InsertChecker::AddChange(const RowChange& change) {
+  const auto& row = change.new_row.values;
+  if (row.size() != column_count_) return {};
+  for (const int index : not_null_indexes_) has_forbidden_null_ |= row[index].is_null();
   for (KeyCheck& check : key_checks_) {
     key_buffer_.clear();
-    for (const int index : check.column_indexes) types::AppendValue(row_[index], &key_buffer_);
+    for (const int index : check.column_indexes) types::AppendValue(row[index], &key_buffer_);
     check.keys.insert(key_buffer_);
   }
+  return {};
 }
 
 }  // namespace kintsugi::storage

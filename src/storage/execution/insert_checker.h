@@ -4,18 +4,17 @@
 #include <sqlite3.h>
 
 #include <memory>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "rpc/data.pb.h"
-#include "types/value.h"
+#include "storage/execution/row_change.h"
 
 namespace kintsugi::storage {
 
 // Collects what rpc::InsertChecks need to know about the rows of one statement.
-class InsertChecker {
+class InsertChecker final : public RowChangeConsumer {
  public:
   struct KeyCheck {
     std::string_view sql;
@@ -28,15 +27,13 @@ class InsertChecker {
   static std::unique_ptr<InsertChecker> Create(sqlite3* connection,
                                                const rpc::InsertChecks& checks);
 
-  // The caller fills in row() for each inserted row, and then calls AddRow().
-  std::span<types::ValueView> row() { return row_; }
-  void AddRow();
+  Status AddChange(const RowChange& change) override;
 
   bool has_forbidden_null() const { return has_forbidden_null_; }
   const std::vector<KeyCheck>& key_checks() const { return key_checks_; }
 
  private:
-  std::vector<types::ValueView> row_;
+  size_t column_count_ = 0;
   std::vector<int> not_null_indexes_;
   std::vector<KeyCheck> key_checks_;
   std::string key_buffer_;

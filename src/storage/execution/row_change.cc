@@ -1,6 +1,7 @@
 #include "storage/execution/row_change.h"
 
 #include "storage/base/checksum.h"
+#include "storage/execution/sqlite_connection.h"
 #include "types/sqlite_functions.h"
 
 namespace kintsugi::storage {
@@ -14,21 +15,36 @@ uint64_t HashStoredValue(uint64_t hash, types::ValueView value) {
   return ComputeChecksum({reinterpret_cast<const char*>(&number), sizeof(number)}, seed);
 }
 
-int RowChange::ReadValues(sqlite3* connection) {
-  const int column_count = sqlite3_preupdate_count(connection);
+uint64_t RowImage::HashIdentity(const TableLayout& table, uint64_t seed) const {
+  if (table.key_indexes.empty()) return HashStoredValue(seed, types::ValueView::Integer(row_id));
+  for (const int index : table.key_indexes) seed = HashStoredValue(seed, values[index]);
+  return seed;
+}
+
+Result<const TableLayout*> RowChange::GetLayout() const {
+  const TableLayout* table = nullptr;
+  const int code = connection.table_layouts().Find(connection.handle(), table_name, &table);
+  if (code == SQLITE_OK) return table;
+  ExecuteOutcome outcome{};
+  return connection.TranslateError(code, &outcome);
+}
+
+int RowChange::ReadValues() {
+  sqlite3* const handle = connection.handle();
+  const int column_count = sqlite3_preupdate_count(handle);
   int code = SQLITE_OK;
   digest = ComputeChecksum(table_name, operation);
-  const auto read_row = [&](auto get_value, Values& values) {
+  const auto read_row = [&](auto get_value, auto& values) {
     for (int column = 0; column < column_count && code == SQLITE_OK; ++column) {
       sqlite3_value* stored = nullptr;
-      code = get_value(connection, column, &stored);
+      code = get_value(handle, column, &stored);
       values.push_back(code == SQLITE_OK ? types::GetValue(stored) : types::ValueView());
       digest = HashStoredValue(digest, values.back());
       size_bytes += values.back().bytes().size() + sizeof(int64_t);
     }
   };
-  if (operation != SQLITE_INSERT) read_row(sqlite3_preupdate_old, old_values);
-  if (operation != SQLITE_DELETE) read_row(sqlite3_preupdate_new, new_values);
+  if (operation != SQLITE_INSERT) read_row(sqlite3_preupdate_old, old_row.values);
+  if (operation != SQLITE_DELETE) read_row(sqlite3_preupdate_new, new_row.values);
   return code;
 }
 

@@ -5,33 +5,51 @@
 
 #include <cstdint>
 
+#include "common/status.h"
+#include "storage/execution/table_layouts.h"
 #include "types/value.h"
 
 namespace kintsugi::storage {
+
+class SqliteConnection;
 
 // Unlike types::HashValue, this tells apart all values that are stored differently. Logs hold its
 // results.
 uint64_t HashStoredValue(uint64_t hash, types::ValueView value);
 
-// The change that SQLite's pre-update hook reports. It is valid until the hook returns.
+// A row before or after a change.
+struct RowImage {
+  bool exists() const { return !values.empty(); }
+  // Returns HashStoredValue over the primary key in column order, or else over the row id.
+  uint64_t HashIdentity(const TableLayout& table, uint64_t seed = 0) const;
+
+  int64_t row_id = 0;  // Zero in a WITHOUT ROWID table.
+  absl::InlinedVector<types::ValueView, 32> values;
+};
+
+// One row of a WriteSet. It is valid until SQLite's pre-update hook returns.
 struct RowChange {
-  using Values = absl::InlinedVector<types::ValueView, 32>;
+  // Fills in the values and the fields after them. Returns SQLite's first error code, if any.
+  int ReadValues();
+  Result<const TableLayout*> GetLayout() const;
 
-  // Fills in the fields after the row ids. Returns SQLite's first error code, if any.
-  int ReadValues(sqlite3* connection);
-
+  SqliteConnection& connection;
   int operation = SQLITE_INSERT;
   const char* table_name = nullptr;
-  // Zero in a WITHOUT ROWID table.
-  int64_t old_row_id = 0;
-  int64_t new_row_id = 0;
-
-  // Empty for an insert. A column that was added after the row's last write is NULL here, whatever
-  // its default.
-  Values old_values;
-  Values new_values;  // Empty for a delete.
+  // A column that was added after the row's last write is NULL here, whatever its default.
+  RowImage old_row;
+  RowImage new_row;
   uint64_t size_bytes = 0;
   uint64_t digest = 0;  // Of the operation, the table and the values.
+};
+
+class RowChangeConsumer {
+ public:
+  // Runs in the pre-update hook, before the row changes. An error fails the statement.
+  virtual Status AddChange(const RowChange& change) = 0;
+
+ protected:
+  ~RowChangeConsumer() = default;
 };
 
 }  // namespace kintsugi::storage

@@ -204,7 +204,7 @@ int SqliteConnection::InstallCallbacks() {
       [](void* connection, sqlite3*, int operation, const char*, const char* table,
          sqlite3_int64 old_row_id, sqlite3_int64 new_row_id) {
         if (StatementRun* run = GetConnection(connection).current_run()) {
-          RowChange change{operation, table, old_row_id, new_row_id};
+          RowChange change{GetConnection(connection), operation, table, {old_row_id}, {new_row_id}};
           run->HandleRowChange(change);
         }
       },

@@ -40,9 +40,9 @@ StatementRun::StatementRun(SqliteConnection& connection, const rpc::Statement& s
       options_(options),
       row_sources_(statement, options),
       random_state_(statement.context().random_seed()),
-      ignores_triggers_(options.is_replay && statement.is_replay_safe()),
-      digests_row_ids_(statement.is_replay_safe() || (options.is_logged && IsResolved(statement))),
-      resolves_changes_(options.is_logged && IsResolved(statement)) {
+      ignores_triggers_(options.is_replay && statement.is_replay_safe()) {
+  write_set_.set_digests_row_ids(statement.is_replay_safe() ||
+                                 (options.is_logged && IsResolved(statement)));
   if (options.random_salt != 0) {
     random_state_ = HashStoredValue(random_state_, types::ValueView::Integer(options.random_salt));
   }
@@ -62,7 +62,9 @@ void StatementRun::Execute(ExecuteResult* result, bool uses_insert_checks) {
         result->changed_row_count = sqlite3_changes64(connection_.handle());
       }
       // Only the statement itself is replay-safe, and not its cascades.
-      resolves_changes_ |= options_.is_logged && statement_.is_replay_safe();
+      if (options_.is_logged && statement_.is_replay_safe() && !deferred_statements_.empty()) {
+        AddChangeResolver();
+      }
       if (RunInsertChecks() && RunDeferredStatements()) EndWrite();
     }
   }
@@ -71,7 +73,8 @@ void StatementRun::Execute(ExecuteResult* result, bool uses_insert_checks) {
 
 void StatementRun::ExecuteResolved(const rpc::ResolvedStatements& resolved, bool is_large,
                                    ExecuteResult* result) {
-  ignores_triggers_ = digests_row_ids_ = true;
+  ignores_triggers_ = true;
+  write_set_.set_digests_row_ids(true);
   if (Activate(result) && BeginWrite(is_large) && RunResolvedStatements(resolved)) EndWrite();
   Deactivate();
 }
@@ -153,7 +156,7 @@ void StatementRun::Deactivate() {
   limits_.Detach(result_->rows);
   meter_.Detach();
   if (result_->ok()) {
-    result_->effect_digest = effect_digest_;
+    result_->effect_digest = write_set_.digest();
     if (options_.records_reference_rows) row_sources_.CopyVisitedRows(&result_->reference_rows);
     return;
   }
@@ -177,8 +180,8 @@ void StatementRun::Deactivate() {
 
 // Without triggers, SQLite may update or delete several rows in another order.
 bool StatementRun::MaySkipTriggers() const {
-  return change_count_ == result_->changed_row_count &&
-         (has_only_inserted_ || change_count_ == 1) &&
+  return write_set_.change_count() == result_->changed_row_count &&
+         (write_set_.has_only_inserts() || write_set_.change_count() == 1) &&
          random_state_ == connection_.context().random_state;
 }
 
@@ -235,6 +238,7 @@ bool StatementRun::BeginWrite(bool is_large) {
                 MakeError(sqlstate::kReadOnlySqlTransaction, "a read request cannot write"));
   }
   is_writing_ = true;
+  AddWriteSetConsumers();
   if (!limits_.BeginWrite()) return FailWithStopReason();
   connection_.ChooseTriggerMode(!options_.may_skip_triggers && !insert_checker_, is_large);
   connection_.vfs().set_discards_statement_journal(options_.skips_undo);
@@ -250,7 +254,7 @@ bool StatementRun::EndWrite() {
   if (missing_page_number_ != 0) {
     return Fail(ExecuteOutcome::kPageNotInMemory, MakeError(kNotCachedCode, "not cached"));
   }
-  if (change_resolver_) {
+  if (change_resolver_ && change_resolver_->has_changes()) {
     Result<LoggedWrite> write = change_resolver_->Finish();
     if (!write.ok()) return Fail(ExecuteOutcome::kUserError, write.status());
     result_->resolved_write = std::make_shared<LoggedWrite>(*std::move(write));
@@ -348,7 +352,7 @@ void StatementRun::NoteKey(std::span<sqlite3_value*> values) {
 
 bool StatementRun::RunInsertChecks() {
   if (!insert_checker_) return true;
-  if (insert_checker_->has_forbidden_null() || !has_only_inserted_) {
+  if (insert_checker_->has_forbidden_null() || !write_set_.has_only_inserts()) {
     return Fail(ExecuteOutcome::kUserError,
                 MakeError(sqlstate::kInternalError, "a row has failed the insert checks"));
   }
@@ -437,77 +441,28 @@ void StatementRun::HandleRowChange(RowChange& change) {
   if (connection_.vfs().writer() == nullptr &&
       statement_.transaction_state().tracked_keys().empty())
     return;
-  row_hook_status_ = RecordRowChange(change);
-}
-
-Status StatementRun::RecordRowChange(RowChange& change) {
-  const int code = change.ReadValues(connection_.handle());
-  // The hook cannot stop the statement, so EndWrite fails it.
-  if (const PageNumber page_number = connection_.vfs().TakeMissingPageNumber(); page_number != 0) {
-    if (KINTSUGI_SAFETY_RULE("row_hook_reads_disk")) missing_page_number_ = page_number;
-    return {};
-  }
-  if (ExecuteOutcome outcome{}; code != SQLITE_OK) {
-    return connection_.TranslateError(code, &outcome);
-  }
-  if (change.new_row_id != 0 && digests_row_ids_) {
-    const int64_t replicated_row_id = std::max(change.new_row_id, kFirstReplicatedRowId - 1);
-    change.digest = HashStoredValue(change.digest, types::ValueView::Integer(replicated_row_id));
-  }
-  if (insert_checker_ && change.new_values.size() == insert_checker_->row().size()) {
-    std::ranges::copy(change.new_values, insert_checker_->row().begin());
-    insert_checker_->AddRow();
-  }
-  if (connection_.changed_row_filter) connection_.changed_row_filter->AddChange(change);
-  connection_.written_row_bytes += change.size_bytes;
-  effect_digest_ += change.digest;
-  ++change_count_;
-  has_only_inserted_ &= change.operation == SQLITE_INSERT;
+  row_hook_status_ = write_set_.AddChange(change);
   meter_.Charge(kWorkPerRow);
-  for (const rpc::TrackedKey& key : statement_.transaction_state().tracked_keys()) {
-    RETURN_IF_ERROR(TrackRowChange(key, change));
+  // The hook cannot stop the statement, so EndWrite fails it.
+  if (row_hook_status_.ok() && connection_.vfs().has_missing_page()) {
+    const PageNumber page_number = connection_.vfs().TakeMissingPageNumber();
+    if (KINTSUGI_SAFETY_RULE("row_hook_reads_disk")) missing_page_number_ = page_number;
   }
-  if (!resolves_changes_) return {};
-  if (!change_resolver_) change_resolver_ = std::make_unique<ChangeResolver>(connection_);
-  return change_resolver_->AddChange(change);
 }
 
-Status StatementRun::TrackRowChange(const rpc::TrackedKey& key, const RowChange& change) {
-  if (change.operation == SQLITE_DELETE || key.table_name() != change.table_name) return {};
-  rpc::KeyEvent empty_event;
-  empty_event.set_constraint_id(key.constraint_id());
-  empty_event.set_table_id(key.table_id());
-  empty_event.set_is_conditional(true);
-  rpc::KeyEvent& event = rpc::AddKeyEvent(empty_event, &result_->key_events);
-  const TableLayout* table = nullptr;
-  const int code =
-      connection_.table_layouts().Find(connection_.handle(), change.table_name, &table);
-  if (ExecuteOutcome outcome{}; code != SQLITE_OK) {
-    return connection_.TranslateError(code, &outcome);
+void StatementRun::AddWriteSetConsumers() {
+  if (insert_checker_) write_set_.AddConsumer(*insert_checker_);
+  if (connection_.changed_row_filter) write_set_.AddConsumer(*connection_.changed_row_filter);
+  if (const rpc::TransactionState& state = statement_.transaction_state();
+      !state.tracked_keys().empty()) {
+    write_set_.AddConsumer(
+        key_event_collector_.emplace(state, options_.random_salt, result_->key_events));
   }
-  const auto hash_identity = [&](int64_t row_id, const RowChange::Values& values) {
-    // The salt tells apart the equal row ids of different shards.
-    uint64_t hash = HashStoredValue(options_.random_salt, types::ValueView::Text(key.table_name()));
-    for (const int index : table->key_indexes) hash = HashStoredValue(hash, values[index]);
-    return HashStoredValue(hash, types::ValueView::Integer(row_id));
-  };
-  if (std::cmp_less(event.new_row_hashes_size(), key.max_row_count())) {
-    event.add_new_row_hashes(hash_identity(change.new_row_id, change.new_values));
-  } else {
-    event.set_has_more_new_rows(true);
-  }
-  const auto is_null = [&](const std::string& name) {
-    const size_t index = std::ranges::find(table->column_names, name) - table->column_names.begin();
-    return index >= change.new_values.size() || change.new_values[index].is_null();
-  };
-  if (change.operation != SQLITE_UPDATE || std::ranges::any_of(key.column_names(), is_null))
-    return {};
-  if (std::cmp_less(event.old_row_hashes_size(), key.max_row_count())) {
-    event.add_old_row_hashes(hash_identity(change.old_row_id, change.old_values));
-  } else {
-    event.set_has_more_old_rows(true);
-  }
-  return {};
+  if (options_.is_logged && IsResolved(statement_)) AddChangeResolver();
+}
+
+void StatementRun::AddChangeResolver() {
+  write_set_.AddConsumer(change_resolver_.emplace(connection_));
 }
 
 bool StatementRun::CheckControlStatus(Status status) {

@@ -11,9 +11,11 @@
 #include "storage/execution/change_resolver.h"
 #include "storage/execution/execution.h"
 #include "storage/execution/insert_checker.h"
+#include "storage/execution/key_event_collector.h"
 #include "storage/execution/row_sources.h"
 #include "storage/execution/sqlite_connection.h"
 #include "storage/execution/statement_limits.h"
+#include "storage/execution/write_set.h"
 #include "types/row.h"
 
 namespace kintsugi::storage {
@@ -85,9 +87,9 @@ class StatementRun {
   // Undoes a failed statement, and detaches from the connection.
   void Deactivate();
   bool MaySkipTriggers() const;
-  Status RecordRowChange(RowChange& change);
-  // Adds the change to the conditional rpc::KeyEvent of `key`.
-  Status TrackRowChange(const rpc::TrackedKey& key, const RowChange& change);
+  void AddWriteSetConsumers();
+  // Resolves the later changes.
+  void AddChangeResolver();
   // Returns true if the statement must be interrupted.
   bool ChargeWork(int64_t instruction_count);
 
@@ -114,14 +116,9 @@ class StatementRun {
   PageNumber missing_page_number_ = 0;
   int64_t page_read_count_ = 0;
   bool ignores_triggers_;
-  // Version 0.3 left row ids out of its digests.
-  bool digests_row_ids_;
-  bool resolves_changes_;
-  std::unique_ptr<ChangeResolver> change_resolver_;  // Null until it has a change.
-  uint64_t effect_digest_ = 0;
-  // These include the changes of triggers and deferred statements.
-  uint64_t change_count_ = 0;
-  bool has_only_inserted_ = true;
+  WriteSet write_set_;
+  std::optional<ChangeResolver> change_resolver_;
+  std::optional<KeyEventCollector> key_event_collector_;
   std::list<DeferredStatement> deferred_statements_;
   uint64_t deferred_bytes_ = 0;
   std::string noted_key_;  // Row codec.
