@@ -243,6 +243,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [Equal subqueries did not match in GROUP BY, DISTINCT and ORDER BY](equal-subqueries-do-not-match.md)
 - [Four checks that had been loosened](loosened-lock-checks.md)
 - [K12: a transaction that was prepared across a migration had no effect digest](migrated-commit-not-compared.md)
+- [Lost metadata held more schema changes or columns than a generation skipped](fixed-skips-after-lost-metadata.md)
 - [Lost schema changes left rows that contradict the catalog](lost-widening-serves-invalid-values.md)
 - [Memory and disk space that no limit counts](uncharged-memory-and-space.md)
 - [Memory that sessions and shards multiply aborted nodes](multiplied-memory.md)

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/status.h"
+#include "metadata/cluster_content.h"
 
 namespace kintsugi::backup {
 namespace {
@@ -59,9 +60,10 @@ bool HasLaterStep(const metadata::ClusterContent& archived, const metadata::Clus
   const auto* old_group = FindById(archived.groups(), table.colocation_id());
   if (group == nullptr) return false;
   const std::string name = catalog::GetPhysicalTableName(table.id());
-  for (int version = old_group == nullptr ? 0 : old_group->schema_history_size();
-       version < group->schema_history_size(); ++version) {
-    for (const rpc::SchemaStep& step : group->schema_history(version).steps()) {
+  const uint64_t old_version = old_group == nullptr ? 0 : metadata::GetSchemaVersion(*old_group);
+  for (const rpc::SchemaChange& change : group->schema_history()) {
+    if (change.version() <= old_version) continue;
+    for (const rpc::SchemaStep& step : change.steps()) {
       if (step.kind() == kind && step.name() == name) return true;
     }
   }

@@ -5,6 +5,7 @@
 
 #include "common/probe.h"
 #include "io/event_loop.h"
+#include "metadata/cluster_content.h"
 #include "storage/reference/reference_snapshot.h"
 
 namespace kintsugi::backup {
@@ -327,7 +328,7 @@ Result<RestorePoint> MetadataHistory::ReadRestorePoint(const Point& point) const
   for (const metadata::ClusterContent::Group& group : result.content.groups()) {
     rpc::RestoreCut::GroupVersion& version = *result.cut.add_groups();
     version.set_colocation_id(group.id());
-    version.set_schema_version(group.schema_history_size());
+    version.set_schema_version(metadata::GetSchemaVersion(group));
   }
   return result;
 }

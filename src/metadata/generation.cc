@@ -12,43 +12,32 @@ namespace {
 // Counters with 64 bits continue at the generation's index. The others skip this many values.
 constexpr uint32_t kSkippedIdCount = 1 << 16;
 constexpr uint32_t kSkippedSessionIdCount = 1 << 14;
-constexpr uint32_t kSkippedSchemaVersionCount = 256;
-constexpr uint32_t kSkippedColumnIdCount = 32;
 constexpr int64_t kSkippedCacheBlockCount = 1 << 10;
 
-void AdvanceCatalog(State& state) {
+void AdvanceCatalog(const State& previous, State& state) {
   catalog::CatalogData data = state.catalog->data();
-  // A restored catalog may have the version of another cluster's later generation.
+  // The generation of a restored catalog stays ahead of the cluster's by a constant.
+  const uint64_t generation_count =
+      consensus::GetGeneration(state.index) - consensus::GetGeneration(previous.index);
   data.set_version(std::max<uint64_t>(
-      state.index, consensus::GetGenerationStart(consensus::GetGeneration(data.version()) + 1)));
+      state.index,
+      consensus::GetGenerationStart(consensus::GetGeneration(data.version()) + generation_count)));
   data.set_last_object_id(data.last_object_id() + kSkippedIdCount);
   data.set_last_colocation_id(data.last_colocation_id() + kSkippedIdCount);
-  for (catalog::Table& table : *data.mutable_tables()) {
-    table.clear_is_unwritten();
-    // Shards may keep a lost column. Repeated generations must leave the table ids to use.
-    if (table.kind() != catalog::TABLE_REFERENCE &&
-        table.last_column_id() < catalog::kMaxColumnId / 2) {
-      table.set_last_column_id(table.last_column_id() + kSkippedColumnIdCount);
-    }
-  }
+  for (catalog::Table& table : *data.mutable_tables()) table.clear_is_unwritten();
   state.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
 }
 
-// Versions are consecutive, so empty changes fill those that a shard may already have reached.
-void SkipSchemaVersions(const catalog::Catalog& catalog, Group& group) {
-  auto history = std::make_shared<SchemaHistory>(*group.schema_history);
-  for (uint32_t count = 0; count < kSkippedSchemaVersionCount; ++count) {
-    rpc::SchemaChange change;
-    change.set_colocation_id(group.id);
-    change.set_version(++group.schema_version);
-    change.set_is_skipped(count + 1 < kSkippedSchemaVersionCount);  // Requests use the last one.
-    if (!change.is_skipped()) {
-      for (const catalog::Table* table : catalog.GetGroupTables(group.id)) {
-        *change.add_row_checks() = MakeRowCheck(*table);
-      }
-    }
-    AppendToHistory(std::move(change), *history);
+// A shard that has applied a lost change is then at a version that the history lacks.
+void AdvanceSchemaVersion(const catalog::Catalog& catalog, Group& group) {
+  rpc::SchemaChange change;
+  change.set_colocation_id(group.id);
+  change.set_version(group.schema_version = catalog.version());
+  for (const catalog::Table* table : catalog.GetGroupTables(group.id)) {
+    *change.add_row_checks() = MakeRowCheck(*table);
   }
+  auto history = std::make_shared<SchemaHistory>(*group.schema_history);
+  AppendToHistory(std::move(change), *history);
   group.schema_history = std::move(history);
 }
 
@@ -142,15 +131,16 @@ State MakeNextGeneration(const State& previous, LogIndex index) {
   State state = previous;
   state.index = index;
   if (previous.catalog->version() == 0) return state;
-  AdvanceCatalog(state);
+  AdvanceCatalog(previous, state);
   state.reference_version = index;
   state.last_shard_id = state.last_shard_id + kSkippedIdCount;
   state.last_repair_id = state.last_repair_id + kSkippedIdCount;
   state.last_session_id += kSkippedSessionIdCount;
   // No holder recognizes its session now. Its locks last until the primary expires it.
   for (Session& session : state.sessions) session.nonce = 0;
-  previous.groups.Visit(
-      [&](const Group& group) { SkipSchemaVersions(*state.catalog, state.groups.Edit(group.id)); });
+  previous.groups.Visit([&](const Group& group) {
+    AdvanceSchemaVersion(*state.catalog, state.groups.Edit(group.id));
+  });
   previous.shards.Visit([&](const Shard& shard) {
     if (shard.epoch != 0) AdvanceEpoch(state.shards.Edit(shard.id), index);
   });

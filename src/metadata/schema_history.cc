@@ -45,10 +45,11 @@ bool HasStep(const rpc::SchemaChange& change, SchemaStep::Kind kind, const std::
 
 // Removes the steps that `drop` undoes, back to the creation of its object. The drop stays for the
 // shards that have the object, and does nothing on the others.
-void RemoveDefinition(const SchemaStep& drop, uint64_t drop_version, SchemaHistory& history) {
+void RemoveDefinition(const SchemaStep& drop, size_t drop_index, SchemaHistory& history) {
+  const uint64_t drop_version = history[drop_index]->version();
   const auto is_undone = [&drop](const SchemaStep& step) { return IsUndoneBy(step, drop); };
-  for (uint64_t version = drop_version - 1; version > 0; --version) {
-    const rpc::SchemaChange& original = *history[version - 1];
+  for (size_t index = drop_index; index-- > 0;) {
+    const rpc::SchemaChange& original = *history[index];
     if (std::ranges::none_of(original.steps(), is_undone)) continue;
     // A rebuild renames the table, and creates it again.
     const bool is_creation = drop.kind() != SchemaStep::DROP_TABLE ||
@@ -58,13 +59,13 @@ void RemoveDefinition(const SchemaStep& drop, uint64_t drop_version, SchemaHisto
     rpc::SchemaSteps& steps = *change->mutable_steps();
     steps.erase(std::remove_if(steps.begin(), steps.end(), is_undone), steps.end());
     change->set_min_final_version(std::max(change->min_final_version(), drop_version));
-    history[version - 1] = std::move(change);
+    history[index] = std::move(change);
     if (is_creation) return;
   }
 }
 
-void RemoveDroppedDefinitions(uint64_t version, SchemaHistory& history) {
-  const rpc::SchemaChange& change = *history[version - 1];
+void RemoveDroppedDefinitions(size_t index, SchemaHistory& history) {
+  const rpc::SchemaChange& change = *history[index];
   for (const SchemaStep& step : change.steps()) {
     switch (step.kind()) {
       case SchemaStep::DROP_TABLE:
@@ -74,7 +75,7 @@ void RemoveDroppedDefinitions(uint64_t version, SchemaHistory& history) {
       case SchemaStep::DROP_INDEX:
       case SchemaStep::DROP_HIDDEN_INDEX:
       case SchemaStep::DROP_TRIGGER:
-        RemoveDefinition(step, version, history);
+        RemoveDefinition(step, index, history);
         break;
       default:
         break;
@@ -87,12 +88,12 @@ void RemoveDroppedDefinitions(uint64_t version, SchemaHistory& history) {
 void AppendToHistory(rpc::SchemaChange change, SchemaHistory& history) {
   history.push_back(std::make_shared<const rpc::SchemaChange>(std::move(change)));
   if (history.size() <= kUncompactedVersionCount) return;
-  RemoveDroppedDefinitions(history.size() - kUncompactedVersionCount, history);
+  RemoveDroppedDefinitions(history.size() - 1 - kUncompactedVersionCount, history);
 }
 
 size_t MeasureLiveDefinitions(SchemaHistory history) {
   for (size_t age = std::min(history.size(), kUncompactedVersionCount); age > 0; --age) {
-    RemoveDroppedDefinitions(history.size() + 1 - age, history);
+    RemoveDroppedDefinitions(history.size() - age, history);
   }
   size_t size_bytes = 0;
   for (const auto& change : history) {

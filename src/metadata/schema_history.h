@@ -1,14 +1,12 @@
 #pragma once
 
-#include <memory>
-#include <vector>
+#include <cstddef>
 
-#include "rpc/control.pb.h"
+#include "rpc/schema_versions.h"
 
 namespace kintsugi::metadata {
 
-// Element i raises a co-location group's schema to version i + 1.
-using SchemaHistory = std::vector<std::shared_ptr<const rpc::SchemaChange>>;
+using rpc::SchemaHistory;
 
 // A shard can be migrated to each of the last this many versions.
 inline constexpr size_t kUncompactedVersionCount = 16;

@@ -106,7 +106,7 @@ struct Group {
   ShardId first_shard_id = 0;
   uint32_t shard_count = 0;
   uint64_t schema_version = 0;
-  // Element N raises the version to N + 1. Never null.
+  // See rpc/schema_versions.h. Never null.
   std::shared_ptr<const std::vector<std::shared_ptr<const rpc::SchemaChange>>> schema_history;
 };
 

@@ -102,7 +102,7 @@ void StateMachine::RestoreGroup(const ClusterContent::Group& group,
     history->push_back(std::make_shared<const rpc::SchemaChange>(change));
   }
   state_.groups.Edit(group.id()) = {group.id(), group.first_shard_id(), group.shard_count(),
-                                    history->size(), history};
+                                    rpc::GetLastVersion(*history), history};
   changes_.group_ids.push_back(group.id());
   ShardId shard_id = group.first_shard_id();
   for (const NodeId node_id : placement.leader_node_ids()) {

@@ -4,6 +4,7 @@
 #include "metadata/image.pb.h"
 #include "metadata/legacy_schema.h"
 #include "metadata/state_machine.h"
+#include "rpc/schema_versions.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -226,7 +227,7 @@ void DecodeGroup(const image::Group& input, State& state) {
   state.groups.Edit(input.id()) = {.id = input.id(),
                                    .first_shard_id = input.first_shard_id(),
                                    .shard_count = static_cast<uint32_t>(input.shards_size()),
-                                   .schema_version = history->size(),
+                                   .schema_version = rpc::GetLastVersion(*history),
                                    .schema_history = history};
   ShardId id = input.first_shard_id();
   for (const image::Shard& shard : input.shards()) {

@@ -13,6 +13,7 @@
 #include "rpc/data.pb.h"
 #include "rpc/fencing_tokens.h"
 #include "rpc/peer.pb.h"
+#include "rpc/schema_versions.h"
 #include "storage/log/statement_log.h"
 #include "storage/reference/reference_snapshot.h"
 
@@ -81,9 +82,8 @@ struct ClusterView {
   virtual bool IsNodeDown(NodeId /*node_id*/) const { return false; }
   // See rpc::HealthConfig.postponed_node_ids.
   virtual bool IsActivationPostponed(NodeId /*node_id*/) const { return false; }
-  // Null if that version has not arrived.
-  virtual const rpc::SchemaChange* FindSchemaChange(ColocationId colocation_id,
-                                                    uint64_t version) const = 0;
+  // The changes that have arrived. Valid until the next update.
+  virtual rpc::SchemaChanges GetSchemaHistory(ColocationId colocation_id) const = 0;
 
   NodeId own_node_id = 0;
   Incarnation own_incarnation = 0;

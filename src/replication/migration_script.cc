@@ -53,15 +53,16 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
                                                     uint64_t old_version, uint64_t new_version) {
   std::vector<const SchemaStep*> steps;
   std::map<std::string, rpc::RowCheck> row_checks;
-  for (uint64_t version = old_version + 1; version <= new_version; ++version) {
-    const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
-    if (change == nullptr) return std::nullopt;
+  const rpc::SchemaChanges history = cluster.GetSchemaHistory(colocation_id);
+  for (const auto& change : rpc::GetChangesAfter(history, old_version)) {
+    if (change->version() > new_version) break;
     for (const SchemaStep& step : change->steps()) steps.push_back(&step);
     for (const rpc::RowCheck& check : change->row_checks()) {
       row_checks[check.table_name()].MergeFrom(check);  // Keeps the flags of earlier checks.
     }
     new_version = std::max(new_version, change->min_final_version());
   }
+  if (new_version > std::max(old_version, rpc::GetLastVersion(history))) return std::nullopt;
   MigrationScript script{JoinMigrations(std::move(steps)), new_version};
   script.row_checks = std::move(row_checks);
   for (const SchemaStep& step : script.steps) {
@@ -75,13 +76,15 @@ std::optional<MigrationScript> BuildMigrationScript(const ClusterView& cluster,
 
 std::optional<rpc::SchemaSteps> BuildReversalHistory(const ClusterView& cluster,
                                                      ColocationId colocation_id, uint64_t version) {
-  const rpc::SchemaChange* last_change = cluster.FindSchemaChange(colocation_id, version);
-  if (last_change == nullptr || !last_change->is_skipped()) return std::nullopt;
+  const rpc::SchemaChanges history = cluster.GetSchemaHistory(colocation_id);
+  const rpc::SchemaChanges kept_changes = rpc::GetChangesUpTo(history, version);
+  if (version == 0 ||
+      (rpc::GetLastVersion(kept_changes) == version && !kept_changes.back()->is_skipped())) {
+    return std::nullopt;
+  }
   std::vector<const SchemaStep*> steps;
-  for (uint64_t number = 1; number < version; ++number) {
-    for (const SchemaStep& step : cluster.FindSchemaChange(colocation_id, number)->steps()) {
-      steps.push_back(&step);
-    }
+  for (const auto& change : kept_changes) {
+    for (const SchemaStep& step : change->steps()) steps.push_back(&step);
   }
   return JoinMigrations(std::move(steps));
 }
@@ -134,10 +137,10 @@ int64_t EstimateSchemaBytes(const rpc::SchemaSteps& steps) {
 
 const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId colocation_id,
                                         uint64_t version, std::string_view name) {
-  for (; version > 0; --version) {
-    const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
-    if (change == nullptr) break;
-    for (const SchemaStep& step : change->steps()) {
+  const rpc::SchemaChanges changes =
+      rpc::GetChangesUpTo(cluster.GetSchemaHistory(colocation_id), version);
+  for (size_t index = changes.size(); index-- > 0;) {
+    for (const SchemaStep& step : changes[index]->steps()) {
       if (step.name() != name) continue;
       return step.kind() == SchemaStep::DECLARE_HIDDEN_INDEX ? &step.hidden_index() : nullptr;
     }
@@ -147,10 +150,14 @@ const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId
 
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
                        uint64_t new_version, std::string_view sql) {
-  if (new_version - old_version > kMaxDeferredVersionCount) return false;
-  for (uint64_t version = old_version + 1; version <= new_version; ++version) {
-    const rpc::SchemaChange* change = cluster.FindSchemaChange(colocation_id, version);
-    if (change == nullptr || !change->has_deferrable()) return false;
+  const rpc::SchemaChanges history = cluster.GetSchemaHistory(colocation_id);
+  if (new_version - old_version > kMaxDeferredVersionCount ||
+      new_version > rpc::GetLastVersion(history)) {
+    return false;
+  }
+  for (const auto& change :
+       rpc::GetChangesAfter(rpc::GetChangesUpTo(history, new_version), old_version)) {
+    if (!change->has_deferrable()) return false;
     for (const std::string& name : change->deferrable().added_column_names()) {
       // A match in another name or in a literal only causes an early migration.
       if (sql.find(name) != std::string_view::npos) return false;

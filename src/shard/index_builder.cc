@@ -78,7 +78,8 @@ Step IndexBuilder::RunRequest(PendingRequest& request) {
   }
   if (!build_) {
     const uint64_t version = store_.state().schema_version();
-    if (host_.cluster().FindSchemaChange(context_.colocation_id, version) == nullptr) {
+    if (version == 0 ||
+        version > rpc::GetLastVersion(host_.cluster().GetSchemaHistory(context_.colocation_id))) {
       return Step::kBlocked;
     }
     const rpc::HiddenIndex* index =
@@ -128,8 +129,8 @@ void IndexBuilder::Poll(bool may_write) {
 bool IndexBuilder::WasDropped(Build& build) const {
   const uint64_t old_version = build.inspected_schema_version;
   uint64_t& version = build.inspected_schema_version;
-  while (host_.cluster().FindSchemaChange(context_.colocation_id, version + 1) != nullptr)
-    ++version;
+  version = std::max(version,
+                     rpc::GetLastVersion(host_.cluster().GetSchemaHistory(context_.colocation_id)));
   return version != old_version &&
          replication::FindHiddenIndex(host_.cluster(), context_.colocation_id, version,
                                       build.index.name()) == nullptr;

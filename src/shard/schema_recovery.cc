@@ -135,8 +135,12 @@ Status ApplyMigration(storage::Database& database,
   rpc::SchemaSteps applied_steps;
   ASSIGN_OR_RETURN(SuspensionReasons reasons, RestoreTableNames(database, applied_steps));
   if (reversal_history) {
+    std::set<std::string> dropped_names;
+    for (const SchemaStep& step : steps) {
+      if (step.kind() == SchemaStep::DROP_TABLE) dropped_names.insert(step.name());
+    }
     ASSIGN_OR_RETURN(const storage::SchemaReversal reversal,
-                     storage::PlanSchemaReversal(database, *reversal_history));
+                     storage::PlanSchemaReversal(database, *reversal_history, dropped_names));
     PrependReversal(reversal.steps, steps);
     for (const std::string& name : reversal.recreated_table_names) reasons[name] = kTruncatedReason;
   }

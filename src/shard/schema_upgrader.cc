@@ -55,9 +55,9 @@ std::optional<Step> SchemaUpgrader::CheckVersions(PendingRequest& request) {
 
 void SchemaUpgrader::InspectNewVersions() {
   inspected_version_ = std::max(inspected_version_, store_.state().schema_version());
-  while (const rpc::SchemaChange* change =
-             host_.cluster().FindSchemaChange(context_.colocation_id, inspected_version_ + 1)) {
-    ++inspected_version_;
+  const rpc::SchemaChanges history = host_.cluster().GetSchemaHistory(context_.colocation_id);
+  for (const auto& change : rpc::GetChangesAfter(history, inspected_version_)) {
+    inspected_version_ = change->version();
     if (replication::MayFreePages(*change)) last_dropping_version_ = inspected_version_;
     if (replication::MayAddPages(*change)) last_growing_version_ = inspected_version_;
   }

@@ -17,7 +17,7 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.is_complete()) {
     own_node_id = update.node_id();
     own_incarnation = update.incarnation();
-    // Some may be lost, and their versions have other changes now.
+    // A new generation may have lost some schema changes.
     const uint64_t generation = consensus::GetGeneration(update.metadata_index());
     if (std::exchange(generation_, generation) != generation) schema_changes_.clear();
   }
@@ -45,7 +45,7 @@ void ClusterMetadata::ApplySchemaChanges(const rpc::PrimaryMessage& update) {
     table_drop_count +=
         replication::MayFreePages(change) || replication::MayAddPages(change) ? 1 : 0;
     metadata::SchemaHistory& history = schema_changes_[change.colocation_id()];
-    if (change.version() != history.size() + 1) continue;
+    if (change.version() <= rpc::GetLastVersion(history)) continue;
     if (history.empty()) new_group_ids.insert(change.colocation_id());
     if (new_group_ids.contains(change.colocation_id())) {
       history.push_back(std::make_shared<const rpc::SchemaChange>(change));
@@ -117,12 +117,9 @@ Incarnation ClusterMetadata::GetIncarnation(NodeId node_id) const {
   return node == nullptr ? 0 : node->incarnation();
 }
 
-const rpc::SchemaChange* ClusterMetadata::FindSchemaChange(ColocationId colocation_id,
-                                                           uint64_t version) const {
+rpc::SchemaChanges ClusterMetadata::GetSchemaHistory(ColocationId colocation_id) const {
   const auto found = schema_changes_.find(colocation_id);
-  if (found == schema_changes_.end() || version == 0 || version > found->second.size())
-    return nullptr;
-  return found->second[version - 1].get();
+  return found == schema_changes_.end() ? rpc::SchemaChanges() : found->second;
 }
 
 }  // namespace kintsugi::worker

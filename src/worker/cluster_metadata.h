@@ -34,8 +34,7 @@ class ClusterMetadata : public replication::ClusterView {
   }
   bool IsNodeDown(NodeId node_id) const override { return down_node_ids_.contains(node_id); }
   Incarnation GetIncarnation(NodeId node_id) const override;
-  const rpc::SchemaChange* FindSchemaChange(ColocationId colocation_id,
-                                            uint64_t version) const override;
+  rpc::SchemaChanges GetSchemaHistory(ColocationId colocation_id) const override;
 
  private:
   using References = std::shared_ptr<const storage::ReferenceSnapshot>;

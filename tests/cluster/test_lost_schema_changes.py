@@ -193,3 +193,36 @@ def test_a_restored_index_that_fails_on_the_rows_does_not_stop_the_shard(
     cluster.wait_for_redundancy()
     cluster.assert_placements_match()
     assert cluster.list_placement_faults() == []
+
+
+@pytest.mark.parametrize("column_count", [40, 1100])
+def test_new_columns_do_not_have_the_values_of_lost_ones(start_cluster, column_count):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, size int UNIQUE);"
+                  "INSERT INTO items VALUES (1, 1)")
+    addition = "ALTER TABLE items " + ", ".join(
+        f"ADD note{index} text" for index in range(column_count))
+    last_name = f"note{column_count - 1}"
+    lose_metadata(cluster, addition, f"UPDATE items SET note0 = 'lost', {last_name} = 'lost'")
+    cluster.query(addition)
+    assert cluster.query("TABLE items") == [(1, 1, *[None] * column_count)]
+    assert cluster.query("UPDATE items SET note0 = 'new' WHERE random() < 2 "
+                         f"RETURNING note0, {last_name}") == [("new", None)]
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        cluster.query("INSERT INTO items VALUES (2, 1)")
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []
+
+
+def test_a_shard_undoes_hundreds_of_lost_schema_changes(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY); CREATE TABLE other (id int);"
+                  "INSERT INTO items VALUES (1)")
+    lose_metadata(cluster, *["TRUNCATE other"] * 260, "ALTER TABLE items ADD CHECK (id < 2)",
+                  "INSERT INTO other VALUES (1)")
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '30s'")
+        connection.execute("INSERT INTO items VALUES (2)")
+    cluster.wait_for_redundancy()
+    cluster.assert_placements_match()

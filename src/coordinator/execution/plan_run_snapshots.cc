@@ -12,6 +12,7 @@
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/reference_visibility.h"
 #include "io/future.h"
+#include "rpc/schema_versions.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -45,8 +46,9 @@ bool WereRowsReplaced(const catalog::Table& table, const metadata::Snapshot& old
   const metadata::Group* new_group = new_state.FindGroup(table.colocation_id());
   if (old_group == nullptr || new_group == nullptr) return false;
   const std::string name = catalog::GetPhysicalTableName(table.id());
-  for (uint64_t index = old_group->schema_version; index < new_group->schema_version; ++index) {
-    for (const rpc::SchemaStep& step : new_group->schema_history->at(index)->steps()) {
+  for (const auto& change :
+       rpc::GetChangesAfter(*new_group->schema_history, old_group->schema_version)) {
+    for (const rpc::SchemaStep& step : change->steps()) {
       if (step.name() == name && (step.kind() == rpc::SchemaStep::DROP_TABLE ||
                                   step.kind() == rpc::SchemaStep::COPY_ROWS)) {
         return true;

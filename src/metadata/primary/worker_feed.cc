@@ -3,6 +3,7 @@
 #include "metadata/history.h"
 #include "metadata/primary/shard_index.h"
 #include "rpc/members.h"
+#include "rpc/schema_versions.h"
 
 namespace kintsugi::metadata {
 
@@ -63,8 +64,9 @@ void WorkerFeed::RefreshGroup(const Snapshot& snapshot, ColocationId id) {
     message_.add_dropped_colocation_ids(id);
     return;
   }
-  while (sent->second < group->schema_version) {
-    *message_.add_schema_changes() = *(*group->schema_history)[sent->second++];
+  for (const auto& change : rpc::GetChangesAfter(*group->schema_history, sent->second)) {
+    *message_.add_schema_changes() = *change;
+    sent->second = change->version();
   }
 }
 

@@ -20,6 +20,9 @@ using rpc::SchemaStep;
 using Rows = std::vector<std::vector<std::string>>;
 
 constexpr std::string_view kPlaceholderIndexSuffix = "(NULL /* placeholder */) WHERE 0";
+// SQLite allows 2,000 columns, and the catalog may use 1,600.
+constexpr size_t kMaxLostColumnCount = 400;
+constexpr std::string_view kLostColumnPrefix = "lost";
 
 struct TableDefinition {
   std::string sql;
@@ -146,6 +149,29 @@ Result<bool> ViolatesKey(Database& database, const std::string& name,
   return !rows.empty();
 }
 
+// The catalog will give the ids of unknown columns to new ones.
+void AddColumnRenames(const std::string& name, const TableDefinition& actual,
+                      const TableDefinition& expected, rpc::SchemaSteps& steps) {
+  for (const auto& [column_name, type] : actual.column_types) {
+    if (expected.column_types.contains(column_name) || column_name.starts_with(kLostColumnPrefix)) {
+      continue;
+    }
+    // If this id is lost again, the table has more columns.
+    AddSchemaStep(steps, SchemaStep::RENAME_COLUMN, name,
+                  fmt::format("ALTER TABLE {0} RENAME COLUMN {1} TO {2}{3}_{1}", name, column_name,
+                              kLostColumnPrefix, actual.column_types.size()));
+  }
+}
+
+// Returns a name under which an unknown table stays apart from a new table with the same id.
+Result<std::string> FindUnusedLostName(Database& database, const std::string& name) {
+  for (int number = 1;; ++number) {
+    std::string candidate = fmt::format("{}_{}", GetLostTableName(name), number);
+    ASSIGN_OR_RETURN(const bool is_used, HasTable(database, candidate));
+    if (!is_used) return candidate;
+  }
+}
+
 // Returns false, and adds no step, if the table cannot be reverted.
 Result<bool> AddTableReversal(Database& database, const std::string& name,
                               const TableDefinition& actual, const TableDefinition& expected,
@@ -158,7 +184,11 @@ Result<bool> AddTableReversal(Database& database, const std::string& name,
     }
     column_names.push_back(column_name);
   }
-  if (actual.key_names == expected.key_names) return true;
+  if (actual.key_names == expected.key_names &&
+      actual.column_types.size() - column_names.size() <= kMaxLostColumnCount) {
+    AddColumnRenames(name, actual, expected, steps);
+    return true;
+  }
   ASSIGN_OR_RETURN(const bool violates_key, ViolatesKey(database, name, expected.key_names));
   if (!violates_key) AddRebuild(name, expected, column_names, steps);
   return !violates_key;
@@ -217,7 +247,8 @@ Result<bool> IsTableLost(Database& database, const std::string& name) {
   return HasTable(database, GetLostTableName(name));
 }
 
-Result<SchemaReversal> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history) {
+Result<SchemaReversal> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history,
+                                          const std::set<std::string>& dropped_table_names) {
   ASSIGN_OR_RETURN(const std::unique_ptr<Database> model, Database::OpenLocal());
   RETURN_IF_ERROR(ApplySchemaSteps(*model, history));
   ASSIGN_OR_RETURN(const Schema expected, ReadSchema(*model));
@@ -237,13 +268,20 @@ Result<SchemaReversal> PlanSchemaReversal(Database& database, const rpc::SchemaS
     RETURN_IF_ERROR(is_usable.status());
     if (!*is_usable) {
       // An unknown table may have the only copy of older rows, which a migration has moved.
+      std::string lost_name = GetLostTableName(name);
+      if (found == expected.tables.end() && !dropped_table_names.contains(name)) {
+        ASSIGN_OR_RETURN(lost_name, FindUnusedLostName(database, name));
+      }
       AddSchemaStep(table_steps, SchemaStep::RENAME_TABLE, name,
-                    fmt::format("ALTER TABLE {} RENAME TO {}", name, GetLostTableName(name)));
+                    fmt::format("ALTER TABLE {} RENAME TO {}", name, lost_name));
     } else {
       usable_names.insert(name);
       if (IsRecreationUnknown(table, found->second)) reversal.recreated_table_names.insert(name);
     }
-    if (table_steps.size() == step_count) unchanged_names.insert(name);
+    if (table_steps.size() == step_count ||
+        table_steps[step_count].kind() == SchemaStep::RENAME_COLUMN) {
+      unchanged_names.insert(name);
+    }
   }
   for (const auto& [name, table] : expected.tables) {
     if (actual.tables.contains(name)) continue;

@@ -18,8 +18,11 @@ struct SchemaReversal {
 // Returns the steps that undo unknown schema changes of `database`, so that it has the schema that
 // `history` gives an empty one. They cannot bring rows back: a dropped table stays absent, and one
 // with a removed or converted column, or with rows that violate its former primary key, is renamed
-// to GetLostTableName(). Both then fail statements. An unknown table is renamed too.
-Result<SchemaReversal> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history);
+// to GetLostTableName(). Both then fail statements. Unknown tables and columns get names that no
+// later step uses, except the `dropped_table_names`, which compaction may have removed from
+// `history`.
+Result<SchemaReversal> PlanSchemaReversal(Database& database, const rpc::SchemaSteps& history,
+                                          const std::set<std::string>& dropped_table_names);
 
 Result<bool> HasTable(Database& database, const std::string& name);
 // Returns what follows `prefix` in the names of the tables that begin with it.

@@ -135,6 +135,9 @@ TEST_F(GenerationTest, CatalogVersionRisesAboveThatOfRestoredBackup) {
   restored.catalog = std::make_shared<const catalog::Catalog>(data);
   EXPECT_EQ(MakeNextGeneration(restored, consensus::GetGenerationStart(1)).catalog->version(),
             consensus::GetGenerationStart(2));
+  // The first generation may be lost as a whole.
+  EXPECT_EQ(MakeNextGeneration(restored, consensus::GetGenerationStart(2)).catalog->version(),
+            consensus::GetGenerationStart(3));
 }
 
 TEST_F(GenerationTest, PositionOfForgottenSegmentIsNotLost) {

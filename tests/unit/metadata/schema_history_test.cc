@@ -15,6 +15,12 @@ rpc::SchemaChange ConvertStatements(const std::vector<std::string>& statements) 
   return change;
 }
 
+void AppendStatements(const std::vector<std::string>& statements, SchemaHistory& history) {
+  rpc::SchemaChange change = ConvertStatements(statements);
+  change.set_version(rpc::GetLastVersion(history) + 1);
+  AppendToHistory(std::move(change), history);
+}
+
 std::vector<std::string> DescribeSteps(const rpc::SchemaChange& change) {
   std::vector<std::string> descriptions;
   for (const rpc::SchemaStep& step : change.steps()) {
@@ -39,7 +45,7 @@ TEST(SchemaHistoryTest, ConvertsEveryStatementOfVersion03) {
 TEST(SchemaHistoryTest, RemovesTheDefinitionOfALongDroppedTrigger) {
   SchemaHistory history;
   const auto append = [&history](const std::vector<std::string>& statements) {
-    AppendToHistory(ConvertStatements(statements), history);
+    AppendStatements(statements, history);
   };
   append({"CREATE TRIGGER ab v1", "CREATE TRIGGER a v1"});
   append({"DROP TRIGGER a", "CREATE TRIGGER a v2"});
@@ -56,7 +62,7 @@ TEST(SchemaHistoryTest, RemovesTheDefinitionOfALongDroppedTrigger) {
 TEST(SchemaHistoryTest, RemovesADroppedTableButNotARenamedOne) {
   SchemaHistory history;
   const auto append = [&history](const std::vector<std::string>& statements) {
-    AppendToHistory(ConvertStatements(statements), history);
+    AppendStatements(statements, history);
   };
   append({"CREATE TABLE t1 (c1)", "CREATE INDEX i1 ON t1 (c1)", "CREATE TABLE staged1 (c1)"});
   append({"ALTER TABLE staged1 RENAME TO t12", "DROP TABLE IF EXISTS staged1"});

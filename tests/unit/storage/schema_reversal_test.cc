@@ -7,13 +7,17 @@
 namespace kintsugi::storage {
 namespace {
 
-TEST(SchemaReversalTest, UnknownTableIsKept) {
+TEST(SchemaReversalTest, UnknownTableIsKeptApartFromANewOneWithItsId) {
   const std::unique_ptr<Database> database = *Database::OpenLocal();
-  rpc::SchemaSteps lost_steps;
-  AddSchemaStep(lost_steps, rpc::SchemaStep::CREATE_TABLE, "t2", "CREATE TABLE t2 (c1 INTEGER)");
-  ASSERT_TRUE(ApplySchemaSteps(*database, lost_steps).ok());
-  ASSERT_TRUE(ApplySchemaSteps(*database, PlanSchemaReversal(*database, {})->steps).ok());
-  EXPECT_TRUE(*IsTableLost(*database, "t2"));
+  rpc::SchemaSteps creation;
+  AddSchemaStep(creation, rpc::SchemaStep::CREATE_TABLE, "t2", "CREATE TABLE t2 (c1 INTEGER)");
+  for (int generation = 0; generation < 2; ++generation) {
+    ASSERT_TRUE(ApplySchemaSteps(*database, creation).ok());
+    EXPECT_TRUE(*HasTable(*database, "t2"));
+    ASSERT_TRUE(ApplySchemaSteps(*database, PlanSchemaReversal(*database, {}, {})->steps).ok());
+  }
+  EXPECT_EQ(*ListTablesWithPrefix(*database, GetLostTableName("")),
+            (std::set<std::string>{"t2_1", "t2_2"}));
 }
 
 TEST(SchemaStepsTest, LegacyDropToleratesAbsentTrigger) {
