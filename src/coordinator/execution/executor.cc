@@ -240,6 +240,9 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   if (status.ok() && (run.has_written() || run.changed_row_count() > 0)) {
     self.QueueChecks(plan, run, *GetCatalog());
   }
+  if (status.ok() && run.has_written() && self.session.schema_transaction.is_active()) {
+    status = co_await self.session.schema_transaction.CheckRemovals();
+  }
   if (status.ok()) co_return plan.counted_step ? run.changed_row_count() : client_sink.row_count();
   if (run.has_written() || run.has_called_routine() || client_sink.row_count() > 0) {
     status = ConvertCatalogChange(status);

@@ -56,6 +56,8 @@ struct SchemaTransaction::State {
   std::map<TableId, catalog::ColumnId> padded_column_ids;
   // The referential actions of this many effects have been applied on shards.
   size_t applied_effect_count = 0;
+  // CheckRemovals has covered this many.
+  size_t checked_effect_count = 0;
   // The effects applied to the published `base_references`. Both are null without effects.
   ReferenceSnapshotPtr base_references;
   ReferenceSnapshotPtr references;

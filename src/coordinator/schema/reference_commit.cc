@@ -9,17 +9,12 @@
 
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
+#include "coordinator/schema/referential_actions.h"
 #include "sql/ddl/staged_tables.h"
 #include "sql/ddl/triggers.h"
 
 namespace kintsugi::coordinator {
 namespace {
-
-// A removal's constraint is absent if the same transaction has added it.
-bool IsReferenced(const catalog::Catalog& catalog, const KeyRemoval& removal) {
-  const catalog::Table* child = catalog.FindConstraint(removal.constraint_id).table;
-  return child != nullptr && !child->is_unwritten();
-}
 
 using RowMap = std::map<std::pair<TableId, uint64_t>, const storage::RowView*>;
 
@@ -123,12 +118,13 @@ class ReferenceCommit {
       row.is_retiring = true;
       storage::AppendUpsertedRow(row, &marks);
     }
-    CompileStatements(catalog, operation.rollback_changes());
+    actions_.emplace(service_, locks_, catalog, effects_, ReferentialActions::Timing::kCommit,
+                     operation.rollback_changes());
     operation.mutable_cascading_constraint_ids()->Add(cascading_ids.begin(), cascading_ids.end());
     is_cascading_ = !cascading_ids.empty();
     fenced_table_ids_ = sql::ddl::FindCascadeSources(catalog, std::move(child_ids));
     operation.set_is_cascade_uncommitted(is_cascading_);
-    for (const auto& [group_id, statements] : statements_) {
+    for (const ColocationId group_id : actions_->ListGroups()) {
       operation.add_colocation_ids(group_id);
       if (!is_cascading_) continue;
       catalog::StagedObject& table = *operation.add_objects();
@@ -140,33 +136,6 @@ class ReferenceCommit {
     metadata::SchemaChange command = MakeSchemaChange(catalog, std::move(data));
     *command.mutable_reference_change() = std::move(marks);
     return command;
-  }
-
-  // `unmarked_rows` are the retiring rows without their marks, which concern only other writers.
-  void CompileStatements(const catalog::Catalog& catalog, const std::string& unmarked_rows) {
-    statements_.clear();
-    const auto add_statements = [&](std::span<const KeyRemoval> removals, const std::string& change,
-                                    const ReferenceEffect& effect) {
-      for (auto& [group_id, statements] :
-           CompileRemovals(catalog, removals, change, effect.context)) {
-        statements.action.mutable_transaction_state()->MergeFrom(effect.constraint_modes);
-        statements_[group_id].push_back(std::move(statements));
-      }
-    };
-    std::vector<ReferenceEffect> changes = {{.change = unmarked_rows}};
-    std::vector<KeyRemoval> deferred_removals;
-    for (const ReferenceEffect& effect : effects_) {
-      changes.push_back({.change = effect.change});
-      std::vector<KeyRemoval> removals;
-      for (const KeyRemoval& removal : effect.removals) {
-        if (!IsReferenced(catalog, removal)) continue;
-        (removal.is_deferred ? deferred_removals : removals).push_back(removal);
-      }
-      const bool writes_new_keys = std::ranges::any_of(
-          removals, [&](const KeyRemoval& removal) { return WritesNewKeys(catalog, removal); });
-      add_statements(removals, writes_new_keys ? MergeEffects(changes) : "", effect);
-    }
-    add_statements(deferred_removals, change_, effects_.back());
   }
 
   Task<Status> FinishOperation() {
@@ -243,82 +212,32 @@ class ReferenceCommit {
                      "the reference write was rolled back after its coordinator lost its session");
   }
 
-  size_t MeasureLargestAction() const {
-    size_t size_bytes = 0;
-    for (const auto& entry : statements_) {
-      for (const RemovalStatements& statements : entry.second) {
-        size_bytes = std::max(size_bytes, statements.action.ByteSizeLong());
-      }
-    }
-    return size_bytes;
-  }
-
   // Leaves the cascade, if any, in `transaction_`.
   Task<Status> ApplyActions() {
-    for (const auto& entry : statements_) {
-      const ColocationId group_id = entry.first;
+    for (const ColocationId group_id : actions_->ListGroups()) {
       CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id, fenced_table_ids_));
-      Task<Status> search = service_.VisitShards(
-          service_.ListShards(group_id),
-          [this, group_id](ShardId id) { return Search(group_id, id); }, MeasureLargestAction());
-      CO_RETURN_IF_ERROR(co_await search);
+      CO_RETURN_IF_ERROR(co_await actions_->SearchGroup(service_.shard_runner(), group_id));
     }
-    if (referencing_shards_.empty()) co_return Status();
+    const std::set<ColocationId> group_ids = actions_->ListReferencingGroups();
+    if (group_ids.empty()) co_return Status();
     // The cascade locks whole shards. Waiting for their other transactions while it holds some
     // would block more writers, and could deadlock.
-    std::set<ColocationId> group_ids;
-    for (const auto& entry : referencing_shards_) group_ids.insert(entry.second);
     for (const ColocationId id : group_ids) CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(id));
     transaction_ = locks_.loop_runner().BeginTransaction();
-    std::vector<ShardId> shard_ids;
-    for (const auto& entry : referencing_shards_) shard_ids.push_back(entry.first);
-    const int64_t timeout_ms = locks_.timeout_us() != 0
-                                   ? locks_.timeout_us() / kMicrosecondsPerMillisecond
-                                   : service_.config().request_timeout_ms;
-    Task<Status> locking = transaction_->Lock(shard_ids, timeout_ms);
-    CO_RETURN_IF_ERROR(co_await locking);
-    Task<Status> cascade = service_.VisitShards(
-        std::move(shard_ids), [this](ShardId id) { return Cascade(id); }, MeasureLargestAction());
+    std::vector<rpc::Statement> record(1);
+    record[0].set_sql("INSERT INTO " + sql::ddl::GetCascadeTableName(operation_id_) +
+                      " VALUES (1)");
+    // A resolver that searched a shard before this transaction locked it drops the record's table.
+    // The lock then needed the resolver's schema version, so the takeover is visible here.
+    Task<Status> cascade = actions_->Apply(
+        *transaction_, actions_->ListReferencingShards(), std::move(record), [this] {
+          return KINTSUGI_SAFETY_RULE("cascade_stops_after_takeover") ? CheckOwnership() : Status();
+        });
     CO_RETURN_IF_ERROR(co_await cascade);
     // A statement that begins after another has shown a row with a new key must find that key.
     // Those that are running read one snapshot, which has all of the cascade or nothing.
     if (!writes_new_keys_) co_return Status();
     co_return co_await locks_.AcquireExclusive(locks_.table_ids(), LockPurpose::kBarrier);
-  }
-
-  Task<Status> Search(ColocationId group_id, ShardId shard_id) {
-    for (const RemovalStatements& statements : statements_[group_id]) {
-      // After the first cascade with rows, the later statements run only in its transaction,
-      // because it may remove the rows that would refuse them.
-      CO_ASSIGN_OR_RETURN(const bool is_found,
-                          co_await SearchShard(service_.shard_runner(), shard_id, statements));
-      if (!is_found) continue;
-      referencing_shards_[shard_id] = group_id;
-      break;
-    }
-    co_return Status();
-  }
-
-  Task<Status> Cascade(ShardId shard_id) {
-    const std::string table_name = sql::ddl::GetCascadeTableName(operation_id_);
-    std::vector<rpc::Statement> writes(1);
-    writes.back().set_sql("INSERT INTO " + table_name + " VALUES (1)");
-    for (const RemovalStatements& statements : statements_[referencing_shards_[shard_id]]) {
-      writes.push_back(statements.action);
-    }
-    for (rpc::Statement& write : writes) {
-      CO_RETURN_IF_ERROR(
-          co_await transaction_->RunDeferredChecks(shard_id, write.transaction_state(), change_));
-      // A resolver that searched the shard before this transaction locked it drops `table_name`.
-      // The lock then needed the resolver's schema version, so the takeover is visible here.
-      if (KINTSUGI_SAFETY_RULE("cascade_stops_after_takeover"))
-        CO_RETURN_IF_ERROR(CheckOwnership());
-      const Result<std::string> rows = co_await transaction_->Write(shard_id, std::move(write));
-      CO_RETURN_IF_ERROR(rows.status());
-    }
-    rpc::TransactionState commit_modes;
-    commit_modes.set_defers_all(false);
-    co_return co_await transaction_->RunDeferredChecks(shard_id, commit_modes, change_);
   }
 
   SchemaService& service_;
@@ -330,32 +249,12 @@ class ReferenceCommit {
   uint64_t operation_id_ = 0;
   bool is_cascading_ = false;
   bool writes_new_keys_ = false;
-  std::map<ColocationId, std::vector<RemovalStatements>> statements_;  // In statement order.
+  std::optional<ReferentialActions> actions_;
   std::set<TableId> fenced_table_ids_;  // Those whose writes can add or remove a reference.
-  std::map<ShardId, ColocationId> referencing_shards_;
   std::unique_ptr<ShardRunner::Transaction> transaction_;
 };
 
 }  // namespace
-
-Task<Result<bool>> SearchShard(ShardRunner& runner, ShardId shard_id,
-                               const RemovalStatements& statements) {
-  for (const rpc::Statement& search : statements.searches) {
-    CO_ASSIGN_OR_RETURN(const std::string rows, co_await runner.Read(shard_id, search));
-    if (!rows.empty()) co_return true;
-  }
-  co_return false;
-}
-
-bool RemovesReferencedKeys(const catalog::Catalog& catalog,
-                           std::span<const ReferenceEffect> effects) {
-  for (const ReferenceEffect& effect : effects) {
-    for (const KeyRemoval& removal : effect.removals) {
-      if (IsReferenced(catalog, removal)) return true;
-    }
-  }
-  return false;
-}
 
 Task<Status> CommitReferenceWrites(SchemaService& service, SchemaLocks& locks,
                                    Interruption& interruption,

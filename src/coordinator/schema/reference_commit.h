@@ -11,14 +11,6 @@
 
 namespace kintsugi::coordinator {
 
-// Runs the searches of `statements`, and returns whether the shard needs their action.
-Task<Result<bool>> SearchShard(ShardRunner& runner, ShardId shard_id,
-                               const RemovalStatements& statements);
-
-// Whether shards may hold rows that reference a key that the effects remove.
-bool RemovesReferencedKeys(const catalog::Catalog& catalog,
-                           std::span<const ReferenceEffect> effects);
-
 // Publishes a transaction's reference writes. `locks` covers their tables. That is one command,
 // unless they remove keys that shards may reference:
 //

@@ -13,7 +13,7 @@
 #include "coordinator/schema/index_build.h"
 #include "coordinator/schema/migration_space.h"
 #include "coordinator/schema/pending_commit.h"
-#include "coordinator/schema/reference_commit.h"
+#include "coordinator/schema/referential_actions.h"
 #include "coordinator/schema/schema_size.h"
 #include "coordinator/schema/table_move.h"
 #include "io/future.h"

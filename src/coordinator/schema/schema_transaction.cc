@@ -441,6 +441,8 @@ Task<Result<ReferenceWriteResult>> SchemaTransaction::WriteReferenceTable(
   return GetImplementation().WriteReferenceTable(table_id, std::move(statement), std::move(base));
 }
 
+Task<Status> SchemaTransaction::CheckRemovals() { return GetImplementation().CheckRemovals(); }
+
 void SchemaTransaction::RollBackTo(Savepoint savepoint) {
   if (implementation_ != nullptr) implementation_->RollBackTo(std::move(savepoint));
 }

@@ -138,6 +138,9 @@ class SchemaTransaction {
   Task<Result<ReferenceWriteResult>> WriteReferenceTable(
       TableId table_id, rpc::Statement statement,
       std::shared_ptr<const storage::ReferenceSnapshot> base);
+  // Ends a statement of an active transaction. Fails if rows on shards refuse the removal of a key
+  // by its reference writes. The commit checks the rows that other transactions write meanwhile.
+  Task<Status> CheckRemovals();
 
   Savepoint CreateSavepoint() const { return state_; }
   void RollBackTo(Savepoint savepoint);

@@ -50,6 +50,7 @@ class SchemaTransaction::Implementation {
                                                          ReferenceSnapshotPtr base);
   bool ReadsPrivateReferences(const sql::Step& step) const;
   std::span<const ReferenceEffect> GetEffects() const;
+  Task<Status> CheckRemovals();
   Task<Status> CheckConstraints(ConstraintFilter is_checked);
 
   // schema_transaction_sequences.cc.
@@ -187,6 +188,7 @@ class SchemaTransaction::Implementation {
   // The tables that statements of the catalog `writable_version_` can write without more staging.
   std::set<TableId> writable_table_ids_;
   uint64_t writable_version_ = 0;
+  int dry_run_count_ = 0;  // Of referential actions.
   bool has_lost_locks_ = false;
   Timer idle_timer_;
 };

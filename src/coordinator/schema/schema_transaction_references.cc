@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "coordinator/reference/rows.h"
-#include "coordinator/schema/reference_commit.h"
+#include "coordinator/schema/referential_actions.h"
 #include "coordinator/schema/schema_transaction_implementation.h"
 #include "io/future.h"
 #include "io/long_work.h"
@@ -15,6 +15,9 @@
 
 namespace kintsugi::coordinator {
 namespace {
+
+// Each dry run repeats the actions of all earlier statements.
+constexpr int kMaxDryRunCount = 16;
 
 bool IsDeferred(const catalog::Catalog& catalog, const rpc::TransactionState& modes,
                 const KeyRemoval& removal) {
@@ -82,6 +85,40 @@ bool SchemaTransaction::Implementation::ReadsPrivateReferences(const sql::Step& 
 
 std::span<const ReferenceEffect> SchemaTransaction::Implementation::GetEffects() const {
   return {effects_.data(), GetState().effect_count};
+}
+
+Task<Status> SchemaTransaction::Implementation::CheckRemovals() {
+  const Call call(*this);
+  State state = GetState();
+  const size_t first_index = std::max(std::exchange(state.checked_effect_count, state.effect_count),
+                                      state.applied_effect_count);
+  SetState(std::move(state));
+  const catalog::CatalogPtr catalog = GetCatalog();
+  const auto has_removal = [&](size_t index, auto predicate) {
+    return HasRemoval(index, [&](const KeyRemoval& removal) {
+      return !removal.is_deferred && MayBeReferenced(removal) && predicate(*catalog, removal);
+    });
+  };
+  if (!has_removal(first_index, MayViolateConstraint)) co_return Status();
+  // Shards may lack the private definitions.
+  if (GetState().edited_catalog != nullptr) co_return co_await ApplyRemovals();
+
+  constexpr auto kTiming = ReferentialActions::Timing::kStatementEnd;
+  ReferentialActions new_actions(service_, locks_, *catalog, GetEffects().subspan(first_index),
+                                 kTiming);
+  const Status status = co_await interruption.Run(new_actions.SearchAllGroups(*owner_.shards_));
+  const bool is_found = status.ok() ? !new_actions.ListReferencingShards().empty()
+                                    : status.HasCode(sqlstate::kForeignKeyViolation);
+  // Pending cascades may remove the rows that were found, or give other rows a removed key.
+  const bool depends_on_cascades =
+      is_found ? has_removal(0, IsCascading)
+               : status.ok() && first_index > 0 && has_removal(0, WritesNewKeys);
+  if (!depends_on_cascades) co_return status;
+  if (stage_.HasParticipants() || ++dry_run_count_ > kMaxDryRunCount)
+    co_return co_await ApplyRemovals();
+  ReferentialActions all_actions(service_, locks_, *catalog, GetEffects(), kTiming);
+  CO_RETURN_IF_ERROR(co_await interruption.Run(all_actions.SearchAllGroups(*owner_.shards_)));
+  co_return ConvertStageError(co_await interruption.Run(all_actions.DryRun()));
 }
 
 Task<Status> SchemaTransaction::Implementation::CheckConstraints(ConstraintFilter is_checked) {
