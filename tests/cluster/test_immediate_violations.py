@@ -81,3 +81,23 @@ def test_the_check_keeps_no_lock_and_the_commit_repeats_it(sides, module_cluster
                                "DELETE FROM rates WHERE id = 4") == "DELETE 1"
         assert writer.execute("UPDATE items SET rate_id = 4 WHERE id = 3") == "UPDATE 1"
         assert remover.execute("COMMIT") == "23503"
+
+
+@pytest.mark.parametrize("moved_table", ["parents", "children"])
+@pytest.mark.parametrize("parent_kind, child_kind", ["cc", "rc", "rr"])
+def test_a_foreign_key_of_a_moved_table_fails_at_its_statement(sides, parent_kind, child_kind,
+                                                               moved_table):
+    for side in sides:
+        side.execute("CREATE TABLE parents (id bigint PRIMARY KEY, code int, UNIQUE (code, id));"
+                     "CREATE TABLE children (id bigint, code int)")
+        side.execute("INSERT INTO parents SELECT id, id FROM generate_series(1, 50) id;"
+                     "INSERT INTO children SELECT id, id % 50 FROM generate_series(1, 50) id")
+    kinds = {"parents": parent_kind, "children": child_kind}
+    moved_kind = kinds.pop(moved_table)
+    distribute_table(sides[0], *kinds.popitem(), "id")
+    assert_same_outcome(sides, "BEGIN")
+    distribute_table(sides[0], moved_table, moved_kind, "id")
+    run_under_savepoints(sides, [
+        f"ALTER TABLE children ADD FOREIGN KEY ({key}) REFERENCES parents ({key})"
+        for key in ("id", "code, id")])
+    assert_same_outcome(sides, "COMMIT")

@@ -16,32 +16,18 @@
 #include "coordinator/schema/referential_actions.h"
 #include "coordinator/schema/schema_size.h"
 #include "coordinator/schema/table_move.h"
-#include "io/future.h"
-#include "io/long_work.h"
+#include "coordinator/schema/validation.h"
 #include "sql/ddl/change_plan.h"
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/staged_tables.h"
-#include "storage/execution/database.h"
 
 namespace kintsugi::coordinator {
 namespace {
 
 namespace ddl = sql::ddl;
 
-Status ValidateLocally(const rpc::Statement& statement,
-                       const storage::ReferenceSnapshot& references) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<storage::Database> database,
-                   storage::Database::OpenLocal());
-  return database->Execute(statement, {.reference_snapshot = &references}).status;
-}
-
 bool IsDataError(const Status& status) {
   return status.error().sqlstate.starts_with("22") || status.error().sqlstate.starts_with("23");
-}
-
-Task<Status> ValidateShard(ShardRunner* runner, ShardId shard_id, rpc::Statement statement) {
-  const Result<std::string> rows = co_await runner->Read(shard_id, std::move(statement));
-  co_return rows.status();
 }
 
 class SchemaCommit {
@@ -119,7 +105,8 @@ class SchemaCommit {
     if (validations.empty()) co_return false;
     CO_ASSIGN_OR_RETURN(const ReferenceSnapshotPtr references, MakeChangedReferences());
     for (const ddl::Validation& validation : validations) {
-      const Status status = co_await interruption_.Run(Validate(validation, references));
+      const Status status = co_await interruption_.Run(
+          RunValidation(service_, locks_.shard_runner(), *new_catalog_, references, validation));
       if (status.ok()) continue;
       // No lock keeps the tables' definitions, so the commit decides about every other failure.
       const bool is_violation = IsDataError(status) && AreInvolvedTablesUnchanged();
@@ -352,33 +339,14 @@ class SchemaCommit {
     }
     CO_ASSIGN_OR_RETURN(const ReferenceSnapshotPtr references, MakeChangedReferences());
     for (const ddl::Validation& validation : plan_.validations) {
-      CO_RETURN_IF_ERROR(co_await Validate(validation, references));
+      CO_RETURN_IF_ERROR(co_await RunValidation(service_, locks_.shard_runner(), *new_catalog_,
+                                                references, validation));
     }
     for (const ddl::IndexBuild& build : plan_.index_builds) {
       CO_RETURN_IF_ERROR(co_await BuildIndex(service_, locks_, build));
     }
     co_return co_await CheckMigrationSpace(service_, locks_.shard_runner(), plan_.size_estimates,
                                            &space_reservation_);
-  }
-
-  Task<Status> Validate(ddl::Validation validation, ReferenceSnapshotPtr references) {
-    rpc::Statement statement;
-    statement.set_sql(validation.sql);
-    KINTSUGI_CHECK(statement.mutable_context()->ParseFromString(validation.context));
-    if (validation.colocation_id == 0) {
-      auto work = [statement, references] { return ValidateLocally(statement, *references); };
-      Task<Status> result = RunLongWork(service_.loop(), std::move(work));
-      co_return co_await result;
-    }
-    if (validation.input_table_id != 0) {
-      *statement.add_inputs() =
-          ExportRows(*new_catalog_->FindTable(validation.input_table_id), *references);
-    }
-    Task<Status> visit = service_.VisitShards(
-        service_.ListShards(validation.colocation_id),
-        [&](ShardId id) { return ValidateShard(&locks_.shard_runner(), id, statement); },
-        statement.ByteSizeLong());
-    co_return co_await visit;
   }
 
   // The transaction's writes, and what its edits do to reference rows.

@@ -401,12 +401,37 @@ class ChangePlanner {
            HasNewInitialValues(GetOldTable(table), table);
   }
 
+  void PlanCrossGroupValidation(const ForeignKey& foreign_key) {
+    const catalog::Table& parent = foreign_key.parent;
+    KeySource source{.colocation_id = foreign_key.child.colocation_id(),
+                     .sql = fmt::format("SELECT DISTINCT {} FROM {}",
+                                        Join(RenderColumns(foreign_key.child_column_ids())),
+                                        RenderRows(foreign_key.child)),
+                     .column_count = foreign_key.column_count()};
+    std::vector<catalog::ColumnId> indexes;
+    for (const catalog::ColumnId id : foreign_key.parent_column_ids()) {
+      indexes.push_back(indexes.size() + 1);
+      if (id != parent.distribution_column_id()) continue;
+      source.distribution_column_index = indexes.back();
+      source.distribution_type_oid = catalog::FindColumn(parent, id)->type_oid();
+    }
+    const Key key = RenderColumns(indexes, "r.");
+    plan_.cross_group_validations.push_back(
+        {.rule_id = {foreign_key.constraint.id()},
+         .colocation_id = parent.colocation_id(),
+         .sql = fmt::format("SELECT {} FROM {} AS r WHERE {}",
+                            foreign_key.RenderMissingParentError(key), RenderRowSet(-1, key.size()),
+                            foreign_key.RenderIsOrphan(RenderRows(parent), key)),
+         .key_source = std::move(source)});
+  }
+
   void PlanForeignKey(const ForeignKey& foreign_key) {
     const catalog::Table& child = foreign_key.child;
     const catalog::Table& parent = foreign_key.parent;
     const Key child_key = RenderColumns(foreign_key.child_column_ids(), "r.");
     if (HasOnlyNullKeys(foreign_key)) return;
     if (foreign_key.GetScope() == ForeignKey::Scope::kUnenforceable) {
+      if (NeedsValidation(child, foreign_key.constraint)) PlanCrossGroupValidation(foreign_key);
       const bool is_new =
           catalog::FindConstraint(GetOldTable(child), foreign_key.constraint.id()) == nullptr;
       if (is_new || IsMoved(parent)) {
@@ -466,7 +491,8 @@ void AddParentsOfChangedKeys(const catalog::Table* table, const catalog::Table* 
 }
 
 std::vector<Validation> ListValidations(const ChangePlan& plan) {
-  std::vector<Validation> validations = plan.validations;
+  std::vector<Validation> validations = plan.cross_group_validations;
+  validations.insert(validations.end(), plan.validations.begin(), plan.validations.end());
   for (const IndexBuild& build : plan.index_builds) {
     if (build.unindexed_check_sql.empty()) continue;
     validations.push_back({{build.index_id}, build.colocation_id, build.unindexed_check_sql});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -23,6 +24,16 @@ struct RuleId {
   catalog::ColumnId column_id = 0;
 };
 
+// The keys of a referencing table whose rows are in another group than those of the referenced one.
+struct KeySource {
+  ColocationId colocation_id = 0;  // As in Validation.
+  std::string sql;
+  size_t column_count = 0;
+  // The 1-based index of the referenced table's distribution column in the key, or 0.
+  catalog::ColumnId distribution_column_index = 0;
+  uint32_t distribution_type_oid = 0;
+};
+
 // A query that raises PostgreSQL's error if a row violates the new definition.
 struct Validation {
   // A concurrent schema change may give the rule another id, which is the same work.
@@ -40,6 +51,8 @@ struct Validation {
   // A serialized rpc.StatementContext. It is empty for what a migration computes, such as converted
   // values and index keys, since a migration has no context.
   std::string context;
+  // If set, each shard gets its part of these keys as input.
+  std::optional<KeySource> key_source;
 };
 
 // The rows of a plain table that go to other shards, or become reference rows.
@@ -93,6 +106,8 @@ struct ChangePlan {
   std::vector<TableMove> moves;
   std::vector<Validation> validations;   // Run after the moves.
   std::vector<IndexBuild> index_builds;  // Run after the validations.
+  // Only for statements: of foreign keys whose tables the commit may yet move into one group.
+  std::vector<Validation> cross_group_validations;
   std::vector<SizeEstimate> size_estimates;
   // For the hidden indexes that the transaction's own writes fill, as soon as they are staged.
   std::vector<SizeEstimate> staging_size_estimates;
