@@ -91,7 +91,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [W25: after a `tzdata` update, shards and unique indexes followed different rules](zone-update-splits-answers.md)
 - [W26: foreign keys, indexes and checks of version 0.3 gave wrong results](definitions-of-an-earlier-version.md)
 - [W27: `verify_placements()` reads no index](verification-ignores-indexes.md)
-- [W28: Constraint modes and late validation differ from PostgreSQL (open)](constraints-checked-late-in-migrations.md)
+- [W28: Constraint modes and late validation differ from PostgreSQL](constraints-checked-late-in-migrations.md)
 - [W29: a row IN a correlated subquery failed if an index applied](correlated-row-in.md)
 - [W30: lag over a RANGE frame failed in a write](range-window-in-write.md)
 - [W31: A backfill of a table without a primary key fails with XX000](backfill-gets-internal-error.md)

@@ -1,4 +1,4 @@
-# W28: Constraint modes and late validation differ from PostgreSQL (open)
+# W28: Constraint modes and late validation differ from PostgreSQL
 
 **Found by** a model that tested the documented limits independently.
 
@@ -31,10 +31,20 @@ Later fixes, for cases that models found while testing those:
 | None after a second `UPDATE` of a row. | PostgreSQL queues an event for any row that the transaction has written. | In a transaction block, SQLite's row hook reports a hash of each written row's identity, if the table has a deferrable key. The coordinator keeps these. |
 | None if that row was beyond its shard's share of 250,000 hashes. | Rows past the limit counted as unwritten. | The limit is 1,000,000, and only a write on all shards divides it. Shards say when they omit rows, and a schema change that depends on those gives `54000`. One large `UPDATE` alone still refuses nothing. Spilling was rejected: every mass write of a table with a deferrable key would send 16 bytes a row for a schema change that rarely follows. `test_pending_checks_of_many_rows.py` tests it. |
 
-**What remains.** A `DELETE` of a reference row that shard rows reference succeeds in a transaction block, and the next write or `COMMIT` gets the `23503`. No fix of that was tried.
-docs/migrations.md lists the other cases that only `COMMIT` validates.
+**Removed reference keys.** A `DELETE` of a reference row that shard rows referenced succeeded in a transaction block, and the next write or `COMMIT` got the `23503`. So did a cascade that failed.
 
-**Expected to fail.** `tests/cluster/test_known_evaluation_differences.py` has it.
+| option | result |
+|---|---|
+| Run the actions at each statement, as a migration does | It locks the referencing tables against all statements until the transaction ends. Used only where the transaction would take those locks anyway. |
+| Only search the shards | It misses the errors of `SET NULL` and cascades, and refuses a key whose rows a pending cascade deletes. |
+| Search, and run the pending cascades in a transaction that is rolled back | Chosen. Deletes that only cascade to deletes cannot fail, and skip both. |
+
+Each dry run repeats the earlier statements' cascades, so the 17th applies them for good instead. `COMMIT` still searches again. The added search and dry run were not timed.
+
+**Moved tables.** A foreign key between a table that was distributed with its rows in the same transaction, and one that was already distributed, had no shard with both. The statement now reads the
+child's distinct keys, and sends each to the parent's shard. Copying the table instead would have taken its locks, and refused tables above 64 MiB.
+
+`tests/cluster/test_immediate_violations.py` compares both with PostgreSQL.
 
 **Cost.** The hashes take up to 16 bytes a row and key in responses, and 8 MB for a transaction. A transaction block scans the table twice for a new constraint, and sorts it once more for a unique index.
 That was not timed.
