@@ -52,14 +52,7 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
   });
   if (KINTSUGI_SAFETY_RULE("limit_suspects")) IgnoreGeneralFaults(conditions);
   EndEpisodes(conditions);
-
-  // The workers of a machine or a rack have one cause, and their requests wait together.
-  std::map<std::string_view, size_t> counts_by_rack;
-  for (const auto& [id, condition] : conditions) ++counts_by_rack[ring_.FindWorker(id)->rack];
-  for (const auto& [id, condition] : conditions) {
-    ExtendEpisode(histories_[id], condition, elapsed_us,
-                  ComputeRequestShare(counts_by_rack[ring_.FindWorker(id)->rack]));
-  }
+  ExtendEpisodes(conditions, elapsed_us);
   UpdateBudget();
   for (const auto& [id, condition] : conditions) {
     Episode& episode = histories_[id].episode;
@@ -144,8 +137,32 @@ void Arbiter::UpdateBudget() {
                           kMaxBudget * failure_timeout_us_);
 }
 
+// The workers of a machine or a rack have one cause, and their requests wait together. Heartbeats
+// do not show the queue of a worker that is short of CPU time, so exhausted sessions count against
+// the most delayed rack.
+void Arbiter::ExtendEpisodes(const Conditions& conditions, int64_t elapsed_us) {
+  struct Group {
+    size_t worker_count = 0;
+    int64_t delay_sum_us = 0;
+  };
+  std::map<std::string_view, Group> groups;
+  int64_t max_delay_sum_us = 0;
+  for (const auto& [id, condition] : conditions) {
+    const Episode& episode = histories_[id].episode;
+    if (episode.is_deactivated && !IsRecent(episode)) continue;
+    Group& group = groups[ring_.FindWorker(id)->rack];
+    ++group.worker_count;
+    max_delay_sum_us = std::max(max_delay_sum_us, group.delay_sum_us += condition.delay_us);
+  }
+  for (const auto& [id, condition] : conditions) {
+    const Group& group = groups[ring_.FindWorker(id)->rack];
+    ExtendEpisode(histories_[id], condition, elapsed_us, ComputeRequestShare(group.worker_count),
+                  client_load_.AreSessionsExhausted() && group.delay_sum_us == max_delay_sum_us);
+  }
+}
+
 void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elapsed_us,
-                            double request_share) const {
+                            double request_share, bool exhausts_sessions) const {
   Episode& episode = history.episode;
   if (std::exchange(episode.symptom, condition.symptom) == HEALTHY) {
     episode.started_at_us = now_us_;
@@ -163,7 +180,9 @@ void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elaps
   } else {
     episode.silence_us = 0;
     episode.silence_cost_us = 0;
-    cost_us = EstimateWaitingCostUs(condition, elapsed_us, request_share, client_load_);
+    cost_us = exhausts_sessions
+                  ? ComputeExhaustionCostUs(elapsed_us)
+                  : EstimateWaitingCostUs(condition, elapsed_us, request_share, client_load_);
   }
   episode.slow_time_us += elapsed_us * condition.EstimateSeverity();
   episode.cost_us += cost_us;

@@ -73,8 +73,9 @@ class Arbiter {
   void IgnoreGeneralFaults(Conditions& conditions) const;
   void EndEpisodes(const Conditions& conditions);
   void UpdateBudget();
+  void ExtendEpisodes(const Conditions& conditions, int64_t elapsed_us);
   void ExtendEpisode(History& history, Condition condition, int64_t elapsed_us,
-                     double request_share) const;
+                     double request_share, bool exhausts_sessions) const;
   bool ShouldDeactivate(NodeId node_id, const Condition& condition, bool is_rack_silent) const;
   // The survivors are then overloaded, and removing the slowest would add to their load.
   bool IsOtherRackUnderRepair(NodeId node_id) const;

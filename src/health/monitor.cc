@@ -21,8 +21,8 @@ constexpr int64_t kDelayReportPeriod = 2;  // While only the delays change.
 constexpr int64_t kMaxReportedDelay = 100;
 constexpr int64_t kIdleTickPeriod = 8;  // A node without peers only looks for announcements.
 constexpr int64_t kReportLifetime = 35;
-// An election waits for the slower of two observers, and a needless one exposes no data.
-constexpr int64_t kMaxCoordinatorJitter = 4;
+
+constexpr int64_t kClientLoadLifetimeUs = 2 * kMicrosecondsPerSecond;
 
 constexpr int64_t kLoadSampleIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr double kLoadSampleWeight = 0.25;
@@ -117,6 +117,20 @@ void Monitor::Announce(Announcement announcement) {
   }));
 }
 
+void Monitor::SendClientLoad(const ClientLoad& load) {
+  loop_.Post(lifetime_.Guard([this, load] {
+    if (socket_ == nullptr) return;
+    Datagram datagram = MakeDatagram();
+    LoadSample& sample = *datagram.mutable_load();
+    sample.set_session_count(load.session_count);
+    sample.set_statements_per_second(load.statements_per_second);
+    sample.set_busy_session_count(load.busy_session_count);
+    sample.set_usual_busy_session_count(load.usual_busy_session_count);
+    StoreLoad(datagram, loop_.GetMonotonicTimeUs());
+    for (const Endpoint& recipient : topology_.report_recipients) Send(datagram, recipient);
+  }));
+}
+
 void Monitor::Tick() {
   ReceiveDatagrams();
   const bool is_idle = topology_.peers.empty() && remaining_announcement_count_ == 0;
@@ -164,6 +178,8 @@ void Monitor::HandleDatagram(const Datagram& datagram, int64_t received_at_us) {
     observer_.HandleHeartbeat(datagram, received_at_us);
   } else if (datagram.has_report()) {
     StoreReport(datagram, received_at_us);
+  } else if (datagram.has_load() && handlers_.on_client_load) {
+    StoreLoad(datagram, received_at_us);
   } else if (datagram.has_announcement() && handlers_.on_announcement) {
     owner_loop_.Post(lifetime_.Guard([this, announcement = datagram.announcement()] {
       handlers_.on_announcement(announcement);
@@ -173,7 +189,7 @@ void Monitor::HandleDatagram(const Datagram& datagram, int64_t received_at_us) {
 
 void Monitor::StoreReport(const Datagram& datagram, int64_t received_at_us) {
   if (!handlers_.on_reports) return;
-  ReceivedReport& stored = reports_[datagram.sender_id()];
+  ReceivedDatagram& stored = reports_[datagram.sender_id()];
   if (std::pair(datagram.sender_incarnation(), datagram.sent_at_us()) <=
       std::pair(stored.datagram.sender_incarnation(), stored.datagram.sent_at_us())) {
     return;
@@ -192,6 +208,22 @@ void Monitor::PublishReports() {
   owner_loop_.Post(lifetime_.Guard([this, reports = std::move(reports)]() mutable {
     handlers_.on_reports(std::move(reports));
   }));
+}
+
+void Monitor::StoreLoad(const Datagram& datagram, int64_t received_at_us) {
+  loads_[datagram.sender_id()] = {datagram, received_at_us};
+  std::erase_if(loads_, [&](const auto& entry) {
+    return received_at_us - entry.second.received_at_us > kClientLoadLifetimeUs;
+  });
+  ClientLoad sum;
+  for (const auto& [node_id, received] : loads_) {
+    const LoadSample& sample = received.datagram.load();
+    sum.session_count += sample.session_count();
+    sum.statements_per_second += sample.statements_per_second();
+    sum.busy_session_count += sample.busy_session_count();
+    sum.usual_busy_session_count += sample.usual_busy_session_count();
+  }
+  owner_loop_.Post(lifetime_.Guard([this, sum] { handlers_.on_client_load(sum); }));
 }
 
 // A machine without idle cores stalls any of its event loops, and a failover among them gains
@@ -235,8 +267,7 @@ void Monitor::SendReport() {
 }
 
 bool Monitor::IsOnThisMachine(const Endpoint& peer) const {
-  return GetHost(peer.address) == GetHost(topology_.self.address) ||
-         peer.address.starts_with("127.");
+  return GetMachineName(peer.address) == GetMachineName(topology_.self.address);
 }
 
 void Monitor::SampleMachineLoad() {

@@ -27,11 +27,13 @@ class Monitor {
     std::vector<Endpoint> report_recipients;
     std::vector<Endpoint> announcement_recipients;
   };
-  // A worker sets only the first, and a coordinator only the second.
+  // A worker sets only the first, and a coordinator only the others.
   struct Handlers {
     Function<void(const Announcement&)> on_announcement;
     // Runs when any finding changes. The reports include this node's.
     Function<void(Reports)> on_reports;
+    // Gets the sum of the coordinators' latest loads.
+    Function<void(ClientLoad)> on_client_load;
   };
 
   Monitor(const NodeConfig& config, EventLoop& owner_loop, EventLoop& probe_loop,
@@ -41,12 +43,14 @@ class Monitor {
   void Start();
   void SetTopology(Topology topology);
   void Announce(Announcement announcement);
+  // To the report recipients, and to this node.
+  void SendClientLoad(const ClientLoad& load);
   // Whether heartbeats pass between this node and a peer.
   bool IsObserved() const { return silence_timeout_ms_.value() > 0; }
   void NoteActivity() { stall_meter_.NoteActivity(); }
 
  private:
-  struct ReceivedReport {
+  struct ReceivedDatagram {
     Datagram datagram;
     int64_t received_at_us = 0;
   };
@@ -59,6 +63,7 @@ class Monitor {
   void HandleDatagram(const Datagram& datagram, int64_t received_at_us);
   void StoreReport(const Datagram& datagram, int64_t received_at_us);
   void PublishReports();
+  void StoreLoad(const Datagram& datagram, int64_t received_at_us);
   Report MakeReport();
   void SendReport();
   bool IsOnThisMachine(const Endpoint& peer) const;
@@ -86,9 +91,11 @@ class Monitor {
 
   Report own_report_;                          // The last one that was sent.
   int64_t own_report_tick_count_ = INT32_MAX;  // Since its symptoms changed.
-  std::map<NodeId, ReceivedReport> reports_;
+  std::map<NodeId, ReceivedDatagram> reports_;
   bool are_symptoms_changed_ = false;
   bool are_delays_changed_ = false;  // That is published only in a tick.
+
+  std::map<NodeId, ReceivedDatagram> loads_;
 
   Announcement announcement_;
   int remaining_announcement_count_ = 0;

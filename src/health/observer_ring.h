@@ -17,8 +17,8 @@ namespace kintsugi::health {
 using Reports = std::map<NodeId, Datagram>;
 using Conditions = std::map<NodeId, Condition>;
 
-inline std::string_view GetHost(std::string_view address) {
-  return address.substr(0, address.rfind(':'));
+inline std::string_view GetMachineName(std::string_view address) {
+  return address.starts_with("127.") ? "localhost" : address.substr(0, address.rfind(':'));
 }
 
 // Returns what one incarnation of the observer reports about one incarnation of the subject.

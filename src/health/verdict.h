@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "common/ids.h"
@@ -23,6 +24,10 @@ using Suspects = std::map<NodeId, Verdict>;
 inline Verdict GetVerdict(const Suspects& suspects, NodeId node_id) {
   const auto found = suspects.find(node_id);
   return found == suspects.end() ? Verdict() : found->second;
+}
+
+inline bool HasRecentSuspect(const Suspects& suspects) {
+  return std::ranges::any_of(suspects, [](const auto& entry) { return entry.second.is_recent; });
 }
 
 }  // namespace kintsugi::health

@@ -9,10 +9,15 @@
 
 namespace kintsugi::health {
 
-// Of all coordinators together. Zero if it is unknown.
+// Of one coordinator, or of all together. Zero if it is unknown.
 struct ClientLoad {
+  // Whether statements occupy most sessions, and many more than usual.
+  bool AreSessionsExhausted() const;
+
   int64_t session_count = 0;
   int64_t statements_per_second = 0;
+  int64_t busy_session_count = 0;
+  int64_t usual_busy_session_count = 0;
 };
 
 // What a node's observers agree on.
@@ -29,5 +34,8 @@ struct Condition {
 // requests need. Once the waiting requests occupy every client session, all others wait too.
 double EstimateWaitingCostUs(const Condition& condition, int64_t duration_us, double request_share,
                              const ClientLoad& load);
+
+// Returns the cost of `duration_us` in which every client session is occupied.
+double ComputeExhaustionCostUs(double duration_us);
 
 }  // namespace kintsugi::health

@@ -30,14 +30,11 @@ CoordinatorHealth::CoordinatorHealth(const NodeConfig& config, EventLoop& loop,
     : config_(config),
       loop_(loop),
       log_(log),
-      monitor_(config, loop, probe_loop,
-               {.on_reports =
-                    [this, on_reports = std::move(on_reports)](health::Reports reports) mutable {
-                      reports_ = std::move(reports);
-                      arbiter_.Update(reports_, loop_.GetMonotonicTimeUs());
-                      SupervisePrimary();
-                      on_reports();
-                    }}),
+      on_reports_(std::move(on_reports)),
+      monitor_(
+          config, loop, probe_loop,
+          {.on_reports = [this](health::Reports reports) { HandleReports(std::move(reports)); },
+           .on_client_load = [this](health::ClientLoad load) { arbiter_.set_client_load(load); }}),
       arbiter_(config.failure_timeout_ms * kMicrosecondsPerMillisecond) {
   UpdateRing();
   monitor_.Start();
@@ -46,19 +43,28 @@ CoordinatorHealth::CoordinatorHealth(const NodeConfig& config, EventLoop& loop,
 void CoordinatorHealth::Tick(bool is_heartbeat_due) {
   monitor_.NoteActivity();
   const int64_t now_us = loop_.GetMonotonicTimeUs();
-  if (is_heartbeat_due) {
-    UpdateTopology();
-    load_meter_.TakeSample(loop_.metrics(), now_us);
+  if (is_heartbeat_due) UpdateTopology();
+  const bool is_disturbed = health::HasRecentSuspect(arbiter_.suspects());
+  if (is_heartbeat_due || is_disturbed) {
+    monitor_.SendClientLoad(load_meter_.TakeSample(loop_.metrics(), is_disturbed, now_us));
   }
   arbiter_.Update(reports_, now_us);
   SupervisePrimary();
+}
+
+void CoordinatorHealth::HandleReports(health::Reports reports) {
+  reports_ = std::move(reports);
+  arbiter_.Update(reports_, loop_.GetMonotonicTimeUs());
+  SupervisePrimary();
+  on_reports_();
 }
 
 void CoordinatorHealth::UpdateRing() {
   std::vector<health::ObserverRing::Worker> workers;
   for (const NodeId id : BuildRing(log_.state())) {
     const Node& node = *log_.state().FindNode(id);
-    workers.push_back({id, node.incarnation, node.rack, node.is_up, std::string(GetHost(node))});
+    workers.push_back({id, node.incarnation, node.rack, node.is_up,
+                       std::string(health::GetMachineName(node.address))});
   }
   arbiter_.SetRing(health::ObserverRing(workers));
   arbiter_.Update(reports_, loop_.GetMonotonicTimeUs());
@@ -91,11 +97,11 @@ void CoordinatorHealth::UpdateTopology() {
     if (!node.IsCurrentCoordinator()) return;
     if (node.name == config_.name) {
       topology.self = MakeEndpoint(node);
-    } else if (is_voter && IsVoter(configuration, node.name)) {
-      topology.peers.push_back(MakeEndpoint(node));
+    } else if (IsVoter(configuration, node.name)) {
+      topology.report_recipients.push_back(MakeEndpoint(node));
     }
   });
-  topology.report_recipients = topology.peers;
+  if (is_voter) topology.peers = topology.report_recipients;
   monitor_.SetTopology(std::move(topology));
 }
 

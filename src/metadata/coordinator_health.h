@@ -18,8 +18,6 @@ class CoordinatorHealth {
                     ReplicatedLog& log, Callback on_reports);
 
   health::Arbiter& arbiter() { return arbiter_; }
-  // Of this coordinator.
-  const health::ClientLoad& client_load() const { return load_meter_.load(); }
   // Call it after each change of a node.
   void UpdateRing();
   void Tick(bool is_heartbeat_due);
@@ -27,6 +25,7 @@ class CoordinatorHealth {
   void AnnounceCandidacy();
 
  private:
+  void HandleReports(health::Reports reports);
   void UpdateTopology();
   void SupervisePrimary();
   // Returns what at least two observers report, by the milder report.
@@ -38,6 +37,7 @@ class CoordinatorHealth {
   const NodeConfig& config_;
   EventLoop& loop_;
   ReplicatedLog& log_;
+  Callback on_reports_;
   health::Monitor monitor_;
   health::Reports reports_;
   health::Arbiter arbiter_;

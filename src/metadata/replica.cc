@@ -175,8 +175,6 @@ void Replica::HandleMessage(const std::string& from, CoordinatorMessage& message
         primary_->HandleAppliedReport(FindCoordinatorId(from), message.applied_report());
       return;
     case CoordinatorMessage::kClusterReport:
-      health_->arbiter().set_client_load({message.cluster_report().client_session_count(),
-                                          message.cluster_report().statements_per_second()});
       session_->OnAppliedEverywhere(message.cluster_report().control_applied_index());
       if (message.cluster_report().applied_index() >= cluster_report_.applied_index()) {
         cluster_report_ = message.cluster_report();
@@ -294,8 +292,6 @@ void Replica::ReportApplied(bool is_forced) {
   sent_report_ = report;
   report.set_control_applied_index(snapshot_->index);
   report.set_commit_time_us(commit_time_offset_us_ + now_us);
-  report.set_client_session_count(health_->client_load().session_count);
-  report.set_statements_per_second(health_->client_load().statements_per_second);
   CoordinatorMessage message;
   *message.mutable_applied_report() = std::move(report);
   SendTo(log_->raft().leader_id(), std::move(message));

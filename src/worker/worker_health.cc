@@ -68,8 +68,23 @@ void WorkerHealth::UpdateDeactivations(const rpc::HealthConfig& config) {
   });
   for (const auto& [node_id, evidence] : current) {
     if (previous.contains(node_id) && previous.at(node_id) == evidence) continue;
-    peers_.FailPeer(node_id, kSuspicionReason, evidence);
+    if (!IsOnlyCatchingUp(node_id)) peers_.FailPeer(node_id, kSuspicionReason, evidence);
   }
+}
+
+bool WorkerHealth::IsOnlyCatchingUp(NodeId node_id) {
+  bool is_target = false;
+  bool is_awaited = false;
+  placements_.VisitAll([&](shard::Placement& placement) {
+    const replication::Replica* replica =
+        placement.leader() == nullptr ? nullptr
+                                      : placement.leader()->replicator().FindReplica(node_id);
+    is_target |= replica != nullptr;
+    is_awaited |=
+        placement.GetPeerNodeId() == node_id || (replica != nullptr && replica->is_required);
+    return false;
+  });
+  return is_target && !is_awaited;
 }
 
 // Without heartbeats, no verdict would precede the timeout.

@@ -28,6 +28,8 @@ class WorkerHealth {
   using Deactivations = std::map<NodeId, shard::Evidence>;
 
   void UpdateDeactivations(const rpc::HealthConfig& config);
+  // Whether that worker receives entries from this one, and no request waits for it.
+  bool IsOnlyCatchingUp(NodeId node_id);
   // A follower takes over from a deactivated leader once that has no open transaction. So the
   // leaders delay new ones, for a limited time because the open ones may be long.
   void HoldNewTransactions(bool should_hold);

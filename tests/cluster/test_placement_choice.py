@@ -24,14 +24,13 @@ def create_items(cluster, shard_count):
 def test_a_flapping_worker_causes_no_rebuild(start_cluster):
     cluster = start_cluster(workers=6, repair_grace_ms=10000)
     create_items(cluster, 12)
-    expected_count = count_active_placements(cluster, "worker-1")
     for _ in range(3):
         cluster.pause("worker-1")
         wait_until(lambda: count_active_placements(cluster, "worker-1") == 0)
         wait_until(lambda: cluster.query("SELECT 1 FROM kintsugi.nodes WHERE NOT is_up"))
         cluster.resume("worker-1")
         cluster.wait_for_redundancy()
-    assert count_active_placements(cluster, "worker-1") == expected_count
+    assert cluster.query("SELECT shard_id FROM kintsugi.repairs WHERE bytes_copied > 0") == []
     assert cluster.query_value("SELECT count(*) FROM items") == 1000
 
 

@@ -390,11 +390,6 @@ void Balancer::ShedLoad() {
   }
 }
 
-bool Balancer::HasNewSuspect() const {
-  return std::ranges::any_of(context_.suspects,
-                             [](const auto& entry) { return entry.second.is_recent; });
-}
-
 void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   const int64_t now_us = context_.GetTimeUs();
   if (are_repairs_pending) repairing_at_us_ = now_us;
@@ -431,7 +426,8 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
     ticket_ = context_.Propose(std::move(command));
   } else if (!state.is_rebalancing) {
     if (context_.config.balance_leaders) BalanceLeaders();
-  } else if (!BalancePlacements(are_moves_pending) && !HasNewSuspect()) {
+  } else if (!BalancePlacements(are_moves_pending) &&
+             !health::HasRecentSuspect(context_.suspects)) {
     LOG_INFO("rebalance finished");
     // The targets of moves are all followers.
     if (context_.config.balance_leaders) BalanceLeaders();

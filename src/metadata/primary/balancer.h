@@ -38,8 +38,6 @@ class Balancer {
   bool BalancePlacements(bool are_moves_pending);
   void BalanceLeaders();
   void ShedLoad();
-  // A rebalance waits for such a worker, which can probably take placements again in a moment.
-  bool HasNewSuspect() const;
   void RecordAbsentWorkers();
   bool HasUnreportedDisplacement(NodeId node_id) const;
   // Forgets the absent workers that are back and have reported their displaced placements, and

@@ -284,15 +284,12 @@ void Primary::UpdateClusterReport(bool is_forced) {
   report.set_applied_index(snapshot_->index);
   std::set<LockId> undrained_ids;
   LogIndex control_applied_index = snapshot_->index;
-  health::ClientLoad load;
   for (const Session& session : snapshot_->sessions) {
     const AppliedReport& member = applied_reports_[session.node_id];
     if (member.session_id() != session.id) return;
     report.set_applied_index(std::min(report.applied_index(), member.applied_index()));
     control_applied_index =
         std::min<LogIndex>(control_applied_index, member.control_applied_index());
-    load.session_count += member.client_session_count();
-    load.statements_per_second += member.statements_per_second();
     undrained_ids.insert(member.undrained_lock_ids().begin(), member.undrained_lock_ids().end());
   }
   report.mutable_undrained_lock_ids()->Add(undrained_ids.begin(), undrained_ids.end());
@@ -303,8 +300,6 @@ void Primary::UpdateClusterReport(bool is_forced) {
   CoordinatorMessage message;
   *message.mutable_cluster_report() = cluster_report_ = report;
   message.mutable_cluster_report()->set_control_applied_index(control_applied_index);
-  message.mutable_cluster_report()->set_client_session_count(load.session_count);
-  message.mutable_cluster_report()->set_statements_per_second(load.statements_per_second);
   SendToCoordinators(message);
 }
 

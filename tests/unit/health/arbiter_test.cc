@@ -152,6 +152,17 @@ TEST_F(ArbiterTest, StopsWaitingOnceTheRequestsFillTheClientsSessions) {
   EXPECT_NEAR(MeasureDeactivationMs(1), 340, 10);
 }
 
+TEST_F(ArbiterTest, BlamesExhaustedSessionsOnTheMostDelayedWorker) {
+  CreateWorkers(100, 10, 100);
+  ReportWorker(1, STALL, 15);
+  ReportWorker(52, STALL, 12);
+  for (const int64_t usual_count : {150, 20}) {
+    arbiter_.set_client_load({192, 10'000, /*busy_session_count=*/180, usual_count});
+    EXPECT_EQ(RunFor(100).at(1).is_deactivated, usual_count == 20);
+    EXPECT_FALSE(RunFor(100).at(52).is_deactivated);
+  }
+}
+
 TEST_F(ArbiterTest, DrainsAMildlySlowWorkerWithoutDeactivatingIt) {
   ReportWorker(1, NETWORK_DELAY, 20);
   EXPECT_FALSE(RunFor(299'000).at(1).is_chronic);
