@@ -47,11 +47,16 @@ def create_network(hosts: list[str]) -> None:
     Path("/run/netns").mkdir(exist_ok=True)
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run/netns"], check=True)
     run_ip_commands(["link add switch type bridge", "link set switch up"])
+    mac_addresses = {host: f"02:00:00:00:00:{index:02x}" for index, host in enumerate(hosts)}
+    # All namespaces share the kernel's limit of 1,024 dynamic ARP entries.
+    neighbor_commands = [f"neighbor add {host} lladdr {mac_address} dev eth0"
+                         for host, mac_address in mac_addresses.items()]
     for index, host in enumerate(hosts):
         run_ip_commands([f"netns add {host}",
                          f"link add port{index} type veth peer name eth0 netns {host}",
                          f"link set port{index} master switch up"])
-        run_ip_commands(["link set lo up", f"address add {host}/24 dev eth0", "link set eth0 up"],
+        run_ip_commands(["link set lo up", f"address add {host}/24 dev eth0",
+                         f"link set eth0 address {mac_addresses[host]} up", *neighbor_commands],
                         "-netns", host)
 
 
