@@ -55,13 +55,14 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D48: workers kept lost reference rows](workers-keep-lost-reference-rows.md)
 - [D49: a non-voting coordinator aborted after a declared loss](non-voter-aborts-after-loss.md)
 - [D50: a timed restore silently lacked up to 5 s after a clock ran ahead (open)](timed-restore-after-fast-clock.md)
-- [D51: Both disks of a shard are rolled back, and the coordinators restart too (open)](rollback-of-both-disks-and-coordinators.md)
+- [D51: Both disks of a shard are rolled back, and the coordinators restart too (a limit)](rollback-of-both-disks-and-coordinators.md)
 - [D52: a sole coordinator with an old disk reused history (open)](sole-coordinator-old-disk.md)
 - [D53: retention deleted files under a running restore (open)](retention-under-running-restore.md)
 - [D54: a worker's death hung `restore_cluster`, and one unavailable shard freezes the restore point](restore-and-lost-workers.md)
 - [D55: Distribution can fill the disk, and schema changes have no memory limit](schema-changes-without-memory-limit.md)
 - [D56: A snapshot read does not report a damaged log record](damaged-log-record-not-reported.md)
 - [D56: State mismatches after concurrent schema changes](state-after-concurrent-schema-changes.md)
+- [D57, D59: a coordinator missed a worker's restart](coordinator-misses-worker-restart.md)
 
 ## Wrong answers
 
@@ -104,6 +105,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [W36: small differences in values, input, formatting and regular expressions](small-value-differences.md)
 - [W37: RETURNING rows came out of input order](returning-order.md)
 - [W38: SQLite's unexamined differences hid two faults](unexamined-sqlite-differences.md)
+- [W40: a timed-out write returned an unconfirmed reference row](write-returns-unconfirmed-reference-row.md)
 
 ## Security holes and crashes
 

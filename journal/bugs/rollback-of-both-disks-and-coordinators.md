@@ -1,4 +1,4 @@
-# D51: Both disks of a shard are rolled back, and the coordinators restart too (open)
+# D51: Both disks of a shard are rolled back, and the coordinators restart too (a limit)
 
 Known from the project's own limits, and reproduced by a model. It is open.
 

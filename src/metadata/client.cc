@@ -458,11 +458,7 @@ void Client::ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint
     state.commit_time_offset_us =
         std::max(state.commit_time_offset_us, commit_time_source_() - loop_.GetMonotonicTimeUs());
   }
-  if (node_id >= state.positions.size()) state.positions.resize(node_id + 1);
-  SharedState::SeenPosition& seen = state.positions[node_id];
-  if (std::pair(incarnation, position) > std::pair(seen.incarnation, seen.position)) {
-    seen = {incarnation, position};
-  }
+  state.positions.Record(node_id, incarnation, position);
 }
 
 void Client::WaiveCoordinator(NodeId node_id) {

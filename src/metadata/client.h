@@ -140,8 +140,6 @@ class Client {
   Task<Status> SetSequenceValue(catalog::ObjectId sequence_id, int64_t value, bool is_called);
 
   // Call it for each ResponseBatch, before using the responses; it costs an uncontended mutex.
-  // `incarnation` is the worker's in snapshot() when the connection was opened; reconnect when that
-  // changes.
   void ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint64_t position);
 
   // The workers that this loop must keep pinging. The listeners also run when these change.

@@ -68,7 +68,7 @@ Status Replica::Start(const rpc::Credentials& credentials) {
     if (primary_ != nullptr) primary_->UpdateSuspicions();
   });
   session_ = std::make_unique<SessionKeeper>(
-      loop_, config_, log_->state(), admin_password_, [this](CommandBatch batch) {
+      loop_, config_, log_->state(), shared_state_, admin_password_, [this](CommandBatch batch) {
         CoordinatorMessage message;
         *message.mutable_forwarded_commands() = std::move(batch);
         SendTo(log_->raft().leader_id(), std::move(message));
@@ -181,12 +181,6 @@ void Replica::HandleMessage(const std::string& from, CoordinatorMessage& message
         Publish();
       }
       return;
-    case CoordinatorMessage::kPositionQuery:
-      return AnswerPositionQuery(from, message.position_query());
-    case CoordinatorMessage::kPositionAnswer:
-      if (primary_ != nullptr)
-        primary_->HandlePositionAnswer(FindCoordinatorId(from), message.position_answer());
-      return;
     case CoordinatorMessage::kObservations:
       ApplyObservations(message.observations(), log_->state(), log_->observations());
       are_observations_changed_ = true;
@@ -236,20 +230,6 @@ void Replica::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
   SendNotPrimary(*channel, log_->state().FindNode(FindCoordinatorId(log_->raft().leader_id())));
 }
 
-void Replica::AnswerPositionQuery(const std::string& from, PositionQuery query) {
-  for (SharedState::LoopState& loop : shared_state_.loops) {
-    std::lock_guard lock(loop.mutex);
-    if (query.node_id() >= loop.positions.size()) continue;
-    const SharedState::SeenPosition& seen = loop.positions[query.node_id()];
-    if (seen.incarnation == query.incarnation()) {
-      query.set_position(std::max(query.position(), seen.position));
-    }
-  }
-  CoordinatorMessage message;
-  *message.mutable_position_answer() = std::move(query);
-  SendTo(from, std::move(message));
-}
-
 void Replica::Submit(Command command, SessionKeeper::ResultHandler on_result) {
   if (!on_result) return session_->Submit(std::move(command), nullptr);
   session_->Submit(std::move(command),
@@ -288,6 +268,7 @@ void Replica::ReportApplied(bool is_forced) {
   for (const NodeId id : silent_ids) {
     if (!answering_ids.contains(id)) report.add_silent_worker_ids(id);
   }
+  session_->OnAppliedByLoops(report.applied_index());
   if (!is_forced && AreEqual(report, sent_report_)) return;
   sent_report_ = report;
   report.set_control_applied_index(snapshot_->index);

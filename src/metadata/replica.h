@@ -48,7 +48,6 @@ class Replica {
   bool MayHaveOldDisks() const;
   // Also delivers to this coordinator.
   void SendTo(const std::string& to, CoordinatorMessage message);
-  void AnswerPositionQuery(const std::string& from, PositionQuery query);
 
   void OnProgress(const Changes& changes, bool was_restored);
   void UpdatePrimary(const Changes& changes);

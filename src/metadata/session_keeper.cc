@@ -30,10 +30,12 @@ Status MakeUnknownOutcomeError() {
 }  // namespace
 
 SessionKeeper::SessionKeeper(EventLoop& loop, const NodeConfig& config, const State& state,
-                             AdminPassword& admin_password, Forwarder forward)
+                             SharedState& shared_state, AdminPassword& admin_password,
+                             Forwarder forward)
     : loop_(loop),
       config_(config),
       state_(state),
+      shared_state_(shared_state),
       admin_password_(admin_password),
       forward_(std::move(forward)),
       nonce_(loop.GetRandom()) {}
@@ -81,6 +83,23 @@ void SessionKeeper::SendCommands() {
   if (!batch.commands().empty()) forward_(std::move(batch));
 }
 
+void SessionKeeper::SendPositionReport() {
+  const Node* node = state_.FindNode(node_id_);
+  // A session that was opened at another address may belong to a running process.
+  if (node == nullptr || (session_id_ == 0 && node->is_up && node->address != GetOwnAddress())) {
+    return;
+  }
+  PositionReport report = MakePositionReport(state_, node_id_, shared_state_);
+  if (report.positions().empty()) return;
+  CommandBatch batch;
+  *batch.add_commands()->mutable_position_report() = std::move(report);
+  forward_(std::move(batch));
+}
+
+const std::string& SessionKeeper::GetOwnAddress() const {
+  return std::ranges::find(config_.coordinators, config_.name, &CoordinatorAddress::name)->address;
+}
+
 void SessionKeeper::SendRenewal() {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   bool is_steady = session_id_ != 0 && !is_closed_;
@@ -93,6 +112,7 @@ void SessionKeeper::SendRenewal() {
     batch.add_commands()->mutable_session_expiry()->set_session_id(session_id_);
     return forward_(std::move(batch));
   }
+  SendPositionReport();
   // The holder of this name's session may be a running process, whose lease has to end first.
   const Node* node = state_.FindNode(node_id_);
   if (session_id_ == 0 && node != nullptr && node->is_up) return;
@@ -105,8 +125,7 @@ void SessionKeeper::SendRenewal() {
     renewal.set_lease_ms(config_.session_lease_ms);
     renewal.set_node_name(config_.name);
     renewal.set_rack(config_.rack);
-    renewal.set_address(
-        std::ranges::find(config_.coordinators, config_.name, &CoordinatorAddress::name)->address);
+    renewal.set_address(GetOwnAddress());
   }
   if (session_id_ == 0 && node != nullptr) {
     replaced_session_id_ = node->incarnation;
@@ -203,6 +222,9 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
     }
   }
 
+  if (awaited_report_index_ != 0 || session_id_ == 0 || was_restored || !changes.node_ids.empty()) {
+    awaited_report_index_ = FindAwaitedReportIndex(state_, node_id_);
+  }
   for (const Session& session : state_.sessions) {
     if (session.node_id != node_id_ || session.nonce != nonce_) continue;
     if (session_id_ != 0 && session_id_ != session.id) break;
@@ -210,7 +232,7 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
     session_id_ = session.id;
     skip_through(session.last_sequence);
     SendCommands();
-    if (!is_closed_) {
+    if (!is_closed_ && (lease_expiry_us_ != 0 || awaited_report_index_ == 0)) {
       lease_expiry_us_ =
           session.renewal_sent_at_us + config_.session_lease_ms * kLeaseUsPerConfiguredMs;
     }
@@ -230,6 +252,12 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
   const Node* node = state_.FindNode(config_.name);
   node_id_ = node != nullptr && node->IsCurrentCoordinator() ? node->id : NodeId();
   if (node_id_ != 0 && node->incarnation != replaced_session_id_) SendRenewal();
+}
+
+void SessionKeeper::OnAppliedByLoops(LogIndex index) {
+  if (awaited_report_index_ <= sent_report_index_ || index < awaited_report_index_) return;
+  sent_report_index_ = awaited_report_index_;
+  SendPositionReport();
 }
 
 void SessionKeeper::OnAppliedEverywhere(LogIndex index) {

@@ -7,6 +7,7 @@
 #include "io/event_loop.h"
 #include "metadata/admin_password.h"
 #include "metadata/command_fragments.h"
+#include "metadata/shared_state.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
@@ -20,6 +21,9 @@ inline constexpr size_t kMaxCommandBytes = size_t{64} << 20;
 // it. The primary expires the session only that long after it has applied the last renewal itself,
 // which is later than T. It uses the holder's setting. No process opens a session
 // while its name has one.
+//
+// It also reports the positions that this coordinator has seen of workers' ended processes. A
+// session has no lease before those are applied, because they may stop a shard.
 class SessionKeeper {
  public:
   using ResultHandler = Function<void(Result<CommandResult>)>;
@@ -27,7 +31,7 @@ class SessionKeeper {
   using Forwarder = Function<void(CommandBatch batch)>;
 
   SessionKeeper(EventLoop& loop, const NodeConfig& config, const State& state,
-                AdminPassword& admin_password, Forwarder forward);
+                SharedState& shared_state, AdminPassword& admin_password, Forwarder forward);
 
   // 0 until the state has this coordinator, which adds itself.
   NodeId node_id() const { return node_id_; }
@@ -41,6 +45,8 @@ class SessionKeeper {
   void Resend();
   // Call it after entries were applied. It runs the handlers of finished commands.
   void OnApplied(const Changes& changes, bool was_restored);
+  // Every SQL loop of this coordinator has applied the entries up to `index`.
+  void OnAppliedByLoops(LogIndex index);
   // Every coordinator with a session has applied the entries up to `index`.
   void OnAppliedEverywhere(LogIndex index);
   // Gives up the lease at once and ends the session. No new one is opened.
@@ -60,6 +66,8 @@ class SessionKeeper {
   };
 
   void SendRenewal();
+  void SendPositionReport();
+  const std::string& GetOwnAddress() const;
   void AddAdminPassword(const Node& node, SessionRenewal& renewal);
   void SendCommands();
   void FinishOldestCommand(Result<CommandResult> result);
@@ -67,6 +75,7 @@ class SessionKeeper {
   EventLoop& loop_;
   const NodeConfig& config_;
   const State& state_;
+  SharedState& shared_state_;
   AdminPassword& admin_password_;
   std::string admin_password_verifier_;  // Empty until the cluster id is known.
   Forwarder forward_;
@@ -78,6 +87,8 @@ class SessionKeeper {
   int64_t lease_expiry_us_ = 0;
   int64_t next_renewal_at_us_ = 0;
   bool is_closed_ = false;
+  LogIndex awaited_report_index_ = 0;  // See FindAwaitedReportIndex.
+  LogIndex sent_report_index_ = 0;     // The last such index that has caused a report.
 
   uint64_t last_sequence_ = 0;
   std::deque<PendingCommand> pending_commands_;  // Consecutive sequences.

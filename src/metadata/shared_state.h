@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "metadata/seen_positions.h"
 #include "metadata/snapshot.h"
 
 namespace kintsugi::metadata {
@@ -26,11 +27,6 @@ struct SharedState {
     std::vector<NodeId> probed_worker_ids;
   };
 
-  struct SeenPosition {
-    Incarnation incarnation = 0;
-    uint64_t position = 0;
-  };
-
   // From one SQL loop.
   struct alignas(64) LoopState {
     std::mutex mutex;
@@ -38,7 +34,7 @@ struct SharedState {
     std::vector<LockId> undrained_lock_ids;
     std::vector<NodeId> reachable_worker_ids;
     std::vector<NodeId> silent_worker_ids;
-    std::vector<SeenPosition> positions;  // By node id.
+    SeenPositions positions;
     // The highest difference of a received commit time and the monotonic time, since the last
     // report.
     int64_t commit_time_offset_us = 0;

@@ -57,6 +57,12 @@ std::vector<ShardId> Group::ListShardIds() const {
   return ids;
 }
 
+const EndedProcess* Node::FindEndedProcess(Incarnation process_incarnation) const {
+  const auto found =
+      std::ranges::find(ended_processes, uint64_t{process_incarnation}, &EndedProcess::incarnation);
+  return found != ended_processes.end() ? found->get() : nullptr;
+}
+
 const Node* Snapshot::FindNode(std::string_view name) const {
   const Node* match = nullptr;
   nodes.Visit([&](const Node& node) {

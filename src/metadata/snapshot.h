@@ -35,6 +35,8 @@ inline constexpr NodeId kFirstWorkerId = 32;
 struct Node {
   bool IsForgotten() const { return membership == (role == NodeRole::kWorker ? REMOVED : RETIRED); }
   bool IsCurrentCoordinator() const { return role == NodeRole::kCoordinator && !IsForgotten(); }
+  // Returns null unless `ended_processes` has it.
+  const EndedProcess* FindEndedProcess(Incarnation process_incarnation) const;
 
   NodeId id = 0;
   NodeRole role = NodeRole::kWorker;
@@ -53,6 +55,8 @@ struct Node {
   std::string admin_password_verifier;  // Of a coordinator's setting in its latest session.
   // Orders the values of that setting across coordinators: a later change has a higher version.
   uint64_t admin_password_version = 0;
+  // Of a worker: the previous one, and earlier ones that awaited a coordinator when that ended.
+  std::vector<std::shared_ptr<const EndedProcess>> ended_processes;
 };
 
 // See rpc::ShardConfig.

@@ -24,9 +24,14 @@ void Encode(const Node& node, image::Node& output) {
   output.set_durable_position(node.durable_position);
   output.set_admin_password_verifier(node.admin_password_verifier);
   output.set_admin_password_version(node.admin_password_version);
+  for (const auto& process : node.ended_processes) *output.add_ended_processes() = *process;
 }
 
 Node Decode(const image::Node& input) {
+  std::vector<std::shared_ptr<const EndedProcess>> ended_processes;
+  for (const EndedProcess& process : input.ended_processes()) {
+    ended_processes.push_back(std::make_shared<const EndedProcess>(process));
+  }
   return {.id = input.id(),
           .role = input.is_coordinator() ? NodeRole::kCoordinator : NodeRole::kWorker,
           .name = input.name(),
@@ -40,7 +45,8 @@ Node Decode(const image::Node& input) {
           .process_id = input.process_id(),
           .durable_position = input.durable_position(),
           .admin_password_verifier = input.admin_password_verifier(),
-          .admin_password_version = input.admin_password_version()};
+          .admin_password_version = input.admin_password_version(),
+          .ended_processes = std::move(ended_processes)};
 }
 
 void Encode(const Shard& shard, image::Shard& output) {

@@ -41,7 +41,8 @@ std::optional<Command> AddFragment(const CommandFragment& fragment, Session& ses
 
 bool IsPrimaryCommand(const Command& command) {
   return command.session_id() == 0 && !command.has_session_renewal() &&
-         !command.has_session_expiry() && !command.has_lost_position();
+         !command.has_session_expiry() && !command.has_lost_position() &&
+         !command.has_position_report();
 }
 
 StateMachine::StateMachine() {
@@ -157,6 +158,9 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
       return RegisterWorker(command.worker_registration());
     case Command::kWorkerEvent:
       return ApplyWorkerEvent(command.worker_event());
+    case Command::kPositionReport:
+      ApplyPositionReport(command.position_report());
+      return {};
     case Command::kPlainPlacement:
       return PlacePlainShard(command.plain_placement());
     case Command::kRepairRedirection:

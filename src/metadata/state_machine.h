@@ -114,7 +114,11 @@ class StateMachine {
 
   // state_shards.cc
   Status RegisterWorker(const WorkerRegistration& command);
-  void DistrustPlacements(NodeId node_id, const std::string& reason);
+  // Skips the placements that the worker has confirmed since `first_trusted_incarnation`.
+  void DistrustPlacements(NodeId node_id, const std::string& reason,
+                          Incarnation first_trusted_incarnation = UINT64_MAX);
+  // Leaves only the leader active, which serves nothing until an operator accepts the loss.
+  void DistrustShard(ShardId id, const std::string& reason);
   Status ApplyWorkerEvent(const WorkerEvent& event);
   void ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal);
   Status RequestEviction(const PlacementReference& placement, CommandResult& result);
@@ -128,6 +132,15 @@ class StateMachine {
   // Makes it the newest inactive placement, unless it is active.
   void ListFormerPlacement(ShardId id, NodeId node_id);
   Shard& EditShard(ShardId id);
+
+  // state_restarts.cc
+  // Call it when `node` has just registered a new incarnation.
+  void RecordEndedProcess(Node& node, bool is_rolled_back);
+  // Call it before a proposal of the placement on `proposer_id` is applied.
+  void RecordResumption(const Shard& shard, NodeId proposer_id);
+  void ApplyPositionReport(const PositionReport& report);
+  void StopRolledBackShards(const std::string& reason);
+  EndedProcess& EditEndedProcess(NodeId node_id, Incarnation incarnation);
 
   // state_recovery.cc
   Status ApplyLostPosition(const LostPositionReport& report);

@@ -159,6 +159,9 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
     return {};
   }
 
+  if (command.records_ended_process()) {
+    RecordEndedProcess(node, is_disk_replaced || node.durable_position < known_position);
+  }
   AbandonRepairsOfNode(node.id, node.name + " restarted");
   if (is_disk_replaced && KINTSUGI_SAFETY_RULE("distrust_replaced_disk")) {
     ForgetFormerPlacements(node.id, registration.keeps_inactive_placements());
@@ -171,10 +174,16 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
   return {};
 }
 
-void StateMachine::DistrustPlacements(NodeId node_id, const std::string& reason) {
+void StateMachine::DistrustPlacements(NodeId node_id, const std::string& reason,
+                                      Incarnation first_trusted_incarnation) {
+  const Incarnation current_incarnation = state_.FindNode(node_id)->incarnation;
   std::vector<Shard> shards;
   state_.shards.Visit([&](const Shard& shard) {
-    if (shard.IsActiveOn(node_id)) shards.push_back(shard);
+    const Member* placement = shard.members.FindPlacement(node_id);
+    if (placement != nullptr && (placement->incarnation < first_trusted_incarnation ||
+                                 placement->incarnation > current_incarnation)) {
+      shards.push_back(shard);
+    }
   });
   for (const Shard& shard : shards) {
     KINTSUGI_PROBE("metadata.distrusted_worker");
@@ -183,12 +192,20 @@ void StateMachine::DistrustPlacements(NodeId node_id, const std::string& reason)
       // It was about to compare logs. For a sole placement, 0 would mean an accepted loss of data.
       if (peer.incarnation == 0) peer.incarnation = UINT64_MAX;
     }
-    const bool has_peer = shard.members.HasFollower();
-    SetPlacements(shard.id, has_peer ? peers : shard.members, reason);
-    if (has_peer) continue;
-    EditShard(shard.id).state = ServiceState::kDistrusted;
-    changes_.placement_events.push_back({shard.id, node_id, "distrusted", shard.epoch + 1, reason});
+    if (shard.members.HasFollower()) {
+      SetPlacements(shard.id, peers, reason);
+    } else {
+      DistrustShard(shard.id, reason);
+    }
   }
+}
+
+void StateMachine::DistrustShard(ShardId id, const std::string& reason) {
+  const Member leader = state_.FindShard(id)->leader();
+  SetPlacements(id, {leader}, reason);
+  Shard& shard = EditShard(id);
+  shard.state = ServiceState::kDistrusted;
+  changes_.placement_events.push_back({id, leader.node_id, "distrusted", shard.epoch, reason});
 }
 
 void StateMachine::ForgetFormerPlacements(NodeId node_id, bool is_only_displacement) {
@@ -244,6 +261,7 @@ void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& p
     repair.bytes_copied = proposal.bytes_copied();
     repair.cutover_wait_us = proposal.cutover_wait_us();
   }
+  RecordResumption(shard, proposer_id);
   SetPlacements(proposal.shard_id(), rpc::GetProposedMembers(proposal),
                 fmt::format("{}: {}", state_.GetNodeName(proposer_id), proposal.reason()));
 }

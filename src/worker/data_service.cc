@@ -243,6 +243,7 @@ void DataService::SendDelayedBatches(Client& client) {
 
 void DataService::SendBatch(Client& client) {
   client.batch.set_durable_position(host_.log().GetDurablePosition());
+  client.batch.set_incarnation(host_.cluster().own_incarnation);
   client.peer_position_version =
       peers_.AddPeerPositions(client.peer_position_version, client.batch);
   host_.snapshots().clock().CopyTo(client.batch.mutable_clock());

@@ -94,6 +94,7 @@ void PeerNetwork::Flush() {
     incoming.reply.set_honors_lease(host_.config().read_proof == ReadProof::kLease);
     if (!incoming.reply.results().empty()) {
       incoming.reply.set_durable_position(host_.log().GetDurablePosition());
+      incoming.reply.set_incarnation(host_.cluster().own_incarnation);
     }
     incoming.channel->Send(incoming.reply);
     incoming.reply.Clear();
@@ -232,7 +233,7 @@ void PeerNetwork::HandleReply(Link& link, std::string_view message) {
   }
   link.available_disk_bytes = received_reply_.available_disk_bytes();
   if (received_reply_.durable_position() != 0) {
-    link.incarnation = cluster_.GetIncarnation(link.node_id);
+    link.incarnation = received_reply_.incarnation();
     link.durable_position = received_reply_.durable_position();
     link.position_version = ++last_position_version_;
   }

@@ -67,6 +67,10 @@ Machine::~Machine() {
   DestroyProcess();
 }
 
+std::string Machine::GetHost() const {
+  return config_.listen_address.substr(0, config_.listen_address.find(':'));
+}
+
 void Machine::Crash(bool is_power_loss) {
   has_lost_power_ |= is_power_loss;
   if (!is_running()) return;
@@ -129,7 +133,7 @@ void Machine::DestroyProcess() {
 }
 
 void Machine::Start() {
-  scheduler_->SetCurrentHost(name());
+  scheduler_->SetCurrentHost(GetHost());
   DestroyProcess();
   if (std::exchange(has_lost_power_, false)) disk_.LosePower(scheduler_->random());
   if (replacement_disk_) disk_ = *std::exchange(replacement_disk_, std::nullopt);
@@ -138,7 +142,7 @@ void Machine::Start() {
   file_system_ = std::make_unique<SimulatedFileSystem>(&disk_, scheduler_->random().DrawBits());
   file_system_->set_shared_disk(shared_disk_);
   const int loop_count = is_coordinator() ? 2 + config_.sql_thread_count : 3;
-  process_ = std::make_unique<Process>(scheduler_, network_, name(), loop_count);
+  process_ = std::make_unique<Process>(scheduler_, network_, GetHost(), loop_count);
   file_system_->set_wait_observer([this](const std::string& path) {
     if (!process_->IsInLoopIteration() || AllowedDiskWait::is_active()) return;
     verdict_->ReportViolation(fmt::format("event loop waits for the disk: {}: {}", name(), path));
@@ -216,6 +220,16 @@ Machine& Cluster::AddCoordinator() {
   AddMachine(std::move(config), NodeRole::kCoordinator, name,
              scheduler_->random().DrawBetween(1, 4));
   return *coordinators_.back();
+}
+
+Machine& Cluster::AddSuccessor(Machine& worker) {
+  NodeConfig config = worker.config();
+  config.listen_address = config.advertise_address =
+      fmt::format("{}-host-{}:7440", worker.name(), owned_machines_.size());
+  Machine& successor = *owned_machines_.emplace_back(
+      std::make_unique<Machine>(scheduler_, &network_, verdict_, &shared_disk_, std::move(config)));
+  successor.ReplaceDisk(worker.disk().CreateBackup(scheduler_->random()));
+  return successor;
 }
 
 Machine* Cluster::FindMachine(const std::string& name) const {

@@ -28,6 +28,8 @@ class Machine {
   ~Machine();
 
   const std::string& name() const { return config_.name; }
+  // Equals name(), except for a machine of Cluster::AddSuccessor.
+  std::string GetHost() const;
   const NodeConfig& config() const { return config_; }
   bool is_coordinator() const { return config_.role == NodeRole::kCoordinator; }
   bool is_running() const { return process_ != nullptr && process_->is_alive(); }
@@ -117,6 +119,8 @@ class Cluster {
   Machine* FindMachine(const std::string& name) const;
   // Starts a coordinator that no other node's setting lists.
   Machine& AddCoordinator();
+  // Starts the worker on a second host from a copy of its disk. The lists above do not include it.
+  Machine& AddSuccessor(Machine& worker);
 
   // Set from the end of the set-up until the first fault or scenario.
   bool is_fault_free = false;

@@ -94,6 +94,12 @@ class Simulation {
   void Impose(std::string_view fault_name, Machine& victim);
   void Heal();
 
+  // In restart_scenarios.cc.
+  void SupersedeRunningWorkers(const Cast& cast);
+  void RollBackBehindAbsentCoordinator(const Cast& cast);
+  // Returns whether `coordinator` shows that state of `node` within a few seconds.
+  bool WaitForNodeState(const Machine& coordinator, const Machine& node, bool is_up);
+
   // In index_scenarios.cc.
   void InterruptIndexBuilds(const Cast& cast);
 
@@ -122,6 +128,7 @@ class Simulation {
   void FailOverDuringSnapshots(const Cast& cast);
   void HideReferenceWrite(const Cast& cast);
   void HideReferenceWriteFromReader(const Cast& cast);
+  void TimeOutBesideHiddenReferenceWrite(const Cast& cast);
   void OvertakeReferenceJoin(const Cast& cast);
   void HideCascadeCommit(const Cast& cast);
   void ForgetDecisionDuringRead(const Cast& cast);

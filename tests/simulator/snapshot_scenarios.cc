@@ -172,6 +172,38 @@ void Simulation::HideReferenceWriteFromReader(const Cast& cast) {
   RunFor(100 * kMillisecondUs);
 }
 
+// A write commits with a reference row that the secondary lacks, and times out while it waits for
+// the secondary. It uses that row in a join, or as the parent of a foreign key.
+void Simulation::TimeOutBesideHiddenReferenceWrite(const Cast& cast) {
+  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
+  const int64_t suffix = scheduler_.now_us();
+  for (const std::string& sql :
+       {fmt::format(
+            "CREATE TABLE parents_{0} (id int PRIMARY KEY); "
+            "SELECT create_reference_table('parents_{0}'); "
+            "CREATE TABLE children_{0} (key bigint, parent_id int {1}); "
+            "SELECT create_distributed_table('children_{0}', 'key', colocate_with => 'lists')",
+            suffix, suffix % 2 == 0 ? fmt::format("REFERENCES parents_{}", suffix) : ""),
+        fmt::format("INSERT INTO children_{} VALUES (0, NULL)", suffix)}) {
+    if (!operator_session_.QueryBlocking(sql).ok()) return;
+  }
+  BackgroundClient parent_writer(&cluster_, &verdict_, cast.primary);
+  BackgroundClient late_reader(&cluster_, &verdict_, cast.secondary);
+  const std::string read = fmt::format("SELECT WHERE NOT EXISTS (SELECT FROM parents_{})", suffix);
+  Session child_writer(&cluster_, &verdict_, "script");
+  child_writer.PinCoordinator(&cast.primary);
+  child_writer.QueryBlocking("SET statement_timeout = 200");
+  Cut(cast.primary, cast.secondary);
+  parent_writer.StartQuery(fmt::format("INSERT INTO parents_{} VALUES (1)", suffix));
+  RunFor(100 * kMillisecondUs);
+  const std::string write =
+      fmt::format("UPDATE children_{} SET parent_id = {} WHERE key = 0", suffix,
+                  suffix % 2 == 0 ? "1" : fmt::format("id FROM parents_{}", suffix));
+  if (child_writer.QueryBlocking(write).command_tag != "UPDATE 1") return;
+  late_reader.StartQuery(read, "stale read");
+  RunFor(100 * kMillisecondUs);
+}
+
 // A session writes a reference table and then a shard. The shard's leader gets only the second
 // write, and then a join that was sent before both.
 void Simulation::OvertakeReferenceJoin(const Cast& cast) {

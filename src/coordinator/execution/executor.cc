@@ -49,12 +49,9 @@ bool HasSideEffects(const sql::Plan& plan) {
   });
 }
 
-// Any other error would say that the statement was not applied.
-Status ConvertErrorAfterCommit(const sql::Plan& plan, Status status) {
+Status ConvertErrorAfterCommit(const sql::Plan& plan, const Status& status) {
   if (status.ok() || std::ranges::none_of(plan.steps, &sql::Step::IsWrite)) return status;
-  return Error{.sqlstate = std::string(sqlstate::kOutcomeUnknown),
-               .message = "the statement was committed, but its rows could not be returned",
-               .detail = status.error().message};
+  return MakeErrorAfterCommit(status);
 }
 
 }  // namespace
@@ -87,9 +84,9 @@ class Executor::Implementation {
 
   Task<Status> ConfirmOutcome(const sql::Plan& plan, Status status) {
     const Status confirmation = co_await ConfirmCheckedKeys(session, plan.tables);
-    // An error would say that a committed write was not applied.
+    if (confirmation.ok()) co_return status;
     const bool has_committed = status.ok() && !session.is_in_transaction;
-    co_return confirmation.ok() || has_committed ? status : confirmation;
+    co_return has_committed ? MakeErrorAfterCommit(confirmation) : confirmation;
   }
 
   // Call it after `run` has succeeded.

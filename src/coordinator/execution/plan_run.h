@@ -21,6 +21,10 @@
 
 namespace kintsugi::coordinator {
 
+// Returns the 08007 that stands for `status`, the failure of a statement whose write has committed.
+// Any other error would say that the write was not applied.
+Status MakeErrorAfterCommit(const Status& status);
+
 // One execution of an admitted plan whose table locks are held. Writes join the session's shard
 // transaction, which the caller commits. Outside a transaction block, a last step that is one
 // request and the statement's only write commits by itself instead.

@@ -66,6 +66,13 @@ bool HasDroppedTable(const catalog::Catalog& old_catalog, const catalog::Catalog
 
 }  // namespace
 
+Status MakeErrorAfterCommit(const Status& status) {
+  if (!KINTSUGI_SAFETY_RULE("unconfirmed_result_withheld")) return {};
+  return Error{.sqlstate = std::string(sqlstate::kOutcomeUnknown),
+               .message = "the statement was committed, but its result could not be returned",
+               .detail = status.error().message};
+}
+
 Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
   if (session_.UsesTransactionSnapshot()) CO_RETURN_IF_ERROR(co_await UseTransactionSnapshot());
   if (session_.shard_transaction != nullptr) session_.shard_transaction->BeginStatement();
@@ -93,18 +100,18 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
       statement_snapshot_->ReleaseWorkers();
     }
     if (status.ok()) status = co_await RunStep(plan_.steps.back(), last_sink);
-    if (status.ok() && MayShowUnconfirmedWrite()) {
-      const Status confirmation = co_await ConfirmReferenceReads();
-      // An error would say that a write that has committed by itself was not applied.
+    if (status.ok()) {
+      if (MayShowUnconfirmedWrite()) status = co_await ConfirmReferenceReads();
+      if (status.ok()) status = output_.FlushRows();
+      if (status.ok()) co_return status;
       const sql::Step& last_step = plan_.steps.back();
       const bool has_committed =
           last_step.RunsOnShards() && last_step.IsWrite() && IsWholeTransaction(last_step);
-      if (!has_committed) status = confirmation;
+      co_return has_committed ? MakeErrorAfterCommit(status) : status;
     }
     if (MayRevealRows(status) && MayShowUnconfirmedWrite()) {
       CO_RETURN_IF_ERROR(co_await ConfirmReferenceReads());
     }
-    if (status.ok()) co_return output_.FlushRows();
     if (!status.HasCode(kSnapshotLost)) co_return status;
     if (!CanRestart()) {
       co_return Error{.sqlstate = std::string(sqlstate::kSerializationFailure),

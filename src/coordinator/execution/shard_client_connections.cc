@@ -202,7 +202,7 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
   }
   worker_reference_version_ =
       std::max(worker_reference_version_, response_batch_.reference_version());
-  cluster_.ReportDurablePosition(connection.node_id(), connection.incarnation(),
+  cluster_.ReportDurablePosition(connection.node_id(), response_batch_.incarnation(),
                                  response_batch_.durable_position());
   for (const auto& peer : response_batch_.peer_positions()) {
     cluster_.ReportDurablePosition(peer.node_id(), peer.incarnation(), peer.durable_position());

@@ -217,10 +217,6 @@ void Primary::HandleRedirect(const std::string& worker_name) {
   if (const Node* node = snapshot_->FindNode(worker_name)) progress_.HandleRedirect(node->id);
 }
 
-void Primary::HandlePositionAnswer(NodeId from, const PositionQuery& answer) {
-  workers_.registrar().HandlePositionAnswer(from, answer);
-}
-
 void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& message) {
   const State& state = context_.state();
   if (message.has_inventory()) confirmer_.HandleInventory(node_id, message.inventory());

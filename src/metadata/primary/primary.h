@@ -48,7 +48,6 @@ class Primary {
 
   void AcceptWorker(std::unique_ptr<rpc::Channel> channel);
   void HandleAppliedReport(NodeId from, const AppliedReport& report);
-  void HandlePositionAnswer(NodeId from, const PositionQuery& answer);
   void HandleRedirect(const std::string& worker_name);
   // A session must not expire despite a logged renewal, so a stalled holder's are not logged.
   bool AcceptsRenewals(NodeId coordinator_id) const {

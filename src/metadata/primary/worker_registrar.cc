@@ -3,12 +3,13 @@
 #include <sqlite3.h>
 
 #include "common/log.h"
+#include "common/probe.h"
 #include "metadata/history.h"
 
 namespace kintsugi::metadata {
 namespace {
 
-constexpr int64_t kQueryIntervalUs = 200 * kMicrosecondsPerMillisecond;
+constexpr int64_t kKeepAliveIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kRegistrationTimeoutUs = 15 * kMicrosecondsPerSecond;
 // See storage::StatementLog::GetDurablePosition.
 constexpr uint64_t kFirstRegisteredPosition = uint64_t{1} << 40;
@@ -18,6 +19,13 @@ constexpr size_t kMaxCandidateCount = 8192;
 
 bool IsUpElsewhere(const Node* node, const rpc::Registration& registration) {
   return node != nullptr && node->is_up && node->address != registration.address();
+}
+
+bool AwaitsLiveCoordinator(const Snapshot& state, const Node& worker) {
+  return std::ranges::any_of(worker.ended_processes, [&](const auto& process) {
+    return std::ranges::any_of(process->awaited_coordinator_ids(),
+                               [&](NodeId id) { return state.FindNode(id)->is_up; });
+  });
 }
 
 }  // namespace
@@ -125,44 +133,6 @@ std::string WorkerRegistrar::FindRefusal(const rpc::Registration& registration,
   return "";
 }
 
-bool WorkerRegistrar::CollectPositions(Candidate& candidate, const Node& node) {
-  if (candidate.query.node_id() != node.id || candidate.query.incarnation() != node.incarnation) {
-    candidate.query.set_node_id(node.id);
-    candidate.query.set_incarnation(node.incarnation);
-    candidate.query.set_position(0);
-    candidate.answered_node_ids.clear();
-    candidate.queried_at_us = 0;
-  }
-  const bool is_due = candidate.queried_at_us == 0 ||
-                      context_.GetTimeUs() - candidate.queried_at_us >= kQueryIntervalUs;
-  if (is_due) candidate.queried_at_us = context_.GetTimeUs();
-  bool is_complete = true;
-  for (const Session& session : context_.state().sessions) {
-    if (candidate.answered_node_ids.contains(session.node_id)) continue;
-    is_complete = false;
-    if (!is_due) continue;
-    CoordinatorMessage message;
-    *message.mutable_position_query() = candidate.query;
-    context_.send(session.node_id, message);
-  }
-  if (is_due && !is_complete) {
-    // An empty message keeps the worker from trying another coordinator meanwhile.
-    candidate.link->channel->Send(rpc::PrimaryMessage());
-  }
-  return is_complete;
-}
-
-void WorkerRegistrar::HandlePositionAnswer(NodeId from, const PositionQuery& answer) {
-  auto found = candidates_.find(answer.query_id());
-  if (found == candidates_.end() || found->second.query.incarnation() != answer.incarnation()) {
-    return;
-  }
-  Candidate& candidate = found->second;
-  candidate.answered_node_ids.insert(from);
-  candidate.query.set_position(std::max(candidate.query.position(), answer.position()));
-  context_.loop.Defer(lifetime_.Guard([this, id = found->first] { Advance(id); }));
-}
-
 bool WorkerRegistrar::CheckHistory(Candidate& candidate) {
   LostPositionReport report;
   *report.mutable_position() = candidate.registration->history_position();
@@ -198,8 +168,8 @@ bool WorkerRegistrar::HasCheckedHistory() const {
 }
 
 void WorkerRegistrar::SendKeepAlive(Candidate& candidate) {
-  if (context_.GetTimeUs() - candidate.queried_at_us < kQueryIntervalUs) return;
-  candidate.queried_at_us = context_.GetTimeUs();
+  if (context_.GetTimeUs() - candidate.kept_alive_at_us < kKeepAliveIntervalUs) return;
+  candidate.kept_alive_at_us = context_.GetTimeUs();
   candidate.link->channel->Send(rpc::PrimaryMessage());
 }
 
@@ -226,6 +196,11 @@ void WorkerRegistrar::Advance(uint64_t id) {
     candidate.link->channel->Send(message);
     candidates_.erase(found);
   } else if (node != nullptr && node->process_id == registration.process_id()) {
+    if (registration.incarnation() == 0 && AwaitsLiveCoordinator(context_.state(), *node) &&
+        KINTSUGI_SAFETY_RULE("successor_awaits_coordinators")) {
+      context_.heard_at_us.at(node->id) = context_.GetTimeUs();
+      return SendKeepAlive(candidate);
+    }
     std::shared_ptr<Link> link = std::move(candidate.link);
     candidates_.erase(found);
     on_registered_(node->id, std::move(link), registration);
@@ -233,15 +208,12 @@ void WorkerRegistrar::Advance(uint64_t id) {
     // The registered worker will either connect to this primary or be marked down.
     SendKeepAlive(candidate);
   } else {
-    candidate.query.set_query_id(id);
-    if (node != nullptr && !CollectPositions(candidate, *node)) return;
     WorkerRegistration& output = *command.mutable_worker_registration();
     *output.mutable_registration() = registration;
     output.mutable_registration()->set_keeps_inactive_placements(true);
     output.mutable_registration()->clear_worker_name_hashes();
-    if (node != nullptr) {
-      output.set_seen_position(std::max(candidate.query.position(), get_position_(node->id)));
-    }
+    if (node != nullptr) output.set_seen_position(get_position_(node->id));
+    output.set_records_ended_process(true);
     candidate.ticket = context_.Propose(std::move(command));
   }
 }

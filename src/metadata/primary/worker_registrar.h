@@ -11,7 +11,8 @@
 namespace kintsugi::metadata {
 
 // Takes a worker's connection from its rpc::Registration to the point where the state has its
-// incarnation, or refuses it.
+// incarnation, or refuses it. A new process gets no shard until every coordinator with a session
+// has stopped using the previous one, which may still run elsewhere, and has reported its position.
 class WorkerRegistrar {
  public:
   // A connection whose handlers can be changed.
@@ -29,7 +30,6 @@ class WorkerRegistrar {
                   RegisteredHandler on_registered);
 
   void Accept(std::unique_ptr<rpc::Channel> channel);
-  void HandlePositionAnswer(NodeId from, const PositionQuery& answer);
   void OnApplied();
   void RedirectCandidates();
   // Whether every worker has had the time to show that the state lacks committed entries.
@@ -38,7 +38,7 @@ class WorkerRegistrar {
   bool AwaitsFirstWorker() const;
   // No peer confirms a sole voter's disk, so it awaits each worker that the disk lists as up.
   const std::set<std::string>& awaited_names() const { return awaited_names_; }
-  // Repeats unanswered queries, and closes connections that take too long.
+  // Keeps waiting workers connected, and closes connections that take too long.
   void Tick();
 
  private:
@@ -46,9 +46,7 @@ class WorkerRegistrar {
     std::shared_ptr<Link> link;
     int64_t accepted_at_us = 0;
     std::optional<rpc::Registration> registration;
-    PositionQuery query;
-    int64_t queried_at_us = 0;
-    std::set<NodeId> answered_node_ids;
+    int64_t kept_alive_at_us = 0;
     bool has_reported_position = false;
     PrimaryContext::Ticket ticket = 0;  // Of the registration, or of a barrier before a refusal.
   };
@@ -61,8 +59,6 @@ class WorkerRegistrar {
   void SendKeepAlive(Candidate& candidate);
   // Returns "" if the worker may register or reconnect.
   std::string FindRefusal(const rpc::Registration& registration, const Node* node) const;
-  // Returns whether every coordinator with a live session has answered.
-  bool CollectPositions(Candidate& candidate, const Node& node);
 
   PrimaryContext& context_;
   PositionSource get_position_;

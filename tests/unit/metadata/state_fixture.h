@@ -94,6 +94,7 @@ class StateFixture : public testing::Test {
                         uint64_t position = 0, uint64_t seen_position = 0) {
     Command command;
     command.mutable_worker_registration()->set_seen_position(seen_position);
+    command.mutable_worker_registration()->set_records_ended_process(true);
     rpc::Registration& registration =
         *command.mutable_worker_registration()->mutable_registration();
     registration.set_node_name(name);
