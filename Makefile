@@ -10,7 +10,7 @@ WITH_SANITIZERS = UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1 
                   setarch --addr-no-randomize
 
 .PHONY: build demo lint test unit-test cluster-test sanitizer-test package format clean \
-        fuzz-test test-packages test-build \
+        fuzz-test scale-test test-packages test-build \
         $(foreach name,asan tsan,$(name)-build $(name)-unit-test $(name)-cluster-test)
 
 build:
@@ -23,7 +23,7 @@ demo: build
 # The process tests have the machine to themselves, since a starved node looks like a failed one.
 test:
 	$(MAKE) --jobs --output-sync unit-test lint asan-unit-test tsan-unit-test fuzz-test
-	$(MAKE) cluster-test asan-cluster-test tsan-cluster-test
+	$(MAKE) cluster-test scale-test asan-cluster-test tsan-cluster-test
 
 test-packages:
 	@scripts/install_packages scripts/packages.txt scripts/test_packages.txt
@@ -35,7 +35,10 @@ unit-test: test-build
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)
 
 cluster-test: test-packages build
-	scripts/run_pytest $(BUILD_DIRECTORY)/kintsugi $(PYTEST_ARGUMENTS)
+	scripts/run_pytest $(BUILD_DIRECTORY)/kintsugi -m 'not scale' $(PYTEST_ARGUMENTS)
+
+scale-test: test-packages build
+	scripts/run_pytest $(BUILD_DIRECTORY)/kintsugi -m scale --cores-per-process=8
 
 lint: test-build
 	scripts/lint $(BUILD_DIRECTORY)

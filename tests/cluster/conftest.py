@@ -35,4 +35,6 @@ def postgres():
 @pytest.fixture
 def postgres_url(postgres):
     """The URL of an empty database on a real PostgreSQL."""
-    return postgres.create_database()
+    url = postgres.create_database()
+    yield url
+    postgres.drop_database(url)

@@ -286,13 +286,19 @@ class Postgres:
     def _format_url(self, database):
         return f"postgresql://kintsugi:password@127.0.0.1:{self._ports.base_port}/{database}"
 
+    def _execute(self, sql):
+        with psycopg.connect(self._format_url("postgres"), autocommit=True) as connection:
+            connection.execute(sql)
+
     def create_database(self):
         """Returns the URL of a new, empty database."""
         self._database_count += 1
         name = f"test_{self._database_count}"
-        with psycopg.connect(self._format_url("postgres"), autocommit=True) as connection:
-            connection.execute(f"CREATE DATABASE {name}")
+        self._execute(f"CREATE DATABASE {name}")
         return self._format_url(name)
+
+    def drop_database(self, url):
+        self._execute(f"DROP DATABASE {url.rpartition('/')[2]} WITH (FORCE)")
 
     def destroy(self):
         self._run("pg_ctl", "stop", "--wait", "--mode=immediate")

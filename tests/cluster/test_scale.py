@@ -14,6 +14,8 @@ sys.path.insert(0, str(REPOSITORY / "bench" / "scale"))
 from measurement import count_deactivations, count_descriptors  # noqa: E402
 from target_size import measure_target_size  # noqa: E402
 
+pytestmark = pytest.mark.scale
+
 SHARD_COUNT = 20000
 REPAIR_COUNT = 200
 WRITER_COUNT = 12
