@@ -35,6 +35,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} will run out of disk space in 6 hours."}
+      - alert: KintsugiExpiryPaused
+        expr: max(kintsugi_expiry_paused) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "No row expires until kintsugi.resume_expiry() is called."}
       - alert: KintsugiBackupBehind
         expr: min(kintsugi_backup_lag_ms) > 60000
         for: 5m

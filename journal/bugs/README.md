@@ -54,15 +54,17 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D47: shards ahead of the catalog refused everything, then answered wrongly](shards-ahead-of-catalog.md)
 - [D48: workers kept lost reference rows](workers-keep-lost-reference-rows.md)
 - [D49: a non-voting coordinator aborted after a declared loss](non-voter-aborts-after-loss.md)
-- [D50: a timed restore silently lacked up to 5 s after a clock ran ahead (open)](timed-restore-after-fast-clock.md)
+- [D50: a timed restore silently lacked up to 5 s after a clock ran ahead](timed-restore-after-fast-clock.md)
 - [D51: Both disks of a shard are rolled back, and the coordinators restart too (a limit)](rollback-of-both-disks-and-coordinators.md)
 - [D52: a sole coordinator with an old disk reused history (open)](sole-coordinator-old-disk.md)
-- [D53: retention deleted files under a running restore (open)](retention-under-running-restore.md)
+- [D53: retention deleted files under a running restore](retention-under-running-restore.md)
 - [D54: a worker's death hung `restore_cluster`, and one unavailable shard freezes the restore point](restore-and-lost-workers.md)
 - [D55: Distribution can fill the disk, and schema changes have no memory limit](schema-changes-without-memory-limit.md)
 - [D56: A snapshot read does not report a damaged log record](damaged-log-record-not-reported.md)
 - [D56: State mismatches after concurrent schema changes](state-after-concurrent-schema-changes.md)
 - [D57, D59: a coordinator missed a worker's restart](coordinator-misses-worker-restart.md)
+- [D58: five seconds of a wrong clock deleted all earlier backups](clock-step-deletes-backups.md)
+- [D65: the manual's restores destroyed data](unsafe-restore-defaults.md)
 
 ## Wrong answers
 
@@ -106,6 +108,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [W37: RETURNING rows came out of input order](returning-order.md)
 - [W38: SQLite's unexamined differences hid two faults](unexamined-sqlite-differences.md)
 - [W40: a timed-out write returned an unconfirmed reference row](write-returns-unconfirmed-reference-row.md)
+- [W39: a timed restore gave a later state after the primary's clock had stepped](restore-after-primary-clock-step.md)
 
 ## Security holes and crashes
 

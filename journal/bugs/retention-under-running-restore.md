@@ -1,4 +1,4 @@
-# D53: retention deleted files under a running restore (open)
+# D53: retention deleted files under a running restore
 
 **Found by:** a model that followed up other testers' leads, once by hand.
 
@@ -14,11 +14,12 @@ cannot fill the disk for good.
 **Attempts and wrong guesses.** The first fix had only pin files, one for each worker. A read-only directory took none, one that was created between
 retention's check and its marker came too late, a dead worker's stayed for a day, and a cancelled call left no pin until a worker began.
 
-**What remains.** A restore that can neither write to the directory nor share a lock with the original cluster has no way to tell it anything. It fails with `XX001`
-if its files go. No fix exists on the original cluster's side: it sees the same directory with and without that restore, and must delete without one. On the restore's side, reading or
+**Second fix (D62).** A restore that can neither write to the directory nor share a lock with the original cluster has no way to tell it anything.
+No fix exists on the original cluster's side: it sees the same directory with and without that restore, and must delete without one. On the restore's side, reading or
 opening all files first only shortens the race, and an NFS server deletes a file that another client has open. Locks on NFS were not tested.
 
-**Expected to fail.** `test_a_restore_that_can_neither_pin_nor_lock_keeps_its_backup` in `tests/cluster/test_open_recovery_issues.py`.
+So such a restore needs `confirm`. A successful `flock` proves nothing, since a mount may keep its locks local. Each archiving coordinator therefore locks a file of its own, and a restore
+without a pin must see one of those locks, or see the archive stand still for 3 s. The test is `test_restore_that_can_neither_pin_nor_lock_needs_confirmation` in `tests/cluster/test_restore_safety.py`.
 
 **Cost.** Old backups stay for the duration of a restore.
 

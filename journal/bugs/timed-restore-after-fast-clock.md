@@ -1,4 +1,4 @@
-# D50: a timed restore silently lacked up to 5 s after a clock ran ahead (open)
+# D50: a timed restore silently lacked up to 5 s after a clock ran ahead
 
 **Found by:** the project's own documents listed it as a limit; a model that checked histories measured up to 5.8 s.
 
@@ -21,7 +21,11 @@ times. Backups of 0.4 have no record of leads, so the restore compares each shar
 
 **Third fix.** A worker that died before its next report took a short lead with it. The coordinators have seen that commit time in the write's response, and now report it too (`LeadOfWorkersThatCrashAtOnceIsReported`).
 
-**What remains.** For a backup of 0.4, the comparison is only as exact as the points and rounds, about a second. No fix exists: a write with a lead of 0.2 s and one that came 0.2 s later left the same files. The same holds if the workers and the coordinators all die within a second of the write. `ShortLeadInALegacyBackupIsReported` expects that failure.
+**Fourth fix (D63).** If the worker and the coordinators died at once, nobody reported. Points now record the intervals for which all workers, or all coordinators, have
+reported, and any other time needs `confirm` (`LeadThatNoNodeHasReportedNeedsConfirmation`). Either role suffices, because an acknowledged write has passed both; asking for the workers alone would
+refuse two seconds around each failure of one of 400. Recording the gaps instead would miss the case itself, in which nobody is left to record one.
+
+**What remains.** For a backup of 0.4, the comparison is only as exact as the points and rounds, about a second. No fix exists: a write with a lead of 0.2 s and one that came 0.2 s later left the same files. `ShortLeadInALegacyBackupIsReported` expects that failure.
 
 **Cost.** None measured.
 

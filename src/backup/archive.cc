@@ -6,7 +6,6 @@
 #include <array>
 #include <charconv>
 
-#include "backup/archive.pb.h"
 #include "common/log.h"
 #include "common/probe.h"
 #include "storage/base/checksum.h"
@@ -134,8 +133,8 @@ Result<std::vector<std::string>> Archive::ListFiles(BackupId backup_id, Section 
 
 // The marker is durable first, so that no restore chooses a backup that is partly removed, or
 // whose directory a lagging node has created again.
-Status Archive::RemoveBackupsThrough(BackupId last_id, int64_t now_us) const {
-  ASSIGN_OR_RETURN(std::unique_ptr<File> lock, LockForRemoval(now_us));
+Status Archive::RemoveBackupsThrough(BackupId last_id) const {
+  ASSIGN_OR_RETURN(std::unique_ptr<File> lock, LockForRemoval());
   KINTSUGI_PROBE("backup.removed");
   RETURN_IF_ERROR(CreateFile(fmt::format("{}/{}", GetMarkerDirectory(), last_id)).status());
   lock = nullptr;
@@ -152,32 +151,45 @@ Status Archive::RemoveBackupsThrough(BackupId last_id, int64_t now_us) const {
   return {};
 }
 
-std::unique_ptr<File> Archive::LockForRestore() const {
-  Result<std::unique_ptr<File>> file = file_system_->Open(GetIdentityPath(), OpenMode::kReadOnly);
-  const Status status = file.ok() ? (*file)->Lock(FileLockMode::kShared) : file.status();
-  if (status.ok()) return *std::move(file);
-  LOG_WARNING("cannot lock the backup against retention", "error", status.ToString());
-  return nullptr;
+Result<std::unique_ptr<File>> Archive::LockForRestore() const {
+  ASSIGN_OR_RETURN(auto file, file_system_->Open(GetIdentityPath(), OpenMode::kReadOnly));
+  RETURN_IF_ERROR(file->Lock(FileLockMode::kShared));
+  return file;
 }
 
 // Any other failure means that the file system has no locks, so that no restore has one.
-Result<std::unique_ptr<File>> Archive::LockForRemoval(int64_t now_us) const {
+Result<std::unique_ptr<File>> Archive::LockForRemoval() const {
   ASSIGN_OR_RETURN(auto file, file_system_->Open(GetIdentityPath(), OpenMode::kReadWrite));
   if (file->Lock(FileLockMode::kExclusive).HasCode(sqlstate::kObjectInUse)) {
     return MakeError(sqlstate::kObjectInUse, "a restore has locked {}", GetIdentityPath());
   }
-  RETURN_IF_ERROR(CheckUnpinned(now_us));
-  return file;
+  ASSIGN_OR_RETURN(const auto pins, ListPins());
+  if (pins.empty()) return file;
+  return MakeError(sqlstate::kObjectInUse, "a restore has pinned them, by the file {}",
+                   GetPinPath(pins.begin()->first));
 }
 
-void Archive::Pin(uint64_t pin_id, int64_t expiry_time_us) const {
-  RestorePin pin;
-  pin.set_expiry_time_us(expiry_time_us);
-  Result<RecordWriter> writer = CreateFile(GetPinPath(pin_id).append(kTemporarySuffix));
-  Status status = writer.ok() ? writer->Append(pin) : writer.status();
-  if (status.ok()) status = PublishFile(GetPinPath(pin_id));
-  if (!status.ok())
-    LOG_WARNING("cannot pin the backup against retention", "error", status.ToString());
+std::unique_ptr<File> Archive::LockAsWriter(NodeId node_id) const {
+  const std::string path = fmt::format("{}/{}", GetWriterDirectory(), node_id);
+  Result<std::unique_ptr<File>> file = file_system_->Open(path, OpenMode::kReadWrite);
+  if (!file.ok() && CreateFile(path).ok()) file = file_system_->Open(path, OpenMode::kReadWrite);
+  return file.ok() && (*file)->Lock(FileLockMode::kExclusive).ok() ? *std::move(file) : nullptr;
+}
+
+Result<bool> Archive::IsWriterLockVisible() const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> node_ids, ListNumbers(GetWriterDirectory()));
+  for (const uint64_t node_id : node_ids) {
+    const std::string path = fmt::format("{}/{}", GetWriterDirectory(), node_id);
+    ASSIGN_OR_RETURN(const auto file, file_system_->Open(path, OpenMode::kReadOnly));
+    if (file->Lock(FileLockMode::kTryShared).HasCode(sqlstate::kObjectInUse)) return true;
+  }
+  return false;
+}
+
+Status Archive::Pin(uint64_t pin_id, const RestorePin& pin) const {
+  ASSIGN_OR_RETURN(RecordWriter writer, CreateFile(GetPinPath(pin_id).append(kTemporarySuffix)));
+  RETURN_IF_ERROR(writer.Append(pin));
+  return PublishFile(GetPinPath(pin_id));
 }
 
 void Archive::Unpin(uint64_t pin_id) const {
@@ -185,7 +197,8 @@ void Archive::Unpin(uint64_t pin_id) const {
   if (!status.ok()) LOG_WARNING("cannot remove a restore's pin", "error", status.ToString());
 }
 
-Status Archive::CheckUnpinned(int64_t now_us) const {
+Result<std::map<uint64_t, RestorePin>> Archive::ListPins() const {
+  std::map<uint64_t, RestorePin> pins;
   ASSIGN_OR_RETURN(const std::vector<uint64_t> pin_ids, ListNumbers(GetPinDirectory()));
   for (const uint64_t pin_id : pin_ids) {
     Result<RecordReader> reader = RecordReader::Open(*file_system_, GetPinPath(pin_id));
@@ -195,13 +208,9 @@ Status Archive::CheckUnpinned(int64_t now_us) const {
     const Status status = reader->ReadAt(0, pin);
     if (status.HasCode(sqlstate::kDataCorrupted)) continue;
     RETURN_IF_ERROR(status);
-    if (pin.expiry_time_us() > now_us) {
-      return MakeError(sqlstate::kObjectInUse, "a restore has pinned them until {}, by the file {}",
-                       FormatTime(pin.expiry_time_us()), GetPinPath(pin_id));
-    }
-    Unpin(pin_id);
+    pins[pin_id] = pin;
   }
-  return {};
+  return pins;
 }
 
 std::string Archive::GetSectionDirectory(BackupId backup_id, Section section) const {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "backup/archive.pb.h"
 #include "backup/record_file.h"
 #include "common/ids.h"
 #include "common/status.h"
@@ -22,6 +24,7 @@ using BackupId = uint64_t;
 //   identity
 //   removed/<backup id>                         Marks that backup and all before it as removed
 //   restores/<pin id>                           A RestorePin
+//   writers/<node id>                           Empty. A coordinator locks it while it archives
 //   <backup id>/metadata/<node id>/<segment>    MetadataPoints, from each coordinator
 //   <backup id>/log/<node id>/<segment>         LogBatches, from each worker
 //   <backup id>/images/<node id>/<shard id>-<epoch>-<lsn>
@@ -73,22 +76,29 @@ class Archive {
   Result<std::vector<std::string>> ListFiles(BackupId backup_id, Section section,
                                              std::vector<NodeId> node_ids = {}) const;
   // Removes every backup whose id is at most `last_id`. Fails with 55006 while a restore has the
-  // lock, or a pin that lasts beyond `now_us`.
-  Status RemoveBackupsThrough(BackupId last_id, int64_t now_us) const;
+  // lock or a pin.
+  Status RemoveBackupsThrough(BackupId last_id) const;
 
-  // These three only log a failure, since a restore also works from a directory that is read-only
-  // or has no locks. The first returns a shared lock on the identity file, or null.
-  std::unique_ptr<File> LockForRestore() const;
+  // Returns a shared lock on the identity file.
+  Result<std::unique_ptr<File>> LockForRestore() const;
   // Creates or renews a restore's pin.
-  void Pin(uint64_t pin_id, int64_t expiry_time_us) const;
+  Status Pin(uint64_t pin_id, const RestorePin& pin) const;
+  // Only logs a failure, since the pin expires.
   void Unpin(uint64_t pin_id) const;
+  // By pin id. Omits damaged ones.
+  Result<std::map<uint64_t, RestorePin>> ListPins() const;
   // Fails like RemoveBackupsThrough(). Otherwise no restore begins while the result exists.
-  Result<std::unique_ptr<File>> LockForRemoval(int64_t now_us) const;
+  Result<std::unique_ptr<File>> LockForRemoval() const;
+
+  // A restore that sees a writer's lock knows that the writers see its own. Null after a failure.
+  std::unique_ptr<File> LockAsWriter(NodeId node_id) const;
+  Result<bool> IsWriterLockVisible() const;
 
  private:
   std::string GetIdentityPath() const { return directory_ + "/identity"; }
   std::string GetMarkerDirectory() const { return directory_ + "/removed"; }
   std::string GetPinDirectory() const { return directory_ + "/restores"; }
+  std::string GetWriterDirectory() const { return directory_ + "/writers"; }
   std::string GetPinPath(uint64_t pin_id) const {
     return fmt::format("{}/{}", GetPinDirectory(), pin_id);
   }
@@ -96,8 +106,6 @@ class Archive {
   // A missing directory is empty.
   Result<std::vector<std::string>> ListNames(const std::string& directory) const;
   Result<std::vector<uint64_t>> ListNumbers(const std::string& directory) const;
-  // Fails with 55006 if a pin lasts beyond `now_us`. Removes the others.
-  Status CheckUnpinned(int64_t now_us) const;
   // Includes removed backups.
   Result<std::vector<BackupId>> ListBackupDirectories() const;
   Status RemoveBackup(BackupId backup_id) const;

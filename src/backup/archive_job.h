@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <type_traits>
 #include <utility>
 
@@ -17,6 +18,12 @@ inline void SetArchiveStatus(Status status, Status& current) {
     LOG_ERROR("cannot write the backup", "error", status.ToString());
   }
   current = std::move(status);
+}
+
+// Drops a reference to an object that has a file of the archive open, since closing it can block.
+inline void ReleaseInBackground(EventLoop& loop, std::shared_ptr<void> object) {
+  loop.RunInBackground(
+      Lane::kArchive, [object = std::move(object)]() mutable { object = nullptr; }, [] {});
 }
 
 // Runs `work` on Lane::kArchive and waits for it, however long it takes. `status` reports a

@@ -1,9 +1,11 @@
 #include "backup/metadata_archiver.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "backup/archive_job.h"
-#include "backup/metadata_history.h"
+#include "backup/retention.h"
 #include "common/shrinkable_limit.h"
 #include "consensus/generation.h"
 #include "metadata/cluster_content.h"
@@ -23,32 +25,38 @@ const ShrinkableLimit<uint64_t> kSegmentSizeBytes("backup.metadata_segment_size_
 // A reader applies all earlier changes of a point's segment.
 constexpr int kMaxSegmentChangeCount = 10'000;
 
-// Raises `position` to that of each point in the segment `path`.
-Status ReadPositions(const Archive& archive, const std::string& path,
-                     rpc::HistoryPosition& position) {
+// The maxima over the intact points of the latest backup that has any.
+struct ArchiveEnd {
+  rpc::HistoryPosition position;
+  BackupId backup_id = 0;
+  int64_t backup_age_us = 0;
+};
+
+Status AddSegment(const Archive& archive, const std::string& path, ArchiveEnd& end) {
   ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive.file_system(), path));
   for (MetadataPoint point;;) {
     ASSIGN_OR_RETURN(const bool has_point, reader.ReadNext(point));
     if (!has_point) return {};
-    if (point.history_index() <= position.index()) continue;
-    position.set_segment_id(point.history_segment_id());
-    position.set_index(point.history_index());
+    end.backup_age_us = std::max(end.backup_age_us, point.backup_age_us());
+    if (point.history_index() <= end.position.index()) continue;
+    end.position.set_segment_id(point.history_segment_id());
+    end.position.set_index(point.history_index());
   }
 }
 
-// Returns the position of the last intact point that any coordinator has archived.
-Result<rpc::HistoryPosition> ReadLastPosition(const Archive& archive) {
+Result<ArchiveEnd> ReadArchiveEnd(const Archive& archive) {
   RETURN_IF_ERROR(archive.CheckIdentity());
   ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, archive.ListBackups());
-  rpc::HistoryPosition position;
-  for (auto id = backup_ids.rbegin(); id != backup_ids.rend() && position.index() == 0; ++id) {
+  ArchiveEnd end;
+  for (auto id = backup_ids.rbegin(); id != backup_ids.rend() && end.position.index() == 0; ++id) {
+    end = {.backup_id = *id};
     ASSIGN_OR_RETURN(const auto paths, archive.ListFiles(*id, Archive::Section::kMetadata));
     for (const std::string& path : paths) {
-      const Status status = ReadPositions(archive, path, position);
+      const Status status = AddSegment(archive, path, end);
       if (!status.HasCode(sqlstate::kDataCorrupted)) RETURN_IF_ERROR(status);
     }
   }
-  return position;
+  return end;
 }
 
 }  // namespace
@@ -63,15 +71,24 @@ class MetadataArchiver::SegmentWriter {
   // lacks it. Either this coordinator lags, or the voters have started with old disks.
   const std::optional<rpc::HistoryPosition>& unknown_position() const { return unknown_position_; }
 
+  // Returns the age that the archive had for `backup_id` before the first Write, once, or zero.
+  int64_t TakeArchivedAgeUs(BackupId backup_id) {
+    if (!archive_end_ || archive_end_->backup_id != backup_id) return 0;
+    return std::exchange(archive_end_->backup_age_us, 0);
+  }
+
   // A coordinator that lags may have points of a backup that retention has removed.
   Status Write(const PendingPoint& pending, Incarnation incarnation,
                const metadata::State& current) {
     if (MayReuseIndex(pending.point, current)) return {};
     Status status = WritePoint(pending, incarnation);
     if (status.ok()) {
-      archived_position_.emplace();
+      if (!archive_end_) archive_end_.emplace();
+      archive_end_->position.Clear();
+      if (!lock_) lock_ = archive_.LockAsWriter(node_id_);
       return status;
     }
+    lock_ = nullptr;
     const Result<bool> is_removed = archive_.IsRemoved(pending.backup_id);
     if (!is_removed.ok() || !*is_removed) return status;
     writer_ = nullptr;
@@ -83,19 +100,19 @@ class MetadataArchiver::SegmentWriter {
   // Readers merge points by index, so no point of another history may follow in one generation.
   bool MayReuseIndex(const MetadataPoint& point, const metadata::State& current) {
     unknown_position_.reset();
-    if (!archived_position_) {
+    if (!archive_end_) {
       // WritePoint reports an unusable directory.
-      Result<rpc::HistoryPosition> position = ReadLastPosition(archive_);
-      if (!position.ok()) return false;
-      archived_position_ = *std::move(position);
+      Result<ArchiveEnd> end = ReadArchiveEnd(archive_);
+      if (!end.ok()) return false;
+      archive_end_ = *std::move(end);
     }
-    const uint64_t generation = consensus::GetGeneration(archived_position_->index());
+    const rpc::HistoryPosition& position = archive_end_->position;
+    const uint64_t generation = consensus::GetGeneration(position.index());
     if (consensus::GetGeneration(point.index()) > generation ||
-        !metadata::IsPositionLost(current, *archived_position_)) {
+        !metadata::IsPositionLost(current, position)) {
       return false;
     }
-    if (consensus::GetGeneration(current.index) <= generation)
-      unknown_position_ = archived_position_;
+    if (consensus::GetGeneration(current.index) <= generation) unknown_position_ = position;
     return true;
   }
 
@@ -163,7 +180,8 @@ class MetadataArchiver::SegmentWriter {
 
   const Archive archive_;
   const NodeId node_id_;
-  std::optional<rpc::HistoryPosition> archived_position_;  // Zero once a point is written.
+  std::optional<ArchiveEnd> archive_end_;  // Its position is zero once a point is written.
+  std::unique_ptr<File> lock_;
   std::optional<rpc::HistoryPosition> unknown_position_;
   BackupId backup_id_ = 0;
   uint64_t written_restorable_index_ = 0;
@@ -241,7 +259,7 @@ void MetadataArchiver::AddPoint(const metadata::SnapshotPtr& snapshot) {
     lease_us = std::max(lease_us, session.lease_ms * kMicrosecondsPerMillisecond);
   }
   pending.point.set_session_lease_us(lease_us);
-  pending.point.set_clock_lead_us(state_.clock_lead_us);
+  state_.clocks.AddDifferences(pending.point);
   pending.point.set_content_version(metadata::ComputeContentVersion(*snapshot));
   const uint64_t hash = pending.point.content_version() + metadata::HashSequenceValues(*snapshot);
   if (std::exchange(state_.last_content_hash, hash) == hash) return;
@@ -261,7 +279,7 @@ Task<> MetadataArchiver::RunTicks() {
 void MetadataArchiver::UpdateRestorableIndex() {
   const ShardProgress shards = CombineReports(*snapshot_);
   pending_shard_count_.Set(static_cast<int64_t>(shards.pending_shard_count));
-  state_.clock_lead_us = shards.clock_lead_us;
+  state_.clocks.Update(*snapshot_, shards.leader_node_ids, metadata_.everywhere_applied_index());
   if (shards.pending_shard_count == 0 && state_.imaged_backup_id != GetSettings().backup_id()) {
     state_.imaged_backup_id = GetSettings().backup_id();
     state_.imaged_index = snapshot_->index;
@@ -283,7 +301,9 @@ void MetadataArchiver::PublishProgress() {
 }
 
 Task<> MetadataArchiver::WritePoints() {
-  const auto writer = std::make_shared<SegmentWriter>(GetArchive(), metadata_.node_id());
+  auto writer = std::make_shared<SegmentWriter>(GetArchive(), metadata_.node_id());
+  const absl::Cleanup release = [&] { ReleaseInBackground(loop_, std::move(writer)); };
+  BackupId backup_id = 0;
   const Incarnation incarnation = metadata_.session_id();
   ArchiveProgress& progress = state_.progress;
   auto& recent_points = state_.recent_points;
@@ -296,12 +316,19 @@ Task<> MetadataArchiver::WritePoints() {
     point.set_base_index(std::max<uint64_t>(state_.base_index, 1));
     if (state_.restorable_index > state_.imaged_index)
       point.set_complete_backup_id(state_.imaged_backup_id);
+    state_.clocks.AddCompleteIntervals(point);
+    const int64_t now_us = loop_.GetMonotonicTimeUs();
+    int64_t& start_time_us = state_.backup_start_time_us;
+    if (std::exchange(backup_id, pending.backup_id) != pending.backup_id) start_time_us = now_us;
+    point.set_backup_age_us(now_us - start_time_us);
     // Every snapshot that metadata::Replica publishes is a State.
     const auto current = std::static_pointer_cast<const metadata::State>(metadata_.snapshot());
     auto write = [writer, pending, incarnation, current] {
       return writer->Write(pending, incarnation, *current);
     };
     const Status status = co_await RunArchiveJob(loop_, std::move(write), progress.status);
+    start_time_us =
+        std::min(start_time_us, loop_.GetMonotonicTimeUs() - writer->TakeArchivedAgeUs(backup_id));
     if (status.HasCode(sqlstate::kDataCorrupted)) {
       // The workers check their own files, and their reports confirm what is left.
       state_.restorable_index = state_.imaged_backup_id = 0;
@@ -331,6 +358,7 @@ Task<> MetadataArchiver::WritePoints() {
 }
 
 Task<> MetadataArchiver::RunPrimaryDuties() {
+  const auto retention = std::make_shared<Retention>(GetArchive());
   BackupId cleaned_backup_id = 0;
   while (true) {
     co_await Sleep(loop_, kTickIntervalUs);
@@ -340,9 +368,9 @@ Task<> MetadataArchiver::RunPrimaryDuties() {
       continue;
     }
     if (cleaned_backup_id != settings.backup_id()) {
-      auto remove = [archive = GetArchive(), count = settings.retained_count(),
-                     now_us = loop_.GetWallTimeUs()] {
-        return RemoveOldBackups(archive, count, now_us);
+      auto remove = [retention, count = settings.retained_count(),
+                     now_us = loop_.GetMonotonicTimeUs()] {
+        return retention->RemoveOldBackups(count, now_us);
       };
       const auto removal = RunInBackground(loop_, Lane::kArchive, std::move(remove));
       const Status status = co_await removal;
@@ -350,8 +378,7 @@ Task<> MetadataArchiver::RunPrimaryDuties() {
       if (!status.HasCode(sqlstate::kObjectInUse)) cleaned_backup_id = settings.backup_id();
       if (!status.ok()) LOG_WARNING("cannot remove old backups", "error", status.ToString());
     }
-    // The start is in the future if an earlier primary's clock was ahead.
-    if (std::abs(loop_.GetWallTimeUs() - settings.started_at_us()) >= settings.interval_us()) {
+    if (loop_.GetMonotonicTimeUs() - state_.backup_start_time_us >= settings.interval_us()) {
       metadata::Command command;
       *command.mutable_backup_settings() = settings;
       std::ignore = co_await metadata_.Propose(std::move(command));

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "backup/archive.pb.h"
+#include "backup/clock_report_tracker.h"
 #include "backup/progress.h"
 #include "io/task.h"
 #include "metadata/client.h"
@@ -14,6 +15,7 @@ namespace kintsugi::backup {
 // A coordinator's part in backups. Every coordinator archives the metadata, so that an election
 // leaves no gap: a point twice a second, and one on each side of a change. The points also say how
 // far the workers have come. The primary starts each periodic backup, and removes old ones.
+// No wall clock takes part in either decision.
 class MetadataArchiver {
  public:
   // It runs on the loop of `metadata`. The references outlive it.
@@ -59,8 +61,10 @@ class MetadataArchiver {
     // The (index, time) of the points that are not known to be restorable in the archive.
     std::deque<std::pair<uint64_t, int64_t>> recent_points;
     uint64_t restorable_index = 0;
-    int64_t clock_lead_us = 0;  // See MetadataPoint.
-    uint64_t base_index = 0;    // See MetadataPoint.
+    ClockReportTracker clocks;
+    // The monotonic time at which MetadataPoint.backup_age_us of the last point's backup was zero.
+    int64_t backup_start_time_us = 0;
+    uint64_t base_index = 0;  // See MetadataPoint.
     // The latest backup of which all shards had an image, and the index at which that was seen.
     BackupId imaged_backup_id = 0;
     uint64_t imaged_index = 0;

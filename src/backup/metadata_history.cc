@@ -9,12 +9,6 @@
 #include "storage/reference/reference_snapshot.h"
 
 namespace kintsugi::backup {
-namespace {
-
-// Between two primaries, or a primary and the clock that the time of a restore was read from.
-constexpr int64_t kMaxClockSkewUs = 2 * kMicrosecondsPerSecond;
-
-}  // namespace
 
 ShardGroups RestorePoint::ListShards() const {
   ShardGroups shards;
@@ -52,6 +46,10 @@ Result<MetadataHistory> MetadataHistory::Load(const Archive& archive) {
   std::ranges::stable_sort(points, {}, &Point::index);
   for (Point& point : std::exchange(points, {})) {
     const bool is_duplicate = !points.empty() && points.back().index == point.index;
+    if (is_duplicate) {
+      points.back().clock_lead_us = std::max(points.back().clock_lead_us, point.clock_lead_us);
+      points.back().clock_lag_us = std::max(points.back().clock_lag_us, point.clock_lag_us);
+    }
     (is_duplicate ? history.duplicate_points_ : points).push_back(std::move(point));
   }
   if (!damage.ok() && (points.empty() || points.back().index <= damaged_index)) return damage;
@@ -78,7 +76,15 @@ Result<RestorePoint> MetadataHistory::FindRestorePoint(std::optional<int64_t> ti
     return MakeError(sqlstate::kObjectNotInPrerequisiteState, "{} has no complete backup",
                      archive_.directory());
   }
-  return time_us ? FindCheckedPoint(*time_us, allows_incomplete_shards) : FindLatestPoint();
+  if (!time_us) return FindLatestPoint();
+  ASSIGN_OR_RETURN(RestorePoint point, FindCheckedPoint(*time_us, allows_incomplete_shards));
+  if (point.clock_warning.empty()) return point;
+  point.clock_warning = fmt::format(
+      "cannot restore exactly to {}: {}. With confirm => true, the restore has every write that "
+      "was acknowledged before {}, and only some of the later ones. If a clock was behind, those "
+      "may have begun that much after the requested time",
+      FormatTime(*time_us), point.clock_warning, FormatTime(point.time_us));
+  return point;
 }
 
 Result<metadata::ClusterContent> MetadataHistory::ReadContentAt(uint64_t index) const {
@@ -90,8 +96,13 @@ Result<metadata::ClusterContent> MetadataHistory::ReadContentAt(uint64_t index) 
 std::string MetadataHistory::DescribeCoverage() const {
   std::string text;
   for (const auto& [first_index, last_index] : ListCoveredIndexes()) {
-    text += fmt::format("{}from {} to {}", text.empty() ? "" : ", and ",
-                        FormatTime(GetTimeUs(first_index)), FormatTime(GetTimeUs(last_index)));
+    const auto end = FindPointAfter(last_index);
+    for (auto first = FindPointAfter(first_index - 1); first < end;) {
+      const auto last = std::min(std::adjacent_find(first, end, IsClockStep), end - 1);
+      text += fmt::format("{}from {} to {}", text.empty() ? "" : ", and ",
+                          FormatTime(first->time_us), FormatTime(last->time_us));
+      first = last + 1;
+    }
   }
   return text;
 }
@@ -183,38 +194,19 @@ Status MetadataHistory::LoadSegment(const std::string& path) {
     if (reader.has_payload()) content_offset = reader.offset();
     points_.push_back({point.index(), point.time_us(), point.commit_time_us(),
                        point.session_lease_us(), point.clock_lead_us(), point.content_version(),
-                       shared_path, content_offset, point.base_index() == 0});
+                       shared_path, content_offset, point.base_index() == 0,
+                       point.has_clock_reports(), point.clock_reports().lag_us(),
+                       point.history_segment_id()});
+    for (const ClockReports::IndexInterval& interval : point.clock_reports().complete_intervals()) {
+      uint64_t& last_index = clock_reported_indexes_[interval.first_index()];
+      last_index = std::max(last_index, interval.last_index());
+    }
     NoteProgress(point);
   }
 }
 
 MetadataHistory::PointIterator MetadataHistory::FindPointAfter(uint64_t index) const {
   return std::ranges::upper_bound(points_, index, {}, &Point::index);
-}
-
-Result<MetadataHistory::PointIterator> MetadataHistory::FindEnclosingPoint(int64_t time_us) const {
-  // If the primary's clock has jumped, several pairs of points enclose the time. The closest
-  // counts.
-  auto after = points_.end();
-  const auto get_gap_us = [](PointIterator point) { return point->time_us - point[-1].time_us; };
-  for (auto point = std::max(FindPointAfter(first_restorable_index_ - 1), points_.begin() + 1);
-       point < points_.end(); ++point) {
-    if (point->index > restorable_index_ && after != points_.end()) break;
-    const int64_t min_time_us =
-        point->index == first_restorable_index_ ? point->time_us : point[-1].time_us + 1;
-    if (time_us < min_time_us || time_us > point->time_us) continue;
-    if (after == points_.end() || get_gap_us(point) < get_gap_us(after)) after = point;
-  }
-  if (after == points_.end()) return MakeUncoveredError(time_us);
-  return after;
-}
-
-MetadataHistory::PointIterator MetadataHistory::FindCompletePoint(PointIterator last,
-                                                                  int64_t time_us) const {
-  for (auto point = last;; --point) {
-    if (point->time_us + point->session_lease_us + kMaxClockSkewUs <= time_us) return point;
-    if (point == points_.begin()) return points_.end();
-  }
 }
 
 // Metadata changes follow the rule of rpc.RestoreCut, as writes do. Indexes and commit times both
@@ -249,24 +241,9 @@ Result<RestorePoint> MetadataHistory::FindPointAtTime(int64_t time_us) const {
     point.cut.set_complete_index(last->index);
   }
   point.cut.set_max_commit_time_us(time_us);
-  // A write that was acknowledged within the lead before `time_us` may have a later commit time.
-  point.time_us = time_us - GetClockLeadUs(after);
-  if (complete != points_.end()) point.time_us = std::max(point.time_us, complete->time_us);
-  if (last != after) point.time_us = std::min(point.time_us, last[1].time_us);
+  point.time_us = last == after ? time_us : std::min(time_us, last[1].time_us);
+  ApplyClockEvidence(time_us, after, complete, point);
   return point;
-}
-
-int64_t MetadataHistory::GetClockLeadUs(PointIterator point) const {
-  const auto is_in_window = [&](const Point& other) {
-    return std::abs(other.time_us - point->time_us) <= point->session_lease_us + kMaxClockSkewUs;
-  };
-  auto other = point;
-  while (other != points_.begin() && is_in_window(other[-1])) --other;
-  int64_t lead_us = 0;
-  for (; other != points_.end() && is_in_window(*other); ++other) {
-    lead_us = std::max(lead_us, other->clock_lead_us);
-  }
-  return lead_us;
 }
 
 Result<metadata::ClusterContent> MetadataHistory::ReadContent(const Point& point) const {
@@ -331,20 +308,6 @@ Result<RestorePoint> MetadataHistory::ReadRestorePoint(const Point& point) const
     version.set_schema_version(metadata::GetSchemaVersion(group));
   }
   return result;
-}
-
-Status RemoveOldBackups(const Archive& archive, size_t retained_count, int64_t now_us) {
-  RETURN_IF_ERROR(archive.CheckIdentity());
-  RETURN_IF_ERROR(archive.LockForRemoval(now_us).status());
-  ASSIGN_OR_RETURN(const MetadataHistory history, MetadataHistory::Load(archive));
-  const auto is_complete = [](const auto& backup) { return backup.completed_at_us != 0; };
-  size_t later_count = std::ranges::count_if(history.backups(), is_complete);
-  for (const MetadataHistory::Backup& backup : history.backups()) {
-    if (is_complete(backup)) --later_count;
-    if (later_count < retained_count) break;
-    RETURN_IF_ERROR(archive.RemoveBackupsThrough(backup.id, now_us));
-  }
-  return {};
 }
 
 }  // namespace kintsugi::backup

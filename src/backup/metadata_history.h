@@ -19,6 +19,9 @@ struct RestorePoint {
   metadata::ClusterContent content;
   rpc::RestoreCut cut;
   int64_t time_us = 0;  // It has every write that was acknowledged before this time.
+  // Empty, or why the clocks do not identify the requested time, and what the point has instead.
+  std::string clock_warning;
+  bool has_unmeasured_clocks = false;  // A report is missing, or the primary's clock has stepped.
 };
 
 // The MetadataPoints that all coordinators have archived. Calls that return a Result block.
@@ -40,12 +43,13 @@ class MetadataHistory {
   // Returns the time of the latest point up to `index`, or zero.
   int64_t GetTimeUs(uint64_t index) const;
   // Without `time_us`, returns the latest point. Fails with 22023 if the time is not covered. The
-  // result has an earlier time if a clock was ahead then, or if its cut has incomplete shards.
+  // result has an earlier time if it has a clock warning, or if its cut has incomplete shards.
   Result<RestorePoint> FindRestorePoint(std::optional<int64_t> time_us,
                                         bool allows_incomplete_shards = false) const;
   // Of the latest point up to `index`. Empty if there is none.
   Result<metadata::ClusterContent> ReadContentAt(uint64_t index) const;
-  // Returns "from TIME to TIME" for each interval in which no shard's log has a gap.
+  // Returns "from TIME to TIME" for each interval in which no shard's log has a gap, and
+  // the primary's clock no step.
   std::string DescribeCoverage() const;
   // Returns the length of each interval before restorable_index() whose metadata was not archived.
   std::vector<int64_t> ListMetadataGapsUs() const;
@@ -63,8 +67,19 @@ class MetadataHistory {
     std::shared_ptr<const std::string> path;
     uint64_t content_offset = 0;
     bool is_legacy = false;  // Version 0.4 wrote it, and recorded neither gaps nor clock leads.
+    bool has_clock_reports = false;
+    int64_t clock_lag_us = 0;
+    uint64_t history_segment_id = 0;
   };
   using PointIterator = std::vector<Point>::const_iterator;
+
+  // What the points within a few seconds of one point say about the clocks.
+  struct ClockEvidence {
+    int64_t lead_us = 0;
+    int64_t lag_us = 0;
+    bool has_step = false;  // Of the primary's clock.
+    bool has_missing_report = false;
+  };
 
   explicit MetadataHistory(Archive archive) : archive_(std::move(archive)) {}
 
@@ -77,18 +92,26 @@ class MetadataHistory {
   Result<RestorePoint> FindLatestPoint() const;
   PointIterator FindPointAfter(uint64_t index) const;
   Result<RestorePoint> FindPointAtTime(int64_t time_us) const;
-  // Returns the first point whose time is not before `time_us`. It prefers a restorable one.
-  Result<PointIterator> FindEnclosingPoint(int64_t time_us) const;
-  // Returns the latest point up to `last` that every coordinator had applied when it started a
-  // statement after `time_us`, or end().
-  PointIterator FindCompletePoint(PointIterator last, int64_t time_us) const;
-  // Returns the highest lead of commit times that was reported within a few seconds of `point`.
-  int64_t GetClockLeadUs(PointIterator point) const;
   // With all writes up to the index of `point`.
   Result<RestorePoint> ReadRestorePoint(const Point& point) const;
   // If the record of `point` is damaged, it reads another one of the same content version.
   Result<metadata::ClusterContent> FindContent(const Point& point) const;
   Result<metadata::ClusterContent> ReadContent(const Point& point) const;
+
+  // From a time to a point: metadata_history_clocks.cc.
+  // Whether the primary's clock stepped between these consecutive points.
+  static bool IsClockStep(const Point& before, const Point& after);
+  // Returns the next point for each occasion on which the primary's clock showed `time_us`.
+  std::vector<PointIterator> ListEnclosingPoints(int64_t time_us) const;
+  // Returns the one of those at which the clocks agreed best.
+  Result<PointIterator> FindEnclosingPoint(int64_t time_us) const;
+  // Returns the latest point up to `last` that every coordinator had applied when it started a
+  // statement after `time_us`, or end().
+  PointIterator FindCompletePoint(PointIterator last, int64_t time_us) const;
+  ClockEvidence GetClockEvidence(PointIterator after) const;
+  // Lowers the time of `point` to what the clocks prove, and sets its warning to the causes.
+  void ApplyClockEvidence(int64_t time_us, PointIterator after, PointIterator complete,
+                          RestorePoint& point) const;
 
   // The checks against the shards' files: metadata_history_coverage.cc.
   Result<RestorePoint> FindCheckedPoint(int64_t time_us, bool allows_incomplete_shards) const;
@@ -103,16 +126,13 @@ class MetadataHistory {
 
   Archive archive_;
   std::vector<Backup> backups_;
-  std::vector<Point> points_;                       // By ascending index.
-  std::vector<Point> duplicate_points_;             // Other coordinators' copies of points_.
-  std::map<uint64_t, uint64_t> covered_indexes_;    // The last restorable index of each base index.
-  std::map<BackupId, uint64_t> completed_indexes_;  // The first restorable index of each.
+  std::vector<Point> points_;                     // By ascending index.
+  std::vector<Point> duplicate_points_;           // Other coordinators' copies of points_.
+  std::map<uint64_t, uint64_t> covered_indexes_;  // The last restorable index of each base index.
+  std::map<uint64_t, uint64_t> clock_reported_indexes_;  // ClockReports.complete_intervals.
+  std::map<BackupId, uint64_t> completed_indexes_;       // The first restorable index of each.
   uint64_t first_restorable_index_ = UINT64_MAX;
   uint64_t restorable_index_ = 0;
 };
-
-// Blocking. Removes the backups before the latest `retained_count` complete ones. Fails with 55006
-// while a restore holds them.
-Status RemoveOldBackups(const Archive& archive, size_t retained_count, int64_t now_us);
 
 }  // namespace kintsugi::backup

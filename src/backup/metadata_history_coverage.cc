@@ -49,7 +49,8 @@ Result<RestorePoint> MetadataHistory::FindCheckedPoint(int64_t time_us,
   ASSIGN_OR_RETURN(const PointIterator after, FindEnclosingPoint(time_us));
   ASSIGN_OR_RETURN(RestorePoint point, FindPointAtTime(time_us));
   const bool is_listed = std::ranges::any_of(ListCoveredIndexes(), [&](const auto& indexes) {
-    return GetTimeUs(indexes.first) <= time_us && time_us <= GetTimeUs(indexes.second);
+    return indexes.first <= (time_us == after->time_us ? after : after - 1)->index &&
+           after->index <= indexes.second;
   });
   const bool is_legacy = after[-1].is_legacy;
   if (is_listed && !is_legacy) return point;
@@ -81,6 +82,7 @@ Status MetadataHistory::DetectClockLead(ShardId shard_id, const RestorePlan& pla
   ASSIGN_OR_RETURN(const int64_t commit_time_us, ReadLastCommitTimeUs(archive_, shard_id, plan));
   if (commit_time_us <= next->time_us + kMaxRoundDelayUs) return {};
   point.time_us = std::min(point.time_us, GetTimeUs(point.cut.complete_index()));
+  if (point.clock_warning.empty()) point.clock_warning = "a node's clock was ahead";
   return {};
 }
 

@@ -30,11 +30,6 @@ std::vector<Leaderships> CountLeaderships(const metadata::Snapshot& snapshot) {
 ShardProgress CombineReports(const metadata::Snapshot& snapshot) {
   ShardProgress progress{.closed_index = snapshot.index + 1,
                          .base_index = snapshot.backup_settings.min_base_index()};
-  for (const metadata::Session& session : snapshot.sessions) {
-    if (const rpc::BackupReport* report = snapshot.observations.backups.Find(session.node_id)) {
-      progress.clock_lead_us = std::max(progress.clock_lead_us, report->clock_lead_us());
-    }
-  }
   const std::vector<Leaderships> workers = CountLeaderships(snapshot);
   for (NodeId node_id = 0; node_id < workers.size(); ++node_id) {
     const Leaderships& worker = workers[node_id];
@@ -46,7 +41,7 @@ ShardProgress CombineReports(const metadata::Snapshot& snapshot) {
     if (!report.error().empty() && report.backup_id() == snapshot.backup_settings.backup_id()) {
       progress.error = fmt::format("{}: {}", name, report.error());
     }
-    progress.clock_lead_us = std::max(progress.clock_lead_us, report.clock_lead_us());
+    progress.leader_node_ids.push_back(node_id);
     progress.restoring_shard_count += worker.restoring_count;
     if (worker.restoring_count != 0 && !report.restore_error().empty()) {
       progress.restore_error = fmt::format("{}: {}", name, report.restore_error());

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "backup/archive.h"
 #include "metadata/snapshot.h"
@@ -16,7 +17,7 @@ struct ShardProgress {
   uint64_t pending_shard_count = 0;
   uint64_t pending_bytes = 0;
   uint64_t restoring_shard_count = 0;
-  int64_t clock_lead_us = 0;  // The highest.
+  std::vector<NodeId> leader_node_ids;  // Sorted.
   // Each names one of the workers that have such an error.
   std::string error;
   std::string restore_error;

@@ -3,6 +3,7 @@
 #include <mutex>
 #include <optional>
 
+#include "backup/archive_job.h"
 #include "backup/progress.h"
 #include "io/future.h"
 
@@ -13,6 +14,33 @@ constexpr int64_t kPollIntervalUs = 500 * kMicrosecondsPerMillisecond;
 // A restore that rebuilds no shard for this long no longer delays retention.
 constexpr int64_t kStallTimeoutUs = 86'400 * kMicrosecondsPerSecond;
 constexpr int64_t kRenewalIntervalUs = 60 * kMicrosecondsPerSecond;
+
+// Longer than the interval of a running cluster's points, also through an election.
+constexpr int64_t kActivityProbeDurationUs = 3 * kMicrosecondsPerSecond;
+
+// Returns the sizes of the latest backup's metadata segments, by path.
+Result<std::map<std::string, uint64_t>> ListSegmentSizes(const Archive& archive) {
+  std::map<std::string, uint64_t> sizes;
+  ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, archive.ListBackups());
+  if (backup_ids.empty()) return sizes;
+  ASSIGN_OR_RETURN(const auto paths,
+                   archive.ListFiles(backup_ids.back(), Archive::Section::kMetadata));
+  for (const std::string& path : paths) {
+    ASSIGN_OR_RETURN(const auto file, archive.file_system().Open(path, OpenMode::kReadOnly));
+    ASSIGN_OR_RETURN(sizes[path], file->GetSize());
+  }
+  return sizes;
+}
+
+Task<Result<bool>> IsBeingWritten(EventLoop& loop, Archive archive) {
+  const auto list = [archive] { return ListSegmentSizes(archive); };
+  const auto first_listing = RunInBackground(loop, Lane::kArchive, list);
+  CO_ASSIGN_OR_RETURN(const auto first_sizes, co_await first_listing);
+  co_await Sleep(loop, kActivityProbeDurationUs);
+  const auto second_listing = RunInBackground(loop, Lane::kArchive, list);
+  CO_ASSIGN_OR_RETURN(const auto second_sizes, co_await second_listing);
+  co_return first_sizes != second_sizes;
+}
 
 uint64_t CountRestoringShards(const metadata::Snapshot& snapshot) {
   if (snapshot.restore_order.directory().empty()) return 0;
@@ -28,16 +56,13 @@ struct ArchiveHold::State {
   std::mutex mutex;
   std::unique_ptr<File> lock;
   bool is_released = false;
+  Status pin_status;
 };
 
 ArchiveHold::ArchiveHold(EventLoop& loop, Archive archive, uint64_t pin_id)
     : loop_(loop), state_(new State{.archive = std::move(archive), .pin_id = pin_id}) {}
 
-// Closing a file can block.
-ArchiveHold::~ArchiveHold() {
-  loop_.RunInBackground(
-      Lane::kArchive, [state = std::move(state_)]() mutable { state = nullptr; }, [] {});
-}
+ArchiveHold::~ArchiveHold() { ReleaseInBackground(loop_, std::move(state_)); }
 
 Future<Status> ArchiveHold::Renew(int64_t pin_duration_us) {
   auto renew = [state = state_, pin_duration_us, now_us = loop_.GetWallTimeUs()]() mutable {
@@ -45,11 +70,50 @@ Future<Status> ArchiveHold::Renew(int64_t pin_duration_us) {
     const std::lock_guard guard(hold->mutex);
     Status status = hold->archive.CheckIdentity();
     if (!status.ok() || hold->is_released) return status;
-    if (!hold->lock) hold->lock = hold->archive.LockForRestore();
-    if (pin_duration_us != 0) hold->archive.Pin(hold->pin_id, now_us + pin_duration_us);
+    if (!hold->lock) {
+      if (auto lock = hold->archive.LockForRestore(); lock.ok()) hold->lock = *std::move(lock);
+    }
+    if (pin_duration_us == 0) return status;
+    RestorePin pin;
+    pin.set_expiry_time_us(now_us + pin_duration_us);
+    pin.set_duration_us(pin_duration_us);
+    hold->pin_status = hold->archive.Pin(hold->pin_id, pin);
+    if (!hold->pin_status.ok()) {
+      LOG_WARNING("cannot pin the backup against retention", "error", hold->pin_status.ToString(),
+                  "has_lock", hold->lock != nullptr);
+    }
     return status;
   };
   return RunInBackground(loop_, Lane::kArchive, std::move(renew));
+}
+
+Task<Result<std::string>> ArchiveHold::DescribeRetentionRisk() {
+  struct Protection {
+    Status pin_status;
+    bool has_lock = false;
+    bool is_effective = false;
+  };
+  auto inspect = [state = state_]() mutable -> Result<Protection> {
+    const std::shared_ptr<State> hold = std::move(state);
+    const std::lock_guard guard(hold->mutex);
+    Protection protection{hold->pin_status, hold->lock != nullptr, hold->pin_status.ok()};
+    if (!protection.is_effective && protection.has_lock) {
+      ASSIGN_OR_RETURN(protection.is_effective, hold->archive.IsWriterLockVisible());
+    }
+    return protection;
+  };
+  const auto inspection = RunInBackground(loop_, Lane::kArchive, std::move(inspect));
+  CO_ASSIGN_OR_RETURN(const Protection protection, co_await inspection);
+  if (protection.is_effective) co_return std::string();
+  if (protection.has_lock) {
+    CO_ASSIGN_OR_RETURN(const bool is_written, co_await IsBeingWritten(loop_, state_->archive));
+    if (!is_written) co_return std::string();
+  }
+  co_return fmt::format(
+      "the restore can neither pin the backup ({}) nor share a lock with the original cluster, "
+      "whose retention may then delete it. Make {} writable. Otherwise call kintsugi.stop_backup() "
+      "there, and pass confirm => true",
+      protection.pin_status.error().message, state_->archive.directory());
 }
 
 void ArchiveHold::Release() {

@@ -23,6 +23,9 @@ class ArchiveHold {
   // Takes the lock unless it is held. Writes the pin file unless `pin_duration_us` is zero. Fails
   // only if the directory does not hold the archive.
   Future<Status> Renew(int64_t pin_duration_us);
+  // After Renew(). Returns why the original cluster could remove a backup in spite of this hold, or
+  // "". It takes seconds if it has to find out whether that cluster is running.
+  Task<Result<std::string>> DescribeRetentionRisk();
   // Releases the lock and removes the pin file, once a running Renew() has ended.
   void Release();
 

@@ -13,9 +13,6 @@ namespace {
 constexpr int64_t kRoundPauseUs = 450 * kMicrosecondsPerMillisecond;
 constexpr int64_t kClosureDelayUs = 50 * kMicrosecondsPerMillisecond;
 constexpr int64_t kRetryIntervalUs = 2 * kMicrosecondsPerSecond;
-constexpr int64_t kCommitTimeSampleIntervalUs = 20 * kMicrosecondsPerMillisecond;
-// A lead is in this many reports, because a coordinator's points may skip one.
-constexpr size_t kClockLeadReportCount = 3;
 
 }  // namespace
 
@@ -31,6 +28,7 @@ void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
   if (update.is_complete()) cluster_id_ = update.cluster_id();
   metadata_index_ = update.metadata_index();
   if (update.has_backup_settings()) ApplySettings(update.backup_settings());
+  if (clock_reporter_) clock_reporter_->HandleUpdate(update);
   std::set<ShardId> unlisted_shard_ids;
   if (update.is_complete()) {
     for (const auto& [shard_id, chain] : chains_) unlisted_shard_ids.insert(shard_id);
@@ -61,11 +59,7 @@ void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
 void ShardArchiver::FillReport(rpc::BackupReport& report) {
   if (!is_enabled()) return;
   report.set_backup_id(settings_.backup_id());
-  report.set_commit_time_us(
-      std::max(host_.snapshots().commit_time_us(),
-               std::ranges::max(commit_time_offsets_us_) + host_.loop().GetMonotonicTimeUs()));
-  commit_time_offsets_us_.pop_front();
-  commit_time_offsets_us_.push_back(INT64_MIN);
+  if (clock_reporter_) clock_reporter_->FillReport(report);
   report.set_metadata_index(metadata_index_);
   report.set_has_unarchived_leaderships(!ListUnarchivedShardIds().empty());
   // A shard that has left may need its last entries.
@@ -108,14 +102,14 @@ void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
   }
   if (IsSameArchive(std::exchange(settings_, settings), settings)) return;
   tasks_.CancelAll();
+  clock_reporter_.reset();
   log_status_ = image_status_ = {};
   copied_bytes_ = 0;
   ResetChains();
   if (!is_enabled()) return;
   tasks_.Spawn(ArchiveLog());
   tasks_.Spawn(ArchiveImages());
-  commit_time_offsets_us_.assign(kClockLeadReportCount, INT64_MIN);
-  tasks_.Spawn(SampleCommitTimes());
+  clock_reporter_.emplace(host_);
 }
 
 void ShardArchiver::ResetChains() {
@@ -169,16 +163,6 @@ std::set<ShardId> ShardArchiver::ListUnarchivedShardIds() const {
     if (increment.position.lsn() < increment.last_lsn) shard_ids.insert(shard_id);
   }
   return shard_ids;
-}
-
-// Real time catches up with a commit time that is ahead, perhaps before the next report.
-Task<> ShardArchiver::SampleCommitTimes() {
-  while (true) {
-    co_await Sleep(host_.loop(), kCommitTimeSampleIntervalUs);
-    int64_t& offset_us = commit_time_offsets_us_.back();
-    offset_us =
-        std::max(offset_us, host_.snapshots().commit_time_us() - host_.loop().GetMonotonicTimeUs());
-  }
 }
 
 Task<> ShardArchiver::ArchiveLog() {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <set>
 #include <vector>
 
+#include "backup/clock_reporter.h"
 #include "backup/image_file.h"
 #include "backup/shard_chain.h"
 #include "io/task.h"
@@ -44,7 +44,6 @@ class ShardArchiver {
   bool IsCurrent(const ChainPointer& chain) const;
   // Of the ended leaderships whose last entries the archive may lack.
   std::set<ShardId> ListUnarchivedShardIds() const;
-  Task<> SampleCommitTimes();
 
   // The log: shard_archiver.cc.
   Task<> ArchiveLog();
@@ -83,10 +82,8 @@ class ShardArchiver {
   uint64_t segment_count_ = 0;
   Status log_status_;
   Status image_status_;
-  uint64_t copied_bytes_ = 0;  // Of the image that is being written.
-  // The highest difference of the commit time and the monotonic clock, for each of the last
-  // reports.
-  std::deque<int64_t> commit_time_offsets_us_;
+  uint64_t copied_bytes_ = 0;                    // Of the image that is being written.
+  std::optional<ClockReporter> clock_reporter_;  // Set while is_enabled().
   TaskScope tasks_;
 };
 

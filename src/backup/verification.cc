@@ -35,6 +35,8 @@ Result<Verification> VerifyArchive(const Archive& archive, std::optional<int64_t
   ASSIGN_OR_RETURN(const RestorePoint point, history.FindRestorePoint(time_us));
   ShardGroups shards = point.ListShards();
   Verification result{.time_us = point.time_us, .shard_count = shards.size()};
+  result.clock_warning = point.clock_warning;
+  result.has_unmeasured_clocks = point.has_unmeasured_clocks;
   RETURN_IF_ERROR(CheckRestorePlans(archive, std::move(shards), point.cut));
   for (const MetadataHistory::Backup& backup : history.backups()) {
     for (const Section section : {Section::kMetadata, Section::kLog, Section::kImages}) {

@@ -12,6 +12,9 @@ struct Verification {
   uint64_t shard_count = 0;
   uint64_t file_count = 0;
   uint64_t size_bytes = 0;
+  // See RestorePoint.
+  std::string clock_warning;
+  bool has_unmeasured_clocks = false;
 };
 
 // Blocking. Checks every checksum of the archive, and that it has all that a restore to `time_us`

@@ -51,6 +51,7 @@ Status VerifyBackups(const std::string& directory, const std::string& time) {
   ASSIGN_OR_RETURN(const backup::Verification result, backup::VerifyArchive(archive, time_us));
   fmt::print("{} files of {} bytes are intact. All {} shards can be restored to {}.\n",
              result.file_count, result.size_bytes, result.shard_count, FormatTime(result.time_us));
+  if (!result.clock_warning.empty()) fmt::print("Warning: {}.\n", result.clock_warning);
   return {};
 }
 

@@ -22,6 +22,7 @@ struct Observation {
   Response unavailable_shards;
   size_t degraded_shard_count = 0;
   bool are_repairs_paused = false;
+  bool is_expiry_paused = false;
   std::vector<RepairState> repairs;
 };
 
@@ -43,9 +44,12 @@ Result<Observation> Observe(SqlClient& client) {
   ASSIGN_OR_RETURN(const std::set<ShardId> degraded, FetchDegradedShards(client));
   observation.degraded_shard_count = degraded.size();
   ASSIGN_OR_RETURN(observation.repairs, FetchRepairs(client));
-  ASSIGN_OR_RETURN(const Response settings,
-                   client.Read("SELECT is_paused FROM kintsugi.get_repair_settings()"));
+  ASSIGN_OR_RETURN(
+      const Response settings,
+      client.Read(
+          "SELECT is_paused, kintsugi.is_expiry_paused() FROM kintsugi.get_repair_settings()"));
   observation.are_repairs_paused = settings.GetText(0, 0) == "t";
+  observation.is_expiry_paused = settings.GetText(0, 1) == "t";
   observation.time_us = GetTimeUs();
   return observation;
 }
@@ -144,9 +148,10 @@ std::string FormatRedundancy(const Observation& observation) {
 
 std::string FormatStatus(const Observation& current, const Observation& previous) {
   return fmt::format(
-      "{}\nRedundancy: {}\nData: {}\n{}{}", FormatNodes(current), FormatRedundancy(current),
+      "{}\nRedundancy: {}\nData: {}\n{}{}{}", FormatNodes(current), FormatRedundancy(current),
       FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)),
       current.are_repairs_paused ? "Repairs are PAUSED until kintsugi.resume_repairs()\n" : "",
+      current.is_expiry_paused ? "Expiry is PAUSED until kintsugi.resume_expiry()\n" : "",
       FormatRepairs(current, previous));
 }
 

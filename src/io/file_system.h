@@ -35,6 +35,7 @@ inline std::span<char> GetBytes(std::span<AlignedBlock> blocks) {
 
 enum class FileLockMode {
   kShared,     // Waits for an exclusive lock.
+  kTryShared,  // Fails with 55006 instead of waiting.
   kExclusive,  // Fails with 55006 instead of waiting. On NFS it needs a writable file.
 };
 

@@ -207,8 +207,9 @@ class PosixFile final : public File {
   }
 
   Status Lock(FileLockMode mode) override {
-    while (flock(descriptor_.get(), mode == FileLockMode::kShared ? LOCK_SH : LOCK_EX | LOCK_NB) !=
-           0) {
+    const int operation = (mode == FileLockMode::kExclusive ? LOCK_EX : LOCK_SH) |
+                          (mode == FileLockMode::kShared ? 0 : LOCK_NB);
+    while (flock(descriptor_.get(), operation) != 0) {
       if (errno == EWOULDBLOCK) return MakeError(sqlstate::kObjectInUse, "\"{}\" is locked", path_);
       if (errno != EINTR) return MakeFileError("lock", path_);
     }

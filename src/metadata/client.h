@@ -110,6 +110,7 @@ class Client {
   // Ends when every SQL loop of every coordinator with a live session has applied `index`. Fails
   // with 08007 after request_timeout_ms.
   Task<Status> WaitUntilAppliedEverywhere(LogIndex index);
+  LogIndex everywhere_applied_index() const { return everywhere_applied_index_; }
   // Both of the above. Fails with kCatalogVersionConflict, kLockLost, 53000 if a new group finds no
   // worker, 40001 or 08007.
   Task<Status> CommitSchemaChange(SchemaChange change);

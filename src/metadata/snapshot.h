@@ -311,6 +311,7 @@ struct Snapshot {
   std::vector<std::shared_ptr<const Lock>> draining_locks;
   std::vector<TableId> write_blocked_table_ids;  // Sorted.
   RepairSettings repair_settings;
+  bool is_expiry_paused = false;
   bool is_rebalancing = false;
   rpc::BackupSettings backup_settings;
   rpc::RestoreOrder restore_order;  // Of the shards that are restoring.

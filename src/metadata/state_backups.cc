@@ -72,6 +72,7 @@ Status StateMachine::RestoreContent(const ClusterRestore& restore, const Cluster
         ValidatePlacement(restore.placements(index), content.groups(index).shard_count()));
   }
   state_.restore_order = restore.order();
+  state_.is_expiry_paused |= restore.pauses_expiry();
   catalog::CatalogData data = content.catalog();
   data.set_version(std::max(data.version(), state_.catalog->version()) + 1);
   for (catalog::Role& role : *data.mutable_roles()) {

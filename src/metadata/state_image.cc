@@ -263,6 +263,7 @@ std::string StateMachine::Serialize(const State& state) {
   *output.mutable_history_position() = state.history_position;
   output.mutable_ended_segments()->Add(state.ended_segments->begin(), state.ended_segments->end());
   *output.mutable_loss_recovery() = state.loss_recovery;
+  output.set_is_expiry_paused(state.is_expiry_paused);
   output.set_wall_time_us(state.wall_time_us);
   output.set_commit_time_us(state.commit_time_us);
   for (const auto& part : state.restore_parts) *output.add_restore_parts() = *part;
@@ -303,6 +304,7 @@ Status StateMachine::Restore(const std::string& image) {
   state_.ended_segments = std::make_shared<const HistorySegments>(input.ended_segments().begin(),
                                                                   input.ended_segments().end());
   state_.loss_recovery = input.loss_recovery();
+  state_.is_expiry_paused = input.is_expiry_paused();
   state_.wall_time_us = input.wall_time_us();
   state_.commit_time_us = input.commit_time_us();
   for (RestorePart& part : *input.mutable_restore_parts()) {

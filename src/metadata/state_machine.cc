@@ -128,6 +128,9 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
       return RequestRepair(command.repair_request(), result);
     case Command::kRepairEnd:
       return ApplyRepairEnd(command.repair_end());
+    case Command::kIsExpiryPaused:
+      state_.is_expiry_paused = command.is_expiry_paused();
+      return {};
     case Command::kRepairSettings:
       state_.repair_settings.MergeFrom(command.repair_settings());
       return {};

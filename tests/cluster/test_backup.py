@@ -139,7 +139,9 @@ def test_restore_under_load_through_a_rack_loss_conserves_totals(start_cluster, 
 
     for target_time, outcomes in cuts:
         target = start_cluster(coordinators=1, workers=2, racks=2)
-        restore_cluster(target, tmp_path, target_time)
+        # The killed nodes have not reported their clocks for the times around the failure.
+        query_with_timeout(target, "SELECT kintsugi.restore_cluster(%s, %s, confirm => true)",
+                           [str(tmp_path), target_time])
         balances = dict(target.query("SELECT id, balance FROM accounts"))
         assert find_violations(outcomes, balances, target.query("SELECT * FROM ledger")) == []
         assert sum(balances.values()) == ACCOUNT_COUNT * INITIAL_BALANCE
@@ -206,8 +208,15 @@ def test_shard_whose_two_disks_were_destroyed_comes_back(start_cluster, tmp_path
     assert not cluster.query_value("SELECT is_available FROM kintsugi.shards WHERE shard_id = %s",
                                    [shard_id])
 
-    query_with_timeout(cluster, "SELECT kintsugi.restore_shard(shard_id, confirm => true) "
-                       "FROM kintsugi.shards WHERE NOT is_available")
+    sql = ("SELECT kintsugi.restore_shard(shard_id, confirm => true) "
+           "FROM kintsugi.shards WHERE NOT is_available")
+    if not workers_return:
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match="may still have all its"):
+            query_with_timeout(cluster, sql)
+        shard_ids = cluster.query_value(
+            "SELECT array_agg(shard_id) FROM kintsugi.shards WHERE NOT is_available")
+        sql = f"SELECT kintsugi.restore_shard(id, confirm => true) FROM unnest(ARRAY{shard_ids}) id"
+    query_with_timeout(cluster, sql)
     assert dump_tables(cluster) == expected
     add_notes(cluster, 3)
     cluster.wait_for_redundancy(*([] if workers_return else names))

@@ -1,6 +1,5 @@
 """Open bugs in which no reachable node or file has the evidence that a safe decision needs."""
 
-import concurrent.futures
 import contextlib
 import re
 import shutil
@@ -10,7 +9,6 @@ import pytest
 from harness import POSTGRES_BINARIES, run_command, wait_until
 from metadata_loss import roll_back_logs, try_query
 from open_bugs import expect_fixed, mark_open_bug
-from test_backup import create_notes, get_status, start_backup
 
 
 @mark_open_bug("second-cluster", is_strict=True)
@@ -32,31 +30,6 @@ def test_an_old_disk_is_not_served_beside_a_worker_that_missed_the_later_entries
         cluster.query("INSERT INTO kinds VALUES (1)")
     cluster.start_node("coordinator-1", "worker-1")
     expect_fixed(try_query(cluster, "TABLE kinds") != [], "the row is lost")
-
-
-@mark_open_bug("retention-under-running-restore", is_strict=True)
-def test_a_restore_that_can_neither_pin_nor_lock_keeps_its_backup(start_cluster, tmp_path):
-    source, directory = start_cluster(coordinators=1, workers=1), tmp_path / "backups"
-    create_notes(source)
-    start_backup(source, directory, ", retained_count => 1")
-    [first_backup] = directory.glob("[0-9]*")
-    # Like a read-only mount with local locks.
-    mount = tmp_path / "mount"
-    mount.mkdir()
-    shutil.copy(directory / "identity", mount)
-    (mount / first_backup.name).symlink_to(first_backup)
-    (mount / "restores").symlink_to(tmp_path / "absent" / "restores")
-    target = start_cluster(coordinators=1, workers=1)
-    target.pause("worker-1")
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        restore = executor.submit(target.query, "SELECT kintsugi.restore_cluster(%s)", [str(mount)])
-        try:
-            wait_until(lambda: get_status(target)["restoring_shard_count"] > 0)
-            start_backup(source, directory, ", retained_count => 1")
-            wait_until(lambda: not first_backup.exists())
-        finally:
-            target.resume("worker-1")
-        expect_fixed(restore.exception() is None, "the restore fails")
 
 
 @pytest.mark.parametrize("fault", [

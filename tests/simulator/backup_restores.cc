@@ -137,7 +137,8 @@ void BackupWorkload::RestoreToTime(std::optional<int64_t> requested_time_us, boo
     return;
   }
   // Two clocks differ by up to twice the skew, and the lead is rounded up.
-  if (!has_clock_jumps && verified->time_us < time_us - 2 * kMaxWallClockSkewUs - kSecondUs / 5) {
+  if (!has_clock_jumps && !verified->has_unmeasured_clocks &&
+      verified->time_us < time_us - 2 * kMaxWallClockSkewUs - kSecondUs / 5) {
     context_.verdict->ReportViolation("needlessly early restore: " +
                                       backup::FormatTime(verified->time_us));
   }

@@ -14,6 +14,7 @@ using testing::HasSubstr;
 
 constexpr int64_t kSecondUs = kMicrosecondsPerSecond;
 constexpr int64_t kMillisecondUs = kMicrosecondsPerMillisecond;
+constexpr int64_t kMonthUs = 30 * 86'400 * kSecondUs;
 
 // Returns the first seed whose cluster retains its log throughout a test.
 uint64_t FindSeed() {
@@ -30,9 +31,7 @@ class BackupTimingTest : public testing::Test {
   void SetUp() override {
     for (const auto& [name, limit] : GetShrinkableLimits()) limit->set_shrunk(false);
     scheduler_.RunFor(kSecondUs / 10);
-    for (Machine* machine : cluster_.machines()) {
-      machine->process().ShiftWallClock(GetTimeUs() - machine->process().loop().GetWallTimeUs());
-    }
+    SynchronizeClocks();
     scheduler_.RunFor(10 * kSecondUs);
     session_.set_timeout_us(60 * kSecondUs);
     Execute("CREATE TABLE notes (id int, body text)");
@@ -76,12 +75,50 @@ class BackupTimingTest : public testing::Test {
     scheduler_.RunFor(20 * kSecondUs);
   }
 
+  Machine& FindPrimary() {
+    return *cluster_.FindMachine(
+        Execute("SELECT node_name FROM kintsugi.nodes WHERE is_primary").rows.at(0).at(0));
+  }
+
+  void ShiftPrimaryClockFor(int64_t shift_us, int64_t duration_us) {
+    Machine& primary = FindPrimary();
+    primary.process().ShiftWallClock(shift_us);
+    scheduler_.RunFor(duration_us);
+    primary.process().ShiftWallClock(-shift_us);
+  }
+
+  void RestartMachines(const std::vector<Machine*>& machines) {
+    for (Machine* machine : machines) machine->Crash(/*is_power_loss=*/false);
+    // A new process draws a clock skew.
+    for (int count = 0; count < 10'000; ++count) {
+      scheduler_.RunFor(kMillisecondUs);
+      SynchronizeClocks();
+    }
+    while (!session_.QueryBlocking("SELECT kintsugi.wait_for_backup()").ok()) {
+      scheduler_.RunFor(kSecondUs);
+    }
+  }
+
+  void SynchronizeClocks() {
+    for (Machine* machine : cluster_.machines()) {
+      if (!machine->is_running()) continue;
+      machine->process().ShiftWallClock(GetTimeUs() - machine->process().loop().GetWallTimeUs());
+    }
+  }
+
+  backup::Archive OpenArchive() { return *backup::Archive::Open(file_system_, directory_); }
+
+  Result<backup::RestorePoint> FindRestorePoint(int64_t time_us) {
+    ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(OpenArchive()));
+    ASSIGN_OR_RETURN(backup::RestorePoint point, history.FindRestorePoint(time_us));
+    RETURN_IF_ERROR(backup::CheckRestorePlans(OpenArchive(), point.ListShards(), point.cut));
+    EXPECT_TRUE(point.time_us == time_us || !point.clock_warning.empty());
+    return point;
+  }
+
   // Returns the time up to which a restore to `time_us` has all writes.
   Result<int64_t> FindRestoredTimeUs(int64_t time_us) {
-    ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(file_system_, directory_));
-    ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
-    ASSIGN_OR_RETURN(const backup::RestorePoint point, history.FindRestorePoint(time_us));
-    RETURN_IF_ERROR(backup::CheckRestorePlans(archive, point.ListShards(), point.cut));
+    ASSIGN_OR_RETURN(const backup::RestorePoint point, FindRestorePoint(time_us));
     return point.time_us;
   }
 
@@ -109,6 +146,7 @@ class BackupTimingTest : public testing::Test {
       if (first_payload.empty()) first_payload = payload;
       point.clear_base_index();
       point.clear_clock_lead_us();
+      point.clear_clock_reports();
       RETURN_IF_ERROR(writer.Append(point, payload, prefix));
     }
   }
@@ -135,6 +173,93 @@ TEST_F(BackupTimingTest, LeadOfWorkersThatCrashAtOnceIsReported) {
   const int64_t time_us = WriteWithClockLead(300 * kMillisecondUs);
   StopWorkersFor(kSecondUs);
   EXPECT_LT(*FindRestoredTimeUs(time_us), time_us);
+}
+
+TEST_F(BackupTimingTest, LeadThatNoNodeHasReportedNeedsConfirmation) {
+  std::vector<Machine*> machines = cluster_.workers();
+  machines.push_back(&FindPrimary());
+  const int64_t earlier_time_us = GetTimeUs() - 8 * kSecondUs;
+  const int64_t time_us = WriteWithClockLead(300 * kMillisecondUs);
+  RestartMachines(machines);
+  const Result<backup::RestorePoint> point = FindRestorePoint(time_us);
+  ASSERT_TRUE(point.ok()) << point.status().ToString();
+  EXPECT_LT(point->time_us, time_us);
+  EXPECT_THAT(point->clock_warning, HasSubstr("report is missing"));
+  EXPECT_EQ(*FindRestoredTimeUs(earlier_time_us), earlier_time_us);
+}
+
+TEST_F(BackupTimingTest, StepOfThePrimaryClockStartsNoBackup) {
+  const std::vector<backup::BackupId> backup_ids = *OpenArchive().ListBackups();
+  const int64_t time_us = GetTimeUs() - 4 * kSecondUs;
+  for (const int64_t shift_us : {kMonthUs, -kMonthUs}) {
+    ShiftPrimaryClockFor(shift_us, 10 * kSecondUs);
+    scheduler_.RunFor(10 * kSecondUs);
+  }
+  EXPECT_EQ(*OpenArchive().ListBackups(), backup_ids);
+  EXPECT_EQ(*FindRestoredTimeUs(time_us), time_us);
+}
+
+TEST_F(BackupTimingTest, BackupIntervalContinuesAfterARestart) {
+  Execute(fmt::format("SELECT kintsugi.start_backup('{}', '100 seconds')", directory_));
+  scheduler_.RunFor(60 * kSecondUs);
+  const backup::BackupId backup_id = OpenArchive().ListBackups()->back();
+  RestartMachines(cluster_.machines());
+  EXPECT_EQ(OpenArchive().ListBackups()->back(), backup_id);
+  scheduler_.RunFor(45 * kSecondUs);
+  EXPECT_GT(OpenArchive().ListBackups()->back(), backup_id);
+}
+
+TEST_F(BackupTimingTest, PinLastsForItsDurationWhateverTheClocksShow) {
+  backup::RestorePin pin;
+  pin.set_expiry_time_us(GetTimeUs() - kMonthUs);
+  pin.set_duration_us(30 * kSecondUs);
+  ASSERT_TRUE(OpenArchive().Pin(1, pin).ok());
+  Execute(fmt::format("SELECT kintsugi.start_backup('{}', retained_count => 1)", directory_));
+  scheduler_.RunFor(25 * kSecondUs);
+  EXPECT_EQ(OpenArchive().ListBackups()->size(), 2);
+  scheduler_.RunFor(25 * kSecondUs);
+  EXPECT_EQ(OpenArchive().ListBackups()->size(), 1);
+}
+
+TEST_F(BackupTimingTest, CorrectionOfThePrimaryClockCoversNoTime) {
+  const int64_t time_us = GetTimeUs();
+  Machine& primary = FindPrimary();
+  primary.process().ShiftWallClock(-kMonthUs);
+  Execute(fmt::format("SELECT kintsugi.start_backup('{}', retained_count => 1)", directory_));
+  scheduler_.RunFor(10 * kSecondUs);
+  primary.process().ShiftWallClock(kMonthUs);
+  scheduler_.RunFor(10 * kSecondUs);
+  EXPECT_TRUE(FindRestorePoint(time_us).status().HasCode(sqlstate::kInvalidParameterValue));
+}
+
+TEST_F(BackupTimingTest, EveryTimeAroundAWrongPrimaryClockIsExactOrNeedsConfirmation) {
+  Execute("CREATE SEQUENCE counter");
+  std::vector<int64_t> times_us;  // The sequence has the value N + 1 at element N.
+  const auto write_for = [&](int64_t duration_us) {
+    for (const int64_t end_us = GetTimeUs() + duration_us; GetTimeUs() < end_us;) {
+      Execute(fmt::format("SELECT setval('counter', {})", times_us.size() + 1));
+      times_us.push_back(GetTimeUs() + 200 * kMillisecondUs);
+      scheduler_.RunFor(400 * kMillisecondUs);
+    }
+  };
+  Machine& primary = FindPrimary();
+  for (const int64_t shift_us : {kSecondUs, -kSecondUs, 8 * kSecondUs, -8 * kSecondUs, -kMonthUs}) {
+    for (const int64_t duration_us : {kSecondUs, 12 * kSecondUs}) {
+      primary.process().ShiftWallClock(shift_us);
+      write_for(duration_us);
+      primary.process().ShiftWallClock(-shift_us);
+      write_for(20 * kSecondUs);
+    }
+  }
+  const auto history = backup::MetadataHistory::Load(OpenArchive());
+  size_t exact_count = 0;
+  for (size_t index = 0; index < times_us.size(); ++index) {
+    const Result<backup::RestorePoint> point = history->FindRestorePoint(times_us[index]);
+    if (!point.ok() || !point->clock_warning.empty()) continue;
+    ++exact_count;
+    EXPECT_EQ(point->content.sequences(0).value(), index + 1);
+  }
+  EXPECT_GT(exact_count, times_us.size() / 5);
 }
 
 TEST_F(BackupTimingTest, TimeBeforeDropIsRestorableAfterLongOutage) {

@@ -10,6 +10,8 @@ using types::ValueView;
 namespace oid = types::oid;
 
 constexpr int64_t kPollIntervalUs = 50 * kMicrosecondsPerMillisecond;
+// A node repeats a failed write, and reports the outcome, within this time.
+constexpr int64_t kMaxErrorAgeUs = 4 * kMicrosecondsPerSecond;
 constexpr int64_t kMaxRetainedCount = 10'000;
 
 Result<rpc::BackupSettings> ParseSettings(const std::vector<types::Value>& arguments) {
@@ -114,6 +116,7 @@ Task<Result<RowBatch>> WaitForBackup(AdminCall call) {
   CO_ASSIGN_OR_RETURN(const metadata::CommandResult result,
                       co_await call.context.metadata().ProposeBarrier());
   const backup::BackupId backup_id = call.context.snapshot()->backup_settings.backup_id();
+  const int64_t start_time_us = call.context.loop().GetMonotonicTimeUs();
   while (true) {
     const BackupStatus status(call.context);
     if (status.settings.directory().empty()) {
@@ -126,7 +129,9 @@ Task<Result<RowBatch>> WaitForBackup(AdminCall call) {
       AppendRow({MakeTimestamp(status.archive.restorable_time_us)}, batch);
       co_return batch;
     }
-    if (!status.error.empty()) {
+    // An earlier error may be that of an attempt that began before this call.
+    if (!status.error.empty() &&
+        call.context.loop().GetMonotonicTimeUs() - start_time_us >= kMaxErrorAgeUs) {
       co_return MakeError(sqlstate::kIoError, "the backup is failing on {}", status.error);
     }
     CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));

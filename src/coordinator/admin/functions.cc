@@ -14,6 +14,7 @@ std::vector<AdminFunction> DeclareFunctions() {
   admin::AddRepairControlFunctions(functions);
   admin::AddBackupFunctions(functions);
   admin::AddRestoreFunctions(functions);
+  admin::AddExpiryFunctions(functions);
   return functions;
 }
 

@@ -19,6 +19,9 @@ struct AdminCall {
   catalog::RoleId role_id = 0;
   std::vector<types::Value> arguments;  // As declared, with defaults filled in.
   Cancellation* cancellation = nullptr;
+  // The statement has read a system relation, so its author may not know the arguments.
+  bool has_read_system_relation = false;
+  std::vector<std::string>* warnings = nullptr;  // For the client, also if the call fails.
 };
 
 // A routine that inspects or changes the cluster. It is not part of the caller's transaction.

@@ -50,6 +50,7 @@ struct PreparedRestore {
   int64_t time_us = 0;               // The result has every write that was acknowledged before.
   metadata::ClusterContent content;  // As of that time, without the reference rows.
   std::string serialized_content;    // With them, for the restore of a cluster.
+  std::string clock_warning;
 };
 
 // The new cluster's administrator replaces the backup's, and must not take another role's name.
@@ -85,7 +86,7 @@ Result<PreparedRestore> PrepareClusterRestore(const backup::Archive& archive,
   ASSIGN_OR_RETURN(backup::RestorePoint point,
                    history.FindRestorePoint(time_us, allows_incomplete_shards));
   RETURN_IF_ERROR(ReplaceAdmin(admin, *point.content.mutable_catalog()));
-  PreparedRestore prepared{.time_us = point.time_us};
+  PreparedRestore prepared{.time_us = point.time_us, .clock_warning = point.clock_warning};
   prepared.serialized_content = point.content.SerializeAsString();
   prepared.content = std::move(point.content);
   prepared.content.clear_references();
@@ -133,6 +134,26 @@ Task<> ReleaseHold(EventLoop& loop, std::shared_ptr<backup::ArchiveHold> hold, i
   hold->Release();
 }
 
+// The error names everything that `confirm => true` would accept.
+Task<Status> CheckNeedsNoConfirmation(backup::ArchiveHold& hold, std::string clock_warning) {
+  CO_ASSIGN_OR_RETURN(const std::string risk, co_await hold.DescribeRetentionRisk());
+  if (!clock_warning.empty()) {
+    co_return MakeError(sqlstate::kInvalidParameterValue, "{}{}{}", clock_warning,
+                        risk.empty() ? "" : ". Also, ", risk);
+  }
+  if (!risk.empty()) co_return MakeError(sqlstate::kObjectNotInPrerequisiteState, "{}", risk);
+  co_return Status();
+}
+
+// A pending commit publishes its catalog after the restore.
+bool HasExpiryRule(const catalog::CatalogData& data) {
+  return std::ranges::any_of(data.tables(), &catalog::Table::has_expiry) ||
+         std::ranges::any_of(data.pending_operations(), [](const auto& operation) {
+           catalog::CatalogData pending;
+           return pending.ParseFromString(operation.commit().catalog()) && HasExpiryRule(pending);
+         });
+}
+
 Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   CO_ASSIGN_OR_RETURN(const std::string directory, ParseDirectory(call.arguments[0]));
   CO_RETURN_IF_ERROR(metadata::CheckClusterIsNew(*call.context.snapshot()));
@@ -159,14 +180,10 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
   metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
   const auto& incomplete_shard_ids = restore.order().cut().incomplete_shard_ids();
-  if (time_us && prepared.time_us < *time_us && call.arguments[2].integer() == 0 &&
-      incomplete_shard_ids.empty()) {
-    co_return MakeError(sqlstate::kInvalidParameterValue,
-                        "cannot restore exactly to {}: a node's clock was ahead then. With confirm "
-                        "=> true, the restore has every write that was acknowledged before {}, and "
-                        "only some of the later ones",
-                        backup::FormatTime(*time_us), backup::FormatTime(prepared.time_us));
+  if (call.arguments[2].integer() == 0) {
+    CO_RETURN_IF_ERROR(co_await CheckNeedsNoConfirmation(*hold, prepared.clock_warning));
   }
+  restore.set_pauses_expiry(HasExpiryRule(prepared.content.catalog()));
   const metadata::SnapshotPtr snapshot = call.context.snapshot();
   const metadata::PlacementPolicy policy(*snapshot, call.context.config());
   for (const metadata::ClusterContent::Group& group : prepared.content.groups()) {
@@ -180,7 +197,13 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   CO_RETURN_IF_ERROR(
       co_await UploadContent(call, restore.upload_id(), prepared.serialized_content));
   release_delay_us = kHoldHandoverDelayUs;
-  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, prepared.command));
+  if (restore.pauses_expiry()) {
+    LOG_WARNING("expiry is paused after the restore");
+    call.warnings->emplace_back(
+        "expiry is paused, so that it deletes no restored row: check the rules in kintsugi.tables, "
+        "and call kintsugi.resume_expiry()");
+  }
   CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
   release_delay_us = 0;
   CO_RETURN_IF_ERROR(co_await WaitUntilOperationsResolved(call, prepared.content.catalog()));
@@ -247,6 +270,17 @@ Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard&
   return MakeError(sqlstate::kInsufficientResources, "no worker can receive shard {}", shard.id);
 }
 
+// A query for unavailable shards also finds those that have failed since its preview, and those
+// whose workers will return with all their writes.
+Status CheckShardIsNamed(const AdminCall& call, const metadata::Shard& shard) {
+  if (!call.has_read_system_relation || shard.IsDistrusted()) return {};
+  return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                   "shard {0} may still have all its writes ({1}), and the restore would overwrite "
+                   "them. If its disks are lost, name it in a statement that reads no system view: "
+                   "SELECT kintsugi.restore_shard({0}, confirm => true)",
+                   shard.id, call.context.snapshot()->DescribeUnavailability(shard));
+}
+
 // A restored shard applies the later schema changes before its first request.
 Task<Status> WaitUntilServing(AdminCall& call, ShardId shard_id, TableId table_id) {
   rpc::Request request;
@@ -288,6 +322,7 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
       call.context.snapshot()->GetNodeName(node_id), shard.id, backup::FormatTime(prepared.time_us),
       tables.Describe(), undecided_text);
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
+  CO_RETURN_IF_ERROR(CheckShardIsNamed(call, shard));
   if (call.arguments[3].integer() == 0 && tables.NeedsConfirmation()) {
     co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                         "the restore needs confirm_tables => true as well. {}", loss);

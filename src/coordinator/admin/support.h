@@ -16,6 +16,7 @@ inline constexpr std::string_view kCancellationReason = "an operator cancelled i
 void AddPlacementFunctions(std::vector<AdminFunction>& functions);
 void AddBackupFunctions(std::vector<AdminFunction>& functions);
 void AddRestoreFunctions(std::vector<AdminFunction>& functions);
+void AddExpiryFunctions(std::vector<AdminFunction>& functions);
 void AddNodeFunctions(std::vector<AdminFunction>& functions);
 void AddRepairControlFunctions(std::vector<AdminFunction>& functions);
 

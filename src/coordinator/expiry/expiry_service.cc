@@ -30,6 +30,7 @@ ExpiryService::ExpiryService(LoopContext& context)
 Task<> ExpiryService::AssignWorkers() {
   while (true) {
     co_await Sleep(context_.loop(), kTickIntervalUs);
+    metrics_.is_paused.Set(context_.snapshot()->is_expiry_paused ? 1 : 0);
     const std::vector<NodeId> node_ids = ListAssignedWorkers();
     std::erase_if(worker_tasks_, [&](const auto& entry) {
       return !std::ranges::binary_search(node_ids, entry.first);
@@ -44,7 +45,7 @@ Task<> ExpiryService::AssignWorkers() {
 // The primary takes part only if the cluster has no other coordinator: see HasExpiryClocks().
 std::vector<NodeId> ExpiryService::ListAssignedWorkers() const {
   const metadata::Snapshot& snapshot = *context_.snapshot();
-  if (!context_.is_serving() || !HasExpiryClocks(context_) ||
+  if (!context_.is_serving() || snapshot.is_expiry_paused || !HasExpiryClocks(context_) ||
       std::ranges::none_of(snapshot.catalog->data().tables(), &catalog::Table::has_expiry)) {
     return {};
   }

@@ -99,7 +99,7 @@ class ShardExpiry final : private SchemaGuard {
           return !operation.blocked_table_ids().empty() || !operation.locked_table_ids().empty();
         });
     if (context_.is_serving() && snapshot.catalog->version() == catalog_->version() &&
-        !has_blocked_tables && snapshot.draining_locks.empty()) {
+        !snapshot.is_expiry_paused && !has_blocked_tables && snapshot.draining_locks.empty()) {
       return {};
     }
     return MakeInterruptionError();
@@ -254,7 +254,9 @@ ExpiryMetrics::ExpiryMetrics(MetricRegistry& registry)
           registry.AddCounter("kintsugi_expired_rows_total", "Rows that expiry has deleted.")),
       skipped_row_count(registry.AddCounter(
           "kintsugi_expiry_skipped_rows_total",
-          "Attempts to delete an expired row that was locked or still referenced.")) {}
+          "Attempts to delete an expired row that was locked or still referenced.")),
+      is_paused(registry.AddGauge("kintsugi_expiry_paused",
+                                  "1 until kintsugi.resume_expiry() is called.")) {}
 
 Task<Status> ExpireShard(LoopContext& context, TableId table_id, ShardId shard_id,
                          ExpiryMetrics& metrics) {

@@ -10,6 +10,7 @@ struct ExpiryMetrics {
 
   Metric& deleted_row_count;
   Metric& skipped_row_count;
+  Metric& is_paused;
 };
 
 // Deletes the expired rows of one table on one shard, a few in each write. It skips rows that are

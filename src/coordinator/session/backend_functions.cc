@@ -15,7 +15,6 @@ namespace {
 using Description = rpc::SessionDescription;
 using types::Value;
 
-constexpr std::string_view kWarningCode = "01000";
 constexpr int64_t kTerminationPollIntervalUs = 20 * kMicrosecondsPerMillisecond;
 // By Description::State.
 constexpr std::string_view kStateNames[] = {"active", "idle", "idle in transaction",

@@ -64,6 +64,7 @@ std::vector<std::string_view> SessionHost::ListSettingNames() const {
 }
 
 Task<Result<RowBatch>> SessionHost::ReadSystemRelation(uint32_t relation_id) {
+  has_read_system_relation_ = true;
   if (relation_id == kActivityRelationOid) co_return co_await ReadActivity(session_);
   if (relation_id == kSequenceValuesOid && session_.executor.HasPrivateSequence()) {
     co_return sql::MakeUnsupportedError(
@@ -103,11 +104,16 @@ Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments a
         co_await session_.stream.WaitUntilWritable(&session_.executor.cancellation()));
   }
   if (const AdminFunction* function = FindAdminRoutine(routine_id)) {
+    std::vector<std::string> warnings;
     AdminCall call{.context = session_.context,
                    .role_id = session_.role_id(),
-                   .cancellation = &session_.executor.cancellation()};
+                   .cancellation = &session_.executor.cancellation(),
+                   .has_read_system_relation = has_read_system_relation_,
+                   .warnings = &warnings};
     for (const ValueView argument : arguments) call.arguments.emplace_back(argument);
-    co_return co_await CallAdminFunction(*function, std::move(call));
+    Result<RowBatch> result = co_await CallAdminFunction(*function, std::move(call));
+    for (const std::string& warning : warnings) session_.SendWarning(kWarningCode, warning);
+    co_return result;
   }
   CO_ASSIGN_OR_RETURN(const Value value, co_await CallScalarRoutine(routine_id, arguments));
   RowBatch batch{.row_count = 1, .column_count = 1};

@@ -21,7 +21,10 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
                                      std::span<const types::ValueView> arguments) override;
   bool HasReadCatalog() const override { return has_read_catalog_; }
-  void ClearCatalogRead() override { has_read_catalog_.store(false, std::memory_order_relaxed); }
+  void ClearCatalogRead() override {
+    has_read_catalog_.store(false, std::memory_order_relaxed);
+    has_read_system_relation_ = false;
+  }
   bool RunsWithoutLease(const sql::Plan& plan) const override;
   std::shared_ptr<void> ShareAdvisoryLocks() override;
   int32_t GetProcessId() const override;
@@ -56,6 +59,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
 
   SessionContext& session_;
   std::atomic<bool> has_read_catalog_ = false;  // Call() may run on a background thread.
+  bool has_read_system_relation_ = false;       // In the current statement.
   Function<void(size_t, uint64_t)> step_observer_;
 };
 

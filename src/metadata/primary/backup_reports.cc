@@ -5,12 +5,17 @@ namespace {
 
 // A worker that restarts sooner keeps its orders.
 constexpr int64_t kRestoreRedirectionDelayUs = 10 * kMicrosecondsPerSecond;
-// A smaller lead is within the delay of a report. Rounding to it also keeps reports from changing.
-constexpr int64_t kClockLeadStepUs = 100 * kMicrosecondsPerMillisecond;
+// A smaller difference is within the delay of a report. Rounding to it also keeps reports from
+// changing.
+constexpr int64_t kClockResolutionUs = 100 * kMicrosecondsPerMillisecond;
+
+int64_t RoundClockDifferenceUs(int64_t difference_us) {
+  const int64_t step_count = difference_us / kClockResolutionUs;
+  return step_count > 0 ? (step_count + 1) * kClockResolutionUs : 0;
+}
 
 int64_t MeasureClockLeadUs(const PrimaryContext& context, int64_t commit_time_us) {
-  const int64_t step_count = (commit_time_us - context.loop.GetWallTimeUs()) / kClockLeadStepUs;
-  return step_count > 0 ? (step_count + 1) * kClockLeadStepUs : 0;
+  return RoundClockDifferenceUs(commit_time_us - context.loop.GetWallTimeUs());
 }
 
 }  // namespace
@@ -44,6 +49,7 @@ void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::Wor
   report.set_node_id(node_id);
   report.set_clock_lead_us(MeasureClockLeadUs(context, report.commit_time_us()));
   report.clear_commit_time_us();
+  report.set_clock_lag_us(RoundClockDifferenceUs(report.clock_lag_us()));
   if (known == nullptr || known->SerializeAsString() != report.SerializeAsString()) {
     *observations.add_backups() = std::move(report);
   }

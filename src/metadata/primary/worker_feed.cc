@@ -131,6 +131,7 @@ std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_by
   AddWorkerNames(snapshot);
   message_.set_is_confirming_shards(snapshot.loss_recovery.is_confirming_shards());
   message_.set_metadata_index(snapshot.index);
+  message_.set_metadata_time_us(snapshot.wall_time_us);
   message_.set_reference_version(snapshot.reference_version);
   message_.set_repair_bytes_per_second(repair_bytes_per_second);
   return std::exchange(message_, {}).SerializeAsString();

@@ -21,11 +21,11 @@ TEST(ArchiveTest, RemovedBackupIsNotListedAfterLateWrite) {
   ASSERT_TRUE(archive.Initialize(/*new_archive_id=*/1).ok());
   for (const BackupId backup_id : {10, 20, 30}) ASSERT_TRUE(CreateSegment(archive, backup_id).ok());
 
-  ASSERT_TRUE(archive.RemoveBackupsThrough(10, /*now_us=*/0).ok());
+  ASSERT_TRUE(archive.RemoveBackupsThrough(10).ok());
   ASSERT_TRUE(CreateSegment(archive, 10).ok());
   EXPECT_EQ(*archive.ListBackups(), (std::vector<BackupId>{20, 30}));
 
-  ASSERT_TRUE(archive.RemoveBackupsThrough(20, /*now_us=*/0).ok());
+  ASSERT_TRUE(archive.RemoveBackupsThrough(20).ok());
   EXPECT_EQ(*file_system.ListDirectory("/archive"),
             (std::vector<std::string>{"30", "identity", "removed"}));
   EXPECT_EQ(*file_system.ListDirectory("/archive/removed"), std::vector<std::string>{"20"});
