@@ -1,6 +1,7 @@
 """Steps that start, stop and rebalance the cluster."""
 
 import signal
+import subprocess
 
 from local_nodes import LocalNode, erase_nodes, find_nodes, stop_nodes
 from machine import (COORDINATOR_PORT_OFFSET, METRICS_PORT_OFFSET, SQL_PORT_OFFSET,
@@ -21,15 +22,16 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
                              for index, host in enumerate(machine.coordinator_hosts)]
     coordinators = [f"coordinator-{index + 1}={host}:{port}"
                     for index, (host, port) in enumerate(coordinator_endpoints)]
+    flags = [f"--set={key}={value}" for key, value in settings.items()]
+    init_config_file = None
 
     def start_node(name: str, port: int, **role_settings: object) -> None:
         node = LocalNode(machine.directory / name)
-        command = [str(machine.binary), node.role, f"--config={node.config_file}",
-                   *(f"--set={key}={value}" for key, value in settings.items())]
+        command = [str(machine.binary), node.role, f"--config={node.config_file}", *flags]
         node.start_process(command, {
             "name": name, "data_directory": str(node.directory / "data"),
             "coordinators": coordinators[:VOTER_COUNT], "cluster_secret": machine.secret,
-            "listen_address": f"0.0.0.0:{port}",
+            "listen_address": f"0.0.0.0:{port}", "allow_plaintext": True,
             "metrics_listen_address": f"127.0.0.1:{port + METRICS_PORT_OFFSET}", **role_settings,
         })
 
@@ -45,9 +47,20 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
         if index >= VOTER_COUNT:
             machine.wait_until("SELECT count(*) = 1 FROM kintsugi.nodes WHERE is_primary")
         members = dict.fromkeys([*coordinators[:VOTER_COUNT], coordinators[index]])
-        start_node(f"coordinator-{index + 1}", port, coordinators=list(members),
+        node = LocalNode(machine.directory / f"coordinator-{index + 1}")
+        is_empty = not (node.directory / "data").exists()
+        start_node(f"coordinator-{index + 1}", port, coordinators=list(members), rack="default",
                    admin_password=machine.secret,
                    sql_listen_address=f"0.0.0.0:{machine.port + SQL_PORT_OFFSET + index}")
+        if index == 0 and is_empty:
+            init_config_file = node.config_file
+    if init_config_file:
+        result = subprocess.run(
+            [str(machine.binary), "init", f"--config={init_config_file}", *flags],
+            capture_output=True, text=True)
+        # The cluster exists if only this coordinator was erased.
+        if result.returncode != 0 and "already exists" not in result.stderr:
+            raise RuntimeError(result.stderr)
     if machine.is_client:
         machine.wait_until(f"SELECT count(*) = {len(hosts) * local_count + len(coordinators)} "
                            "FROM kintsugi.nodes WHERE is_up", timeout_seconds=120)

@@ -36,9 +36,9 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D29: One start with a wrong or unmounted directory deletes the last copy](wrong-directory-deletes-last-copy.md)
 - [D29: a refused start with a wrong directory distrusted intact placements](refused-start-distrusts-placements.md)
 - [D30: a coordinator with another cluster's directory overwrote the metadata](foreign-coordinator-directory.md)
-- [D31: empty coordinators started a second cluster beside the first (open)](second-cluster.md)
+- [D31: empty coordinators started a second cluster beside the first](second-cluster.md)
 - [D32: a coordinator read and deleted rows on another cluster's workers](foreign-workers.md)
-- [D33: two processes of one voter's name gave two primaries (open)](duplicate-voter.md)
+- [D33: two processes of one voter's name gave two primaries](duplicate-voter.md)
 - [D34: a failed declare_coordinator_lost stayed in effect](failed-declaration-keeps-waiver.md)
 - [D35: restoring a deciding shard aborted an acknowledged transaction on intact shards](restored-deciding-shard-aborts-participants.md)
 - [D36, D37 and W20: `restore_shard` ignored metadata that depended on the lost writes](restore-shard-and-later-metadata.md)
@@ -58,6 +58,9 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D51: Both disks of a shard are rolled back, and the coordinators restart too (a limit)](rollback-of-both-disks-and-coordinators.md)
 - [D52: a sole coordinator with an old disk reused history (open)](sole-coordinator-old-disk.md)
 - [D53: retention deleted files under a running restore](retention-under-running-restore.md)
+- [D51: Both disks of a shard are rolled back, and the coordinators restart too (open)](rollback-of-both-disks-and-coordinators.md)
+- [D52: a sole coordinator with an old disk reused history](sole-coordinator-old-disk.md)
+- [D65: a forgotten `lost_coordinator` accepted any later old disk](forgotten-declaration.md)
 - [D54: a worker's death hung `restore_cluster`, and one unavailable shard freezes the restore point](restore-and-lost-workers.md)
 - [D55: Distribution can fill the disk, and schema changes have no memory limit](schema-changes-without-memory-limit.md)
 - [D56: A snapshot read does not report a damaged log record](damaged-log-record-not-reported.md)
@@ -173,7 +176,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H37: TLS files passed `--check-config`, and gave an unusable cluster](tls-settings-fail-late.md)
 - [H38: `COPY` errors named no line, and an oversized message reset the connection](copy-line-and-oversized-message.md)
 - [H39: a huge FOLLOWING offset never ended](large-following-offset.md)
-- [H40: a second voter's restart stops the cluster (fixed for SIGTERM; no safe fix for a crash)](second-voter-restart-stops-cluster.md)
+- [H40: a second voter's restart stops the cluster (no safe fix with three voters)](second-voter-restart-stops-cluster.md)
 - [H41: healthy workers are suspected, and a starved worker flaps (open)](false-suspicion-and-flapping.md)
 - [H42: repair and long work delay other shards (open)](repair-delays-other-shards.md)
 - [H43: unexplained observations (open)](unexplained-observations.md)

@@ -1,4 +1,4 @@
-# D33: two processes of one voter's name gave two primaries (open)
+# D33: two processes of one voter's name gave two primaries
 
 Found by a model that followed the other testers' leads independently.
 
@@ -33,7 +33,11 @@ A model that tried to break this found that a start that failed on a busy port u
 
 **What remains.** If the disk was rolled back to exactly that stop, the voter and the replaced process form a majority. Take a second history, in which the voter restarts cleanly for the first time while the third is down.
 Both nodes have the same disk, memory and messages in both, so a rule that serves in the second splits in the first. Refusing both means to remove stop notices. H40 would then return for a plain restart,
-while this case needs two processes of one name, a partition and a restored disk. `StopNoticeOfEarlierProcessConfirmsNoRolledBackDisk` expects the failure.
+while this case needs two processes of one name, a partition and a restored disk.
+
+**The last fix (D60).** Stop notices are removed, since a wait is better than a split. Accepting a notice only after the other voters have answered would have made it useless.
+The start counter and the announcements after a skipped member went with them. A clean restart beside a dead voter waits again, unless that voter was replaced, which takes about 10 s.
+Tests: `test_voter_restarts.py` and `RolledBackVoterFormsNoQuorumWithReplacedProcess`.
 
 **Cost.** One more round trip in a voter's recovery, and two if all restart together.
 

@@ -1,4 +1,4 @@
-# D31: empty coordinators started a second cluster beside the first (open)
+# D31: empty coordinators started a second cluster beside the first
 
 Found by a model that tested the control plane and the runbook independently. The case of a sole listed coordinator was a documented limit.
 
@@ -22,4 +22,7 @@ A timeout would have reopened both bugs. Coordinators that lack only a worker no
 
 **Test.** `test_cluster_identity.py::test_an_empty_coordinator_creates_no_cluster_beside_running_nodes`.
 
-**Expected to fail.** `test_an_empty_coordinator_and_an_empty_worker_create_no_second_cluster` in `tests/cluster/test_open_recovery_issues.py`.
+**Third fix (D64), which replaces the second.** That input is now `kintsugi init`. The objection above was wrong: an operator runs the command once, while a unit
+restarts an empty node at every boot. The command asks all listed coordinators, waits a second for nodes with data, and refuses if any knows a cluster. Its authorization
+is a lease of one second, so a command that failed creates nothing later. A `bootstrap = true` setting was rejected, because it would be forgotten as `lost_coordinator` was.
+`cluster start` sees all directories, so it skips that second. Tests: `tests/cluster/test_init.py`.

@@ -1,4 +1,4 @@
-# H40: a second voter's restart stops the cluster (fixed for SIGTERM; no safe fix for a crash)
+# H40: a second voter's restart stops the cluster (no safe fix with three voters)
 
 A documented limit, which a model reproduced independently.
 
@@ -22,3 +22,5 @@ The design notes called such a token safe. It is only with three further rules:
 `tests/cluster/test_open_fault_issues.py`.
 
 **Review.** A model that had not made the change checked the argument for a crash, which holds. It kept the wait in `test_worker_that_votes_can_be_declared_lost`: that establishes the declaration's precondition, and the test still requires a recovering voter. `RandomRaftTest` had no stall and no violation in 100,000 seeds, each with three to five members, with and without stops.
+
+**Withdrawn.** Stop notices could [split the cluster](duplicate-voter.md), and were removed with their tests. Their last commit is 7e7f696.

@@ -1,4 +1,4 @@
-# D52: a sole coordinator with an old disk reused history (open)
+# D52: a sole coordinator with an old disk reused history
 
 Found by reading, by a model that followed the other testers' leads.
 
@@ -16,7 +16,14 @@ or a second restart would end the wait (`test_a_sole_coordinator_awaits_each_wor
 
 **What remains.** The workers that connect may have missed the later entries: they were down, or crashed before they stored the position. If all did, no fix exists. Take a history in which the entries were committed and the disk rolled back, and one in which they were never sent. Every disk and every message is then the same, so a rule that serves in the second serves in the first. Only a second durable copy before each acknowledgment tells them apart, and that is what three coordinators are. If only a worker that the old disk lists as down has the evidence, waiting for all workers would find it, but then one dead worker would stop the whole cluster after each restart of a sole coordinator, which the promise to survive a worker's loss excludes.
 
-**Expected to fail.** `test_an_old_disk_is_not_served_beside_a_worker_that_missed_the_later_entries` in `tests/cluster/test_open_recovery_issues.py`.
+**Fourth fix (D64).** That second copy now exists: a sole coordinator gives votes to two workers, as two coordinators did to one. Removing the exception in `VoterManager` was not enough.
+A disk from before the change of voters still elects itself, and its entries then share terms and indexes with the workers' different ones. Two rules close that:
+
+- A sole voter's recovery asks the workers that its log lists as up. Their answers carry the newer configuration, and it rejoins as a follower.
+- If it lists none, it is found outdated as before. It then accepts no entries and adds no voters, so the workers' logs survive, and emptying its directory loses nothing.
+
+The cost: the cluster stops while both voting workers are down, and with exactly two workers nothing can replace a dead one's vote. We took that over a hole for two-worker clusters.
+With one worker the proof above stands, and is a limit of the guarantees. Tests: `tests/cluster/test_sole_coordinator.py`, which replaces the two tests of the third fix.
 
 **Cost.** A worker syncs its log once for each change of its shards, their schemas or a reference table, and once after a burst of writes. While a worker is down, a coordinator that starts within a second of an election waits for the rest of it.
 

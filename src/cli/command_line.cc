@@ -9,6 +9,7 @@
 #include "cli/cluster/manifest.h"
 #include "cli/cluster/process.h"
 #include "cli/demo.h"
+#include "cli/init.h"
 #include "cli/node/node_process.h"
 #include "cli/status.h"
 #include "common/function.h"
@@ -46,35 +47,60 @@ Status CheckConfig(NodeConfig& config) {
       .status();
 }
 
+struct ConfigSources {
+  std::vector<std::string> files;
+  std::vector<std::string> settings;
+};
+
+std::shared_ptr<ConfigSources> AddConfigOptions(CLI::App* command) {
+  auto sources = std::make_shared<ConfigSources>();
+  command->add_option("--config", sources->files, "A TOML file; later files and flags win");
+  AddSettingsOption(command, sources->settings);
+  return sources;
+}
+
+Result<NodeConfig> LoadConfig(const ConfigSources& sources) {
+  NodeConfig config;
+  for (const std::string& path : sources.files) {
+    ASSIGN_OR_RETURN(const std::string text, GetPosixFileSystem().ReadFile(path));
+    RETURN_IF_ERROR(ApplyConfigToml(config, text, path));
+  }
+  RETURN_IF_ERROR(ApplySettings(config, sources.settings));
+  return config;
+}
+
+void AddInitCommand(CLI::App& app, Dispatcher& dispatcher) {
+  CLI::App* command = app.add_subcommand("init", "Creates a cluster from running, empty nodes");
+  const auto sources = AddConfigOptions(command);
+  auto options = std::make_shared<InitOptions>();
+  command->add_option("--timeout", options->timeout_seconds, "Seconds to wait for the coordinators")
+      ->check(CLI::Range(1, 86400));
+  dispatcher.SetAction(command, [=]() -> Status {
+    ASSIGN_OR_RETURN(const NodeConfig config, LoadConfig(*sources));
+    RETURN_IF_ERROR(InitializeCluster(config, *options));
+    fmt::print("The cluster was created. Empty workers join it by themselves.\n");
+    return {};
+  });
+}
+
 void AddNodeCommand(CLI::App& app, Dispatcher& dispatcher, const std::string& name, NodeRole role) {
-  struct Options {
-    std::vector<std::string> config_files;
-    std::vector<std::string> settings;
-    bool should_only_check = false;
-  };
-  auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand(name, "Runs a " + name + " in the foreground");
-  command->add_option("--config", options->config_files, "A TOML file; later files and flags win");
-  command->add_flag("--check-config", options->should_only_check,
-                    "Validates the settings and exits");
-  AddSettingsOption(command, options->settings);
+  const auto sources = AddConfigOptions(command);
+  CLI::Option* check =
+      command->add_flag("--check-config")->description("Validates the settings and exits");
   for (const SettingDescription& setting : DescribeSettings()) {
     std::string flag = "--" + setting.key;
     std::replace(flag.begin(), flag.end(), '_', '-');
-    auto add_setting = [options, key = setting.key](const std::string& value) {
-      options->settings.push_back(fmt::format("{}={}", key, value));
+    auto add_setting = [sources, key = setting.key](const std::string& value) {
+      sources->settings.push_back(fmt::format("{}={}", key, value));
     };
     command->add_option_function<std::string>(flag, add_setting, setting.description)
         ->type_name(setting.default_value);
   }
   dispatcher.SetAction(command, [=]() -> Status {
-    NodeConfig config{.role = role};
-    for (const std::string& path : options->config_files) {
-      ASSIGN_OR_RETURN(const std::string text, GetPosixFileSystem().ReadFile(path));
-      RETURN_IF_ERROR(ApplyConfigToml(config, text, path));
-    }
-    RETURN_IF_ERROR(ApplySettings(config, options->settings));
-    return options->should_only_check ? CheckConfig(config) : RunNode(config);
+    ASSIGN_OR_RETURN(NodeConfig config, LoadConfig(*sources));
+    config.role = role;
+    return check->count() > 0 ? CheckConfig(config) : RunNode(config);
   });
 }
 
@@ -282,6 +308,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddBenchMergeCommand(app, dispatcher);
   AddNodeCommand(app, dispatcher, "coordinator", NodeRole::kCoordinator);
   AddNodeCommand(app, dispatcher, "worker", NodeRole::kWorker);
+  AddInitCommand(app, dispatcher);
   dispatcher.SetAction(app.add_subcommand("settings", "Prints every setting as commented TOML"),
                        PrintSettings);
   try {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -19,6 +20,9 @@ namespace {
 
 constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max();
 constexpr int64_t kDayMs = int64_t{24} * 3600 * 1000;
+// Each generation uses up a 1,024th of the session ids.
+constexpr uint64_t kMaxDeclaredGeneration = 500;
+constexpr int64_t kMinCacheSizeBytes = 1 << 20;
 constexpr size_t kMinSecretLength = 16;
 
 struct Setting {
@@ -120,13 +124,26 @@ std::string FormatCoordinators(const NodeConfig& config) {
   return fmt::format("[{}]", fmt::join(entries, ", "));
 }
 
+std::string ParseLostCoordinator(NodeConfig& config, const std::string& value) {
+  const size_t colon = value.rfind(':');
+  LostNode node{value.substr(0, colon)};
+  if (colon != std::string::npos &&
+      (colon == 0 || !absl::SimpleAtoi(value.substr(colon + 1), &node.generation) ||
+       node.generation == 0 || node.generation > kMaxDeclaredGeneration)) {
+    return fmt::format("name, or name:generation with a generation from 1 to {}",
+                       kMaxDeclaredGeneration);
+  }
+  config.lost_coordinator = std::move(node);
+  return "";
+}
+
 const std::vector<Setting>& GetSettings() {
   using C = NodeConfig;
   static const std::vector<Setting> settings = {
       DefineText("name", &C::name, "The node's name, unique in the cluster. Required."),
       DefineText("rack", &C::rack,
                  "The node's failure domain. A shard's placements, and the voters, go to different "
-                 "racks."),
+                 "racks. Required unless listen_address is a loopback address."),
       DefineText("data_directory", &C::data_directory,
                  "Where the node keeps its data. Created if it is missing. Required."),
       DefineAddress("listen_address", &C::listen_address,
@@ -142,11 +159,13 @@ const std::vector<Setting>& GetSettings() {
        "Every coordinator as name=host:port of its listen_address. A coordinator lists itself "
        "too. Required.",
        ParseCoordinators, FormatCoordinators},
-      DefineText("lost_coordinator", &C::lost_coordinator,
-                 "The name of a coordinator that is gone for good. A restarting coordinator does "
-                 "not wait for it, which loses metadata changes if its own disk is old or empty. "
-                 "Any name, also its own, makes it accept metadata that is older than other nodes "
-                 "have seen."),
+      {"lost_coordinator",
+       "A voter that is gone for good, as name or name:generation; the coordinator's errors give "
+       "the value. A restarting coordinator does not wait for it, which loses metadata changes if "
+       "its own disk is old or empty. Any name, also its own, makes it accept metadata that is "
+       "older than other nodes have seen. A value counts for one start and one recovery.",
+       ParseLostCoordinator,
+       [](const NodeConfig& config) { return QuoteToml(config.lost_coordinator.ToString()); }},
       DefineText("cluster_secret", &C::cluster_secret,
                  "The secret with which nodes authenticate each other, at least 16 characters. "
                  "Required."),
@@ -164,6 +183,9 @@ const std::vector<Setting>& GetSettings() {
                     "on every node."),
       DefineBoolean("sql_require_tls", &C::sql_require_tls,
                     "Refuses SQL clients that do not use TLS."),
+      DefineBoolean("allow_plaintext", &C::allow_plaintext,
+                    "Lets a node listen on an address other than loopback without node_tls or "
+                    "sql_require_tls."),
       DefineInteger("sql_thread_count", &C::sql_thread_count, 0, 256,
                     "The most threads that a coordinator uses for SQL clients. 0 means one for "
                     "every two cores, at most 8."),
@@ -184,12 +206,15 @@ const std::vector<Setting>& GetSettings() {
                     "latency; 0 turns it off."),
       DefineChoice("io_backend", &C::io_backend, {"epoll", "io_uring"},
                    "The kernel interface for sockets: epoll or io_uring."),
-      DefineInteger("max_connections", &C::max_connections, 1, 1000000,
-                    "The most SQL clients that a coordinator accepts."),
+      DefineInteger(
+          "max_connections", &C::max_connections, 1, 1000000,
+          "The most SQL clients that a coordinator accepts. It is lowered to fit RLIMIT_NOFILE."),
       DefineInteger("default_shard_count", &C::default_shard_count, 1, 1000000,
                     "The shard count of create_distributed_table when the call gives none."),
-      DefineInteger("cache_size_bytes", &C::cache_size_bytes, 1 << 20, kUnlimited,
-                    "A worker's page cache, for all its shards together."),
+      DefineInteger("cache_size_bytes", &C::cache_size_bytes, 0, kUnlimited,
+                    "A worker's page cache, for all its shards together: at least 1 MiB. 0 means a "
+                    "quarter of what the machine, cgroup and rlimits allow. A value that does not "
+                    "fit there is lowered."),
       DefineInteger(
           "huge_page_threshold_bytes", &C::huge_page_threshold_bytes, 0, int64_t{1} << 50,
           "The resident size above which a worker's cache uses huge pages. 0 means never."),
@@ -298,8 +323,40 @@ Status ValidateTls(const NodeConfig& config) {
   return {};
 }
 
-bool IsLoopbackHost(std::string_view host) {
-  return host == "localhost" || host == "::1" || host.starts_with("127.");
+bool IsLoopbackHost(const std::string& host) {
+  in_addr address{};
+  return host == "localhost" || host == "::1" ||
+         (host.starts_with("127.") && inet_pton(AF_INET, host.c_str(), &address) == 1);
+}
+
+bool IsLoopbackAddress(std::string_view address) {
+  const Result<HostAndPort> parsed = ParseAddress(address);
+  return parsed.ok() && IsLoopbackHost(parsed->host);
+}
+
+Status MakePlaintextError(std::string_view key, std::string_view address,
+                          std::string_view tls_key) {
+  return MakeError(sqlstate::kConfigFileError,
+                   "setting \"{}\" is \"{}\", which is not a loopback address: set {} = true, or "
+                   "allow_plaintext = true on a trusted network",
+                   key, address, tls_key);
+}
+
+// Refuses the defaults that are safe only on one machine.
+Status ValidateRealAddresses(const NodeConfig& config) {
+  const bool is_local = IsLoopbackAddress(config.listen_address);
+  if (!is_local && config.rack.empty()) {
+    return MakeMissingKeyError("rack", " when listen_address is not a loopback address");
+  }
+  if (config.allow_plaintext) return {};
+  if (!is_local && !config.node_tls) {
+    return MakePlaintextError("listen_address", config.listen_address, "node_tls");
+  }
+  if (config.role == NodeRole::kCoordinator && !config.sql_require_tls &&
+      !IsLoopbackAddress(config.sql_listen_address)) {
+    return MakePlaintextError("sql_listen_address", config.sql_listen_address, "sql_require_tls");
+  }
+  return {};
 }
 
 Status ValidateWorkerAddress(const NodeConfig& config) {
@@ -322,6 +379,11 @@ Status ValidateWorkerAddress(const NodeConfig& config) {
 }
 
 }  // namespace
+
+std::string LostNode::ToString() const {
+  const bool needs_generation = generation != 1 || name.find(':') != std::string::npos;
+  return needs_generation ? fmt::format("{}:{}", name, generation) : name;
+}
 
 Status AttributeToSetting(std::string_view key, const Status& status) {
   if (status.ok()) return {};
@@ -360,21 +422,30 @@ Status ApplyConfigToml(NodeConfig& config, std::string_view toml, std::string_vi
   return {};
 }
 
-Status ValidateConfig(NodeConfig& config) {
-  if (config.name.empty()) return MakeMissingKeyError("name");
-  if (config.rack.empty()) return MakeMissingKeyError("rack");
-  if (config.data_directory.empty()) return MakeMissingKeyError("data_directory");
+Status ValidateClusterAccess(const NodeConfig& config) {
   if (config.coordinators.empty()) return MakeMissingKeyError("coordinators");
   if (config.cluster_secret.size() < kMinSecretLength) {
     return MakeMissingKeyError("cluster_secret", ", with at least 16 characters");
   }
+  return ValidateTls(config);
+}
+
+Status ValidateConfig(NodeConfig& config) {
+  if (config.name.empty()) return MakeMissingKeyError("name");
+  if (config.data_directory.empty()) return MakeMissingKeyError("data_directory");
+  RETURN_IF_ERROR(ValidateClusterAccess(config));
   if (LogLevel level{}; !ParseLogLevel(config.log_level, level)) {
     return MakeError(sqlstate::kConfigFileError,
                      "invalid value \"{}\" for setting \"log_level\": expected debug, info, "
                      "warning, error or off",
                      config.log_level);
   }
-  RETURN_IF_ERROR(ValidateTls(config));
+  if (config.cache_size_bytes != 0 && config.cache_size_bytes < kMinCacheSizeBytes) {
+    return MakeError(
+        sqlstate::kConfigFileError,
+        "invalid value \"{}\" for setting \"cache_size_bytes\": expected 0, or at least {}",
+        config.cache_size_bytes, kMinCacheSizeBytes);
+  }
 
   const bool is_coordinator = config.role == NodeRole::kCoordinator;
   const bool is_listed =
@@ -391,6 +462,8 @@ Status ValidateConfig(NodeConfig& config) {
 
   if (config.advertise_address.empty()) config.advertise_address = config.listen_address;
   if (!is_coordinator) RETURN_IF_ERROR(ValidateWorkerAddress(config));
+  RETURN_IF_ERROR(ValidateRealAddresses(config));
+  if (config.rack.empty()) config.rack = "default";
   if (config.sql_thread_count == 0) {
     config.sql_thread_count = std::clamp<int64_t>(std::thread::hardware_concurrency() / 2, 1, 8);
   }
@@ -410,8 +483,7 @@ bool ShouldCompressCopy(const NodeConfig& config, std::string_view target_addres
   if (config.repair_compression != RepairCompression::kAuto) {
     return config.repair_compression == RepairCompression::kOn;
   }
-  const Result<HostAndPort> target = ParseAddress(target_address);
-  return target.ok() && !IsLoopbackHost(target->host);
+  return !IsLoopbackAddress(target_address);
 }
 
 std::vector<SettingDescription> DescribeSettings() {

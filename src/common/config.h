@@ -21,13 +21,21 @@ struct CoordinatorAddress {
   std::string address;  // The coordinator's node port, not its SQL port.
 };
 
+// Written as "name:generation", or as "name" for generation 1. See metadata::LossDeclarations.
+struct LostNode {
+  std::string name;
+  uint64_t generation = 1;
+
+  std::string ToString() const;
+};
+
 // Every setting of a node. A field's name is its TOML key. Each field has a row in the table in
 // config.cc, which holds its description and valid range. Addresses are "host:port".
 struct NodeConfig {
   NodeRole role = NodeRole::kWorker;  // Set by the command, not by a key.
 
   std::string name;
-  std::string rack = "default";
+  std::string rack;  // ValidateConfig() defaults it on a loopback address.
   std::string data_directory;
 
   std::string listen_address = "127.0.0.1:7440";
@@ -36,7 +44,7 @@ struct NodeConfig {
   std::string metrics_listen_address;
   // All coordinators, in the same order on every node.
   std::vector<CoordinatorAddress> coordinators;
-  std::string lost_coordinator;
+  LostNode lost_coordinator;
 
   std::string cluster_secret;
   std::string admin_user = "kintsugi";
@@ -47,6 +55,7 @@ struct NodeConfig {
   std::string tls_ca_file;
   bool node_tls = false;
   bool sql_require_tls = false;
+  bool allow_plaintext = false;
 
   int64_t sql_thread_count = 0;  // ValidateConfig() replaces 0 with a count based on the cores.
   int64_t background_thread_count = 8;
@@ -60,7 +69,7 @@ struct NodeConfig {
   int64_t busy_poll_us = 1000;
   int64_t max_connections = 4096;
   int64_t default_shard_count = 32;
-  int64_t cache_size_bytes = int64_t{2} << 30;
+  int64_t cache_size_bytes = 0;  // The process replaces 0 with a share of its memory limit.
   int64_t huge_page_threshold_bytes = 64 << 20;
   int64_t max_open_shard_count = 1024;
   int64_t log_retention_bytes = int64_t{1} << 30;
@@ -109,6 +118,8 @@ Status SetConfigValue(NodeConfig& config, std::string_view key, std::string_view
 Status ApplyConfigToml(NodeConfig& config, std::string_view toml, std::string_view source_name);
 // Checks required keys and rules between keys, and fills in derived defaults.
 Status ValidateConfig(NodeConfig& config);
+// The part of ValidateConfig() for the keys that any connection to a coordinator's node port needs.
+Status ValidateClusterAccess(const NodeConfig& config);
 // Prefixes an error with the key of the setting whose value caused it.
 Status AttributeToSetting(std::string_view key, const Status& status);
 // Returns a TOML document of the keys that differ from their defaults.

@@ -57,9 +57,10 @@ class MetricRegistry {
   // Whether the node serves requests. The node sets it, and the health endpoint reports it.
   void set_ready(bool is_ready) { is_ready_ = is_ready; }
   bool is_ready() const { return is_ready_; }
-  // A coordinator's start is complete, but it serves nothing before a worker connects.
-  void set_awaits_worker(bool awaits_worker) { awaits_worker_ = awaits_worker; }
-  bool awaits_worker() const { return awaits_worker_; }
+  // A coordinator's start is complete, but it serves nothing before this step of a deployment.
+  // A string literal, or null.
+  void set_awaited_step(const char* step) { awaited_step_ = step; }
+  const char* awaited_step() const { return awaited_step_; }
 
  private:
   struct Family {
@@ -81,7 +82,7 @@ class MetricRegistry {
   std::map<std::string, Family, std::less<>> families_;
   std::map<std::string, HistogramFamily> histograms_;
   std::atomic<bool> is_ready_ = false;
-  std::atomic<bool> awaits_worker_ = false;
+  std::atomic<const char*> awaited_step_ = nullptr;
 };
 
 }  // namespace kintsugi

@@ -24,6 +24,11 @@ std::vector<PeerId> ListVoterIds(const Configuration& configuration) {
   return ids;
 }
 
+bool IsSoleVoter(const Configuration& configuration, const PeerId& id) {
+  return configuration.previous_voters().empty() && configuration.voters_size() == 1 &&
+         configuration.voters(0).id() == id;
+}
+
 bool IsVoter(const Configuration& configuration, const PeerId& id) {
   return std::ranges::any_of(ListVoterSets(configuration), [&](const VoterSet* voters) {
     return FindMember(*voters, id) != nullptr;

@@ -15,6 +15,8 @@ using VoterSet = google::protobuf::RepeatedPtrField<Member>;
 std::vector<const VoterSet*> ListVoterSets(const Configuration& configuration);
 // The members of ListVoterSets, each once, in the order in which they campaign.
 std::vector<PeerId> ListVoterIds(const Configuration& configuration);
+// Whether `id` is the only member, also of a change in progress.
+bool IsSoleVoter(const Configuration& configuration, const PeerId& id);
 bool IsVoter(const Configuration& configuration, const PeerId& id);
 
 // The members are `voters` and `previous_voters`, whichever of them vote in the stage.

@@ -6,7 +6,6 @@ namespace kintsugi::consensus {
 
 void PersistentState::ApplyWrite(PersistentState write) {
   term = write.term;
-  start_count = write.start_count;
   voted_for = write.voted_for;
   if (write.image.data != nullptr) {
     image = std::move(write.image);

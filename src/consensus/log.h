@@ -37,7 +37,6 @@ struct PersistentState {
   PeerId voted_for;
   StateImage image;
   std::vector<Entry> entries;  // Consecutive.
-  uint64_t start_count = 0;    // Raised durably before each process sends its first message.
 
   void ApplyWrite(PersistentState write);
 };

@@ -28,7 +28,6 @@ uint32_t ComputeSizeChecksum(uint32_t payload_size, uint64_t offset) {
 std::string EncodeRecord(const PersistentState& write, uint64_t offset) {
   StorageRecord record;
   record.set_term(write.term);
-  record.set_start_count(write.start_count);
   record.set_voted_for(write.voted_for);
   if (write.image.data != nullptr) {
     record.set_snapshot_term(write.image.position.term);
@@ -72,8 +71,7 @@ bool HasUnsupportedFormat(std::string_view file) {
 }
 
 PersistentState DecodeRecord(StorageRecord record) {
-  PersistentState write{
-      .term = record.term(), .voted_for = record.voted_for(), .start_count = record.start_count()};
+  PersistentState write{.term = record.term(), .voted_for = record.voted_for()};
   if (record.snapshot_index() != 0) {
     write.image = {{record.snapshot_term(), record.snapshot_index()},
                    std::make_shared<const std::string>(std::move(*record.mutable_snapshot_data())),
@@ -121,7 +119,6 @@ Result<LogFile::Content> LogFile::Open(bool tolerates_damage) {
     }
     RETURN_IF_ERROR(file_system_.WriteFileAtomically(path_ + ".damaged", file));
   }
-  ++content.state.start_count;
   // Rewriting also makes durable what a killed process wrote but did not sync.
   RETURN_IF_ERROR(
       ReplaceFile(std::string(kFileHeader) + EncodeRecord(content.state, kFileHeader.size())));

@@ -33,7 +33,7 @@ class LogFile {
       : file_system_(file_system), path_(std::move(path)) {}
 
   // Creates the file if it is missing, and cuts off its invalid end. Damage is an error (XX001)
-  // that changes nothing, unless `tolerates_damage`. Raises the stored start_count.
+  // that changes nothing, unless `tolerates_damage`.
   Result<Content> Open(bool tolerates_damage);
   // An image of a later generation first copies the file to its path + ".superseded".
   // Returns once `write` is durable. After an error, only the same write may be attempted again.

@@ -29,23 +29,13 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
   log_.Reset(image_);
   for (Entry& entry : state.entries) log_.Append(std::move(entry));
   durable_index_ = written_index_ = last_index();
-  loaded_term_ = term_;
-  loaded_index_ = last_index();
-  start_count_ = state.start_count;
   was_log_empty_ = last_index() == 0;
   FinishRecoveryIfComplete();
 }
 
 void Raft::Tick(Time now) {
   now_ = now;
-  if (is_stopped_) return;
-  if (now_ >= next_recovery_request_at_) {
-    if (role_ == Role::kRecovering) {
-      RequestRecovery();
-    } else if (is_disk_confirmed_) {
-      AnnounceIncarnation();
-    }
-  }
+  if (role_ == Role::kRecovering && now_ >= next_recovery_request_at_) RequestRecovery();
   if (role_ == Role::kLeader) return TickLeader();
   if (now_ >= next_incarnation_notice_at_) SendKnownIncarnations();
   if (now_ >= election_deadline_) Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);
@@ -53,17 +43,11 @@ void Raft::Tick(Time now) {
 
 void Raft::Receive(const Message& message, Time now) {
   now_ = now;
-  if (is_stopped_ || message.to() != options_.id || message.from() == options_.id ||
-      message.from().empty()) {
+  if (message.to() != options_.id || message.from() == options_.id || message.from().empty()) {
     return;
   }
   if (message.has_superseding_incarnation()) return HandleSupersession(message);
-  if (!AdmitSender(message)) return;
-  if (IsVoter(configuration(), message.from())) last_voter_id_ = message.from();
-  if (message.has_stop_notice()) {
-    peer_stops_[message.from()] = {message.stop_notice(), log_.configuration_index()};
-    return;
-  }
+  if (IsFromForgottenGroup(message) || !AdmitSender(message)) return;
   if (message.has_recovery_request()) return HandleRecoveryRequest(message);
   if (message.has_recovery_response()) return HandleRecoveryResponse(message);
   const bool is_from_leader = message.has_append_request() || message.has_snapshot_chunk();
@@ -124,7 +108,7 @@ bool Raft::HasUnwrittenChanges() const {
 
 std::optional<PersistentState> Raft::TakeWrite() {
   if (is_writing() || !HasUnwrittenChanges()) return std::nullopt;
-  PersistentState write{.term = term_, .voted_for = voted_for_, .start_count = start_count_};
+  PersistentState write{.term = term_, .voted_for = voted_for_};
   if (is_image_unwritten_) {
     write.image = image_;
     written_index_ = image_.position.index;

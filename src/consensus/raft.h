@@ -20,10 +20,17 @@ using Time = std::chrono::nanoseconds;
 // Two voters tolerate no failure, and a sole voter no lost disk.
 inline constexpr int kMinVoterCount = 3;
 
+// The members that recovery skips, each with the generation that this starts. An entry has no
+// effect once that generation or a later one exists, unless it is kAnyGeneration.
+using LostPeers = std::map<PeerId, uint64_t>;
+inline constexpr uint64_t kAnyGeneration = UINT64_MAX;
+
 struct RaftOptions {
   PeerId id;
   // The voters of a log without a configuration. Recovery also asks them for the current one.
   std::vector<Member> initial_voters;
+  // The nodes that a sole voter may have added in entries that its disk lacks. Recovery asks them.
+  std::vector<Member> possible_voters;
   bool may_create_group = true;  // See Raft::SetMayCreateGroup.
   uint64_t random_seed = 0;      // Must differ between starts of one member.
   Time heartbeat_interval = std::chrono::milliseconds(50);
@@ -44,9 +51,6 @@ struct RaftOptions {
 // configuration has answered, it follows a leader but counts toward no quorum. Afterwards it
 // abstains in the highest reported term, and treats the highest reported position as its own when
 // it compares logs. That covers any vote or entry that it has forgotten.
-//
-// After Stop(), one peer knows in memory what the disk holds. If the disk still has that, the next
-// process needs only this peer's answer.
 class Raft {
  public:
   enum class Role { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };
@@ -63,14 +67,10 @@ class Raft {
   void ReportPartialMessage(const PeerId& peer_id, Time now);
   // Recovery does not wait for these members. An entry that only they and this member's lost disk
   // held can then be lost, so a voter that makes use of this starts a generation.
-  void SetLostPeers(std::set<PeerId> peer_ids, Time now);
+  void SetLostPeers(LostPeers peers, Time now);
   // While false, a member that started with an empty log recovers only from a peer that has a log,
   // and takes no part in an election among empty logs.
   void SetMayCreateGroup(bool may_create_group, Time now);
-
-  // Ends this process's part in the group. Exit once is_flushed(), after sending the messages.
-  void Stop();
-  bool is_flushed() const { return !is_writing() && !HasUnwrittenChanges(); }
 
   bool CanPropose() const;
   // Requires CanPropose(). The entry may still be lost in an election.
@@ -81,8 +81,8 @@ class Raft {
   // `data` is the state after the entry at `index`, which TakeCommittedEntry has returned.
   void Compact(Index index, std::shared_ptr<const std::string> data);
 
-  // Causes an election in a term of the next generation, unless one is pending.
-  void RequestGeneration();
+  // Causes an election in a term of `generation`, unless it has begun or another is pending.
+  void RequestGeneration(uint64_t generation);
   // A leader whose term is of a later generation than its log accepts no proposal. Once it has
   // applied its whole log, this returns the index at which the owner must call StartGeneration.
   std::optional<Index> GetPendingGenerationIndex() const;
@@ -128,6 +128,7 @@ class Raft {
     return role_ == Role::kRecovering && was_log_empty_ && !may_create_group_ &&
            reported_configuration_position_.index == 0;
   }
+  bool has_recovery_answer() const { return !informed_peer_ids_.empty(); }
   // The members that recovery still waits for.
   std::vector<PeerId> ListAwaitedPeers() const;
   // The members that this one must be able to reach, apart from its learners.
@@ -156,12 +157,6 @@ class Raft {
     Message message;
   };
 
-  struct PeerStop {
-    StopNotice notice;
-    Index configuration_index = 0;       // Of this member's log when the notice arrived.
-    uint64_t successor_incarnation = 0;  // Of the only process that may get the notice.
-  };
-
   Message MakeMessage(const PeerId& to) const;
   void SendWhenDurable(Message message);
   bool HasUnwrittenChanges() const;
@@ -172,6 +167,12 @@ class Raft {
   }
   const Configuration& GetNewestConfiguration() const;
   bool IsConfirmedNonMember() const;
+  // The members that have not answered this recovery, lost ones included.
+  std::vector<PeerId> ListSilentPeers() const;
+  // The generation that a recovery without `id` starts, or 0 if it must wait for that member.
+  uint64_t GetWaiverGeneration(const PeerId& id) const;
+  // Whether the sender belongs to a group that this sole voter's disk predates.
+  bool IsFromForgottenGroup(const Message& message) const;
   void RecordIncarnation(const PeerId& id, uint64_t incarnation);
   void AddPeerIncarnations(Message& message) const;
   // Whether the sender of `message` accepts the same processes of the other members as this one.
@@ -179,13 +180,8 @@ class Raft {
   // Returns false, and tells the sender, if it must recover again.
   bool AdmitSender(const Message& message);
   void HandleSupersession(const Message& message);
-  // Whether no quorum, and so no change of the voters, is possible without this member and `id`.
-  bool MayHoldStopNotice(const PeerId& id) const;
-  bool HasStateOf(const StopNotice& notice) const;
   void SendRecoveryRequest(const PeerId& to);
   void RequestRecovery();
-  // Sends recovery requests to the members that a recovery has skipped, so that they accept it.
-  void AnnounceIncarnation();
   // Followers exchange no other messages. If one refused another's process only in an election,
   // that process could not recover without the failed leader.
   void SendKnownIncarnations();
@@ -244,11 +240,8 @@ class Raft {
 
   bool may_create_group_ = options_.may_create_group;
   bool was_log_empty_ = false;  // At the start.
+  bool has_recovered_alone_ = false;
   uint64_t recovery_nonce_;
-  // What the disk held at the start.
-  Term loaded_term_ = 0;
-  Index loaded_index_ = 0;
-  uint64_t start_count_ = 0;
   // A counter in the high half, and random bits in the low half. See Message.incarnation.
   uint64_t incarnation_ = recovery_nonce_ >> 32;
   std::map<PeerId, uint64_t> peer_incarnations_;
@@ -260,11 +253,7 @@ class Raft {
   std::set<PeerId> answered_peer_ids_;
   std::set<PeerId> informed_peer_ids_;  // Any process of theirs has ever answered incarnation_.
   std::set<PeerId> intact_peer_ids_;    // Those that answered with is_log_intact.
-  std::set<PeerId> lost_peer_ids_;
-  bool is_disk_confirmed_ = false;  // By the previous process's StopNotice.
-  bool is_stopped_ = false;
-  PeerId last_voter_id_;  // The voter that has sent a message most recently.
-  std::map<PeerId, PeerStop> peer_stops_;
+  LostPeers lost_peers_;
   Configuration reported_configuration_;         // Of the most up-to-date log in the answers,
   LogPosition reported_configuration_position_;  // which ends here.
   LogPosition reported_position_;   // The highest in the voters' answers to recovery_nonce_.

@@ -24,8 +24,7 @@ bool Raft::IsConfirmedNonMember() const {
          HasQuorum(newest, [&](const PeerId& id) { return intact_peer_ids_.contains(id); });
 }
 
-std::vector<PeerId> Raft::ListAwaitedPeers() const {
-  if (is_disk_confirmed_) return {};
+std::vector<PeerId> Raft::ListSilentPeers() const {
   const Configuration& newest = GetNewestConfiguration();
   std::set<PeerId> ids;
   for (const Member& member : ListMembers(newest)) {
@@ -36,11 +35,25 @@ std::vector<PeerId> Raft::ListAwaitedPeers() const {
   // A sole voter commits a change of voters alone, so no peer in `newest` can report it.
   if (ids.size() == 1) {
     for (const Member& member : options_.initial_voters) ids.insert(member.id());
+    for (const Member& member : options_.possible_voters) ids.insert(member.id());
   }
-  std::erase_if(ids, [&](const PeerId& id) {
-    return id == options_.id || answered_peer_ids_.contains(id) || lost_peer_ids_.contains(id);
-  });
+  std::erase_if(
+      ids, [&](const PeerId& id) { return id == options_.id || answered_peer_ids_.contains(id); });
   return {ids.begin(), ids.end()};
+}
+
+uint64_t Raft::GetWaiverGeneration(const PeerId& id) const {
+  const auto found = lost_peers_.find(id);
+  if (found == lost_peers_.end()) return 0;
+  const uint64_t current = GetGeneration(std::max(last_index(), reported_position_.index));
+  if (found->second == kAnyGeneration) return current + 1;
+  return found->second > current ? found->second : 0;
+}
+
+std::vector<PeerId> Raft::ListAwaitedPeers() const {
+  std::vector<PeerId> ids = ListSilentPeers();
+  std::erase_if(ids, [&](const PeerId& id) { return GetWaiverGeneration(id) != 0; });
+  return ids;
 }
 
 std::vector<Member> Raft::ListContacts() const {
@@ -51,6 +64,7 @@ std::vector<Member> Raft::ListContacts() const {
   if (!IsLogIntact()) add_contacts(ListMembers(reported_configuration_));
   add_contacts(ListMembers(configuration()));
   if (!IsLogIntact()) add_contacts(options_.initial_voters);
+  if (!IsLogIntact()) add_contacts(options_.possible_voters);
   contacts.erase(options_.id);
   std::vector<Member> members;
   members.reserve(contacts.size());
@@ -58,9 +72,9 @@ std::vector<Member> Raft::ListContacts() const {
   return members;
 }
 
-void Raft::SetLostPeers(std::set<PeerId> peer_ids, Time now) {
+void Raft::SetLostPeers(LostPeers peers, Time now) {
   now_ = now;
-  lost_peer_ids_ = std::move(peer_ids);
+  lost_peers_ = std::move(peers);
   FinishRecoveryIfComplete();
 }
 
@@ -69,6 +83,16 @@ void Raft::SetMayCreateGroup(bool may_create_group, Time now) {
   now_ = now;
   may_create_group_ = may_create_group;
   if (role_ == Role::kRecovering) FinishRecoveryIfComplete();
+}
+
+// A sole voter has committed its whole log, so equal terms and indexes in that group's log may be
+// other entries.
+bool Raft::IsFromForgottenGroup(const Message& message) const {
+  if (!has_recovered_alone_ || !IsSoleVoter(configuration(), options_.id)) return false;
+  return message.has_append_request() || message.has_snapshot_chunk() ||
+         message.has_vote_request() ||
+         (message.recovery_response().last_index() != 0 &&
+          !IsSoleVoter(message.recovery_response().configuration(), options_.id));
 }
 
 void Raft::RecordIncarnation(const PeerId& id, uint64_t incarnation) {
@@ -147,40 +171,6 @@ void Raft::HandleSupersession(const Message& message) {
   RepeatRecovery();
 }
 
-bool Raft::MayHoldStopNotice(const PeerId& id) const {
-  const Configuration& newest = GetNewestConfiguration();
-  return newest.stage() == Configuration::STABLE && IsVoter(newest, options_.id) &&
-         IsVoter(newest, id) && !HasQuorum(newest, [&](const PeerId& other) {
-           return other != options_.id && other != id;
-         });
-}
-
-// With two notices, each peer could confirm the same disk to another process.
-void Raft::Stop() {
-  if (std::exchange(is_stopped_, true)) return;
-  if (IsLogIntact() && MayHoldStopNotice(last_voter_id_)) {
-    Message message = MakeMessage(last_voter_id_);
-    StopNotice& notice = *message.mutable_stop_notice();
-    notice.set_term(term_);
-    notice.set_start_count(start_count_);
-    notice.set_last_term(log_.last().term);
-    notice.set_last_index(log_.last().index);
-    SendWhenDurable(std::move(message));
-  }
-  BecomeFollower(term_, {});
-}
-
-bool Raft::HasStateOf(const StopNotice& notice) const {
-  // Another process has run since, and may have accepted a replacement of the notice's holder.
-  if (loaded_term_ > notice.term() || loaded_index_ > notice.last_index() ||
-      start_count_ != notice.start_count() + 1) {
-    return false;
-  }
-  return term_ >= notice.term() && notice.last_index() <= last_index() &&
-         (notice.last_index() < log_.base().index ||
-          log_.GetTerm(notice.last_index()) == notice.last_term());
-}
-
 void Raft::SendRecoveryRequest(const PeerId& to) {
   outbox_.emplace_back(MakeMessage(to)).mutable_recovery_request()->set_nonce(recovery_nonce_);
   AddPeerIncarnations(outbox_.back());
@@ -196,13 +186,6 @@ void Raft::RequestRecovery() {
   if (!leader_id_.empty()) ids.insert(leader_id_);
   for (const PeerId& id : ids) {
     if (asks_all || !answered_peer_ids_.contains(id)) SendRecoveryRequest(id);
-  }
-}
-
-void Raft::AnnounceIncarnation() {
-  next_recovery_request_at_ = now_ + options_.heartbeat_interval;
-  for (const Member& member : ListContacts()) {
-    if (!informed_peer_ids_.contains(member.id())) SendRecoveryRequest(member.id());
   }
 }
 
@@ -222,7 +205,6 @@ void Raft::SendKnownIncarnations() {
 // recovered_position_. Asking again is as safe as restarting.
 void Raft::RepeatRecovery() {
   recovery_nonce_ = random_();
-  is_disk_confirmed_ = false;
   answered_peer_ids_.clear();
   intact_peer_ids_.clear();
   reported_position_ = reported_configuration_position_ = {};
@@ -241,14 +223,6 @@ void Raft::HandleRecoveryRequest(const Message& message) {
   response.set_is_log_intact(IsLogIntact());
   *response.mutable_configuration() = configuration();
   AddPeerIncarnations(outbox_.back());
-  if (const auto found = peer_stops_.find(message.from()); found != peer_stops_.end()) {
-    PeerStop& stop = found->second;
-    if (stop.successor_incarnation == 0) stop.successor_incarnation = message.incarnation();
-    if (stop.successor_incarnation == message.incarnation() &&
-        stop.configuration_index == log_.configuration_index()) {
-      *response.mutable_stop_notice() = stop.notice;
-    }
-  }
   if (auto found = progress_.find(message.from()); found != progress_.end()) {
     found->second.match_index = 0;
   }
@@ -285,8 +259,6 @@ void Raft::HandleRecoveryResponse(const Message& message) {
       KINTSUGI_SAFETY_RULE("raft_recovers_term")) {
     BecomeFollower(message.term(), {});
   }
-  is_disk_confirmed_ |= response.has_stop_notice() && MayHoldStopNotice(message.from()) &&
-                        HasStateOf(response.stop_notice());
   FinishRecoveryIfComplete();
 }
 
@@ -296,13 +268,14 @@ void Raft::FinishRecoveryIfComplete() {
   };
   const bool has_heard_all =
       HasQuorum(GetNewestConfiguration(), has_answered) && ListAwaitedPeers().empty();
-  if ((!has_heard_all && !IsConfirmedNonMember()) || IsAwaitingLog() || is_stopped_) return;
+  if ((!has_heard_all && !IsConfirmedNonMember()) || IsAwaitingLog()) return;
   if (role_ != Role::kRecovering) {
     recovered_position_ = std::min(recovered_position_, reported_position_);
     return;
   }
   if (KINTSUGI_SAFETY_RULE("raft_recovers_log_position")) recovered_position_ = reported_position_;
   RaiseGenerationIfWaived();
+  has_recovered_alone_ = IsSoleVoter(GetNewestConfiguration(), options_.id);
   role_ = Role::kFollower;
   voted_for_ = options_.id;  // Abstains in a term in which it may have voted.
   is_vote_unwritten_ = true;
@@ -310,20 +283,20 @@ void Raft::FinishRecoveryIfComplete() {
 }
 
 void Raft::RaiseGenerationIfWaived() {
-  const Configuration& newest = GetNewestConfiguration();
-  const bool has_waived = std::ranges::any_of(lost_peer_ids_, [&](const PeerId& id) {
-    return id != options_.id && FindMember(newest, id) != nullptr &&
-           !answered_peer_ids_.contains(id);
-  });
-  if (!has_waived || is_disk_confirmed_ || FindMember(newest, options_.id) == nullptr) return;
+  if (FindMember(GetNewestConfiguration(), options_.id) == nullptr) return;
+  uint64_t generation = 0;
+  for (const PeerId& id : ListSilentPeers()) {
+    generation = std::max(generation, GetWaiverGeneration(id));
+  }
   // Another member that is recovering from the same loss may have raised the term already.
-  const uint64_t generation = GetGeneration(std::max(last_index(), reported_position_.index)) + 1;
   if (GetGeneration(term_) < generation) BecomeFollower(GetGenerationStart(generation), {});
 }
 
-void Raft::RequestGeneration() {
-  if (role_ == Role::kRecovering || is_stopped_ || IsGenerationPending()) return;
-  BecomeFollower(GetGenerationStart(GetGeneration(term_) + 1), {});
+void Raft::RequestGeneration(uint64_t generation) {
+  if (role_ == Role::kRecovering || IsGenerationPending() || generation <= GetGeneration(term_)) {
+    return;
+  }
+  BecomeFollower(GetGenerationStart(generation), {});
   ScheduleFastElection({});
 }
 

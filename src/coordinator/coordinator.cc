@@ -78,13 +78,11 @@ class Coordinator::Implementation {
     expiry_ = std::make_unique<ExpiryService>(*contexts.back());
     group_collector_ = std::make_unique<DroppedGroupCollector>(*contexts.back());
     definition_refresher_ = std::make_unique<DefinitionRefresher>(*contexts.back());
-    RETURN_IF_ERROR(metadata_.Listen(resources_.credentials));
+    RETURN_IF_ERROR(metadata_.Start(resources_.credentials));
     sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts), resources_.credentials,
                                               metadata_.GetChannelServer());
     resources_.session_directory = &sql_server_->session_directory();
-    RETURN_IF_ERROR(sql_server_->Start());
-    // Last, because opening the log uses up the previous process's stop notice.
-    return metadata_.Start(resources_.credentials);
+    return sql_server_->Start();
   }
 
   void Shutdown(Callback done) {

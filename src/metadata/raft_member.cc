@@ -17,9 +17,10 @@ constexpr int64_t kHeartbeatIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kHeartbeatTimeoutUs = 2 * kMicrosecondsPerSecond;
 // A member that was declared lost but is running gets this long to answer.
 constexpr int64_t kLostPeerWaitUs = kMicrosecondsPerSecond;
-// The nodes of an existing cluster get this long to reach an empty coordinator.
-constexpr int64_t kBootstrapDelayUs = kMicrosecondsPerSecond;
-constexpr int64_t kStopTimeoutUs = 500 * kMicrosecondsPerMillisecond;
+// An empty coordinator of a healthy cluster has the metadata within this time.
+constexpr int64_t kMetadataWarningDelayUs = kMicrosecondsPerSecond;
+// An authorization must not outlast the command that gave it.
+constexpr int64_t kCreationLeaseUs = kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -42,11 +43,11 @@ RaftMember::RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentia
                 [this](const std::string& peer_name) { log_->ReportPartialMessage(peer_name); }}),
       tick_timer_(loop) {
   for (const auto& [name, address] : config.coordinators) configured_addresses_[name] = address;
-  if (!config.lost_coordinator.empty()) WaiveMember(config.lost_coordinator);
 }
 
 Status RaftMember::Start(FileSystem& file_system) {
   ASSIGN_OR_RETURN(ReplicatedLog::StoredLog stored, ReplicatedLog::LoadFile(config_, file_system));
+  RETURN_IF_ERROR(declarations_.LoadSetting(config_, file_system));
   return Start(std::move(stored));
 }
 
@@ -65,36 +66,19 @@ Status RaftMember::Start(ReplicatedLog::StoredLog stored) {
   return {};
 }
 
-void RaftMember::Stop(Callback done) {
-  log_->Stop();
-  WaitForFlush(loop_.GetMonotonicTimeUs() + kStopTimeoutUs, std::move(done));
+void RaftMember::AuthorizeCreation() {
+  creation_deadline_us_ = loop_.GetMonotonicTimeUs() + kCreationLeaseUs;
 }
 
-// `done` runs one interval after the last write, so that the messages that waited for it are sent.
-void RaftMember::WaitForFlush(int64_t deadline_us, Callback done) {
-  const bool is_done = log_->raft().is_flushed() || loop_.GetMonotonicTimeUs() >= deadline_us;
-  stop_timer_.Start(
-      kElectionTickIntervalUs, [this, is_done, deadline_us, done = std::move(done)]() mutable {
-        is_done ? loop_.Post(std::move(done)) : WaitForFlush(deadline_us, std::move(done));
-      });
-}
-
-void RaftMember::WithdrawWaiver(const std::string& name) {
-  if (const auto found = waived_names_.find(name); found != waived_names_.end()) {
-    waived_names_.erase(found);
-  }
+uint64_t RaftMember::GetKnownGeneration() const {
+  return std::max(consensus::GetGeneration(log_->raft().term()),
+                  log_->state().loss_recovery.later_generation());
 }
 
 bool RaftMember::IsPrimaryAwaitingFirstWorker() const {
   const auto primary = heartbeats_.find(log_->raft().leader_id());
   return awaits_first_worker_ ||
          (primary != heartbeats_.end() && primary->second.heartbeat.awaits_first_worker());
-}
-
-bool RaftMember::IsBootstrapAwaitingWorker() {
-  return !has_heard_worker_ && running_time_us_ >= kBootstrapDelayUs &&
-         network_.cluster().id() == 0 && log_->raft().IsAwaitingLog() &&
-         log_->raft().ListAwaitedPeers().empty();
 }
 
 void RaftMember::OnProgress(const Changes& changes, bool was_restored) {
@@ -110,8 +94,7 @@ void RaftMember::Tick() {
   running_time_us_ += std::min(now_us - std::exchange(ticked_at_us_, now_us), 2 * kTickIntervalUs);
   ConnectToPeers();
   network_.Tick();
-  log_->SetMayCreateGroup(has_heard_worker_ && network_.cluster().id() == 0 &&
-                          running_time_us_ >= kBootstrapDelayUs);
+  log_->SetMayCreateGroup(now_us < creation_deadline_us_ && network_.cluster().id() == 0);
   log_->Tick();
   const bool is_heartbeat_due = now_us >= next_heartbeat_at_us_;
   if (is_heartbeat_due) {
@@ -121,7 +104,7 @@ void RaftMember::Tick() {
     });
     SendHeartbeat();
     if (log_->raft().IsAwaitingLog() && network_.cluster().id() != 0 &&
-        running_time_us_ >= kBootstrapDelayUs) {
+        running_time_us_ >= kMetadataWarningDelayUs) {
       LOG_WARNING("waiting for the metadata of an existing cluster", "cluster_id",
                   fmt::format("{:016x}", network_.cluster().id()));
     }
@@ -159,15 +142,15 @@ void RaftMember::ConnectToPeers() {
 void RaftMember::SendHeartbeat() {
   CoordinatorMessage message;
   Heartbeat& heartbeat = *message.mutable_heartbeat();
-  heartbeat.set_needs_log(config_.role == NodeRole::kCoordinator ||
+  heartbeat.set_is_coordinator(config_.role == NodeRole::kCoordinator);
+  heartbeat.set_is_member(log_->raft().last_index() != 0 &&
                           FindMember(log_->raft().configuration(), config_.name) != nullptr);
-  heartbeat.set_has_heard_worker(has_heard_worker_ && network_.cluster().id() == 0);
-  heartbeat.set_awaits_first_worker(awaits_first_worker_);
-  *heartbeat.mutable_history_position() = log_->state().history_position;
-  for (const std::string& name : waived_names_) {
-    if (name == config_.name) continue;
-    name == config_.lost_coordinator ? heartbeat.add_lost_node_names(name)
-                                     : heartbeat.add_declared_node_names(name);
+  // Only a sole voter with an old disk has another leader, which has lost nothing.
+  if (!IsSoleVoter(log_->raft().configuration(), config_.name)) {
+    *heartbeat.mutable_history_position() = log_->state().history_position;
+  }
+  for (const LossDeclaration& declaration : declarations_.entries()) {
+    if (declaration.node_name() != config_.name) *heartbeat.add_declarations() = declaration;
   }
   const catalog::CatalogData& catalog = log_->state().catalog->data();
   *heartbeat.mutable_applied_roles() =
@@ -179,7 +162,9 @@ void RaftMember::SendHeartbeat() {
   if (log_->raft().role() != Role::kRecovering) {
     log_->state().nodes.Visit([&](const Node& node) {
       if (node.role == NodeRole::kCoordinator && node.membership == REMOVED) {
-        heartbeat.add_lost_node_names(node.name);
+        LossDeclaration& declaration = *heartbeat.add_declarations();
+        declaration.set_node_name(node.name);
+        declaration.set_generation(consensus::kAnyGeneration);
       }
     });
   }
@@ -197,27 +182,33 @@ void RaftMember::UpdateLostPeers() {
       if (roles->catalog_version() > newest_roles->catalog_version()) newest_roles = roles;
     }
   }
-  std::set<std::string> lost_names;
+  consensus::LostPeers lost_peers;
   for (const Heartbeat* heartbeat : heartbeats) {
-    lost_names.insert(heartbeat->lost_node_names().begin(), heartbeat->lost_node_names().end());
-    const auto& declared_names = heartbeat->declared_node_names();
-    if (heartbeat->applied_roles().digest() == newest_roles->digest()) {
-      lost_names.insert(declared_names.begin(), declared_names.end());
-    } else if (!declared_names.empty() && log_->raft().role() == Role::kRecovering) {
-      LOG_WARNING("ignoring a declaration from a coordinator that has missed a change of roles",
-                  "declared_node", declared_names[0]);
+    const bool has_newest_roles = heartbeat->applied_roles().digest() == newest_roles->digest();
+    for (const LossDeclaration& declaration : heartbeat->declarations()) {
+      if (has_newest_roles || !declaration.is_from_call()) {
+        uint64_t& generation = lost_peers[declaration.node_name()];
+        generation = std::max(generation, declaration.generation());
+      } else if (log_->raft().role() == Role::kRecovering) {
+        LOG_WARNING("ignoring a declaration from a coordinator that has missed a change of roles",
+                    "declared_node", declaration.node_name());
+      }
     }
   }
-  log_->SetLostPeers(std::move(lost_names));
+  log_->SetLostPeers(std::move(lost_peers));
 }
 
 void RaftMember::StartGenerationIfOutdated() {
   const State& state = log_->state();
-  if (!state.IsOutdated() || consensus::GetGeneration(state.index) !=
-                                 consensus::GetGeneration(log_->raft().last_index())) {
+  if (!state.IsOutdated() ||
+      consensus::GetGeneration(state.index) != consensus::GetGeneration(log_->raft().term())) {
     return;
   }
-  if (!waived_names_.empty()) return log_->RequestGeneration();
+  for (const LossDeclaration& declaration : declarations_.entries()) {
+    if (declaration.generation() > GetKnownGeneration()) {
+      return log_->RequestGeneration(declaration.generation());
+    }
+  }
   if (std::exchange(is_outdated_state_logged_, true)) return;
   LOG_ERROR("the metadata is outdated; see the setting lost_coordinator", "later_node",
             state.loss_recovery.later_node_name());
@@ -236,19 +227,24 @@ void RaftMember::UpdateLearners() {
   log_->state().nodes.Visit([&](const Node& node) {
     if (node.IsCurrentCoordinator()) learner_names_.insert(node.name);
   });
+  // Another member proves a sole voter's disk old, and must not get its entries.
+  const bool is_sole_voter = IsSoleVoter(log_->raft().configuration(), config_.name);
   for (const auto& [name, peer] : heartbeats_) {
-    if (peer.heartbeat.needs_log()) learner_names_.insert(name);
+    if (peer.heartbeat.is_member() && is_sole_voter) {
+      learner_names_.erase(name);
+    } else if (peer.heartbeat.is_member() || peer.heartbeat.is_coordinator()) {
+      learner_names_.insert(name);
+    }
   }
   learner_names_.erase(config_.name);
   log_->SetLearners(learner_names_);
 }
 
 void RaftMember::HandleMessage(const std::string& from, CoordinatorMessage& message) {
-  waived_names_.erase(from);
+  declarations_.RemoveNode(from);
   if (message.has_raft()) {
     if (message.raft().from() == from) log_->Receive(message.raft());
   } else if (message.has_heartbeat()) {
-    has_heard_worker_ |= message.heartbeat().has_heard_worker();
     heartbeats_[from] = {message.heartbeat(), loop_.GetMonotonicTimeUs()};
     if (!log_->raft().IsReadyLeader()) return;
     LostPositionReport report;

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "metadata/loss_declarations.h"
 #include "metadata/member_network.h"
 #include "metadata/replicated_log.h"
 #include "metadata/voter_manager.h"
@@ -29,23 +30,25 @@ class RaftMember {
   RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentials credentials,
              Handlers handlers);
 
+  // For a coordinator.
   Status Start(FileSystem& file_system);
   // Fails if `stored` is the log of another cluster than this node's.
   Status Start(ReplicatedLog::StoredLog stored);
-  // Leaves the group before the process exits, so that the next one recovers from a single peer.
-  void Stop(Callback done);
-  // Recovery, here and on the peers, does not wait for that node until it sends a message.
-  void WaiveMember(const std::string& name) { waived_names_.insert(name); }
-  // A cluster is created only after this call. A worker of an existing one brings that cluster's
-  // id.
-  void NoteWorkerConnection() { has_heard_worker_ = true; }
+  // One recovery, here and on the peers, does not wait for that node, unless it sends a message.
+  void WaiveMember(const std::string& name) { declarations_.AddCall(name, GetKnownGeneration()); }
+  // Undoes one call of WaiveMember.
+  void WithdrawWaiver(const std::string& name) { declarations_.WithdrawCall(name); }
+  // The value of the setting lost_coordinator that would declare `name` lost at the next start.
+  std::string FormatLossSetting(std::string_view name) const {
+    return declarations_.FormatNextSetting(name, GetKnownGeneration());
+  }
+  // For the next second, empty voters that know no cluster may create one.
+  void AuthorizeCreation();
+  // Whether this node has no metadata, and no node of a cluster has reached it.
+  bool IsAwaitingInit() { return network_.cluster().id() == 0 && log_->raft().last_index() == 0; }
   void set_awaits_first_worker(bool value) { awaits_first_worker_ = value; }
   // See Heartbeat.awaits_first_worker.
   bool IsPrimaryAwaitingFirstWorker() const;
-  // Whether all voters are empty, and create a cluster once an empty worker connects.
-  bool IsBootstrapAwaitingWorker();
-  // Undoes one call of WaiveMember.
-  void WithdrawWaiver(const std::string& name);
 
   // Requires Start().
   ReplicatedLog& log() { return *log_; }
@@ -58,7 +61,8 @@ class RaftMember {
   };
 
   void Tick();
-  void WaitForFlush(int64_t deadline_us, Callback done);
+  // The highest generation that this node has heard of.
+  uint64_t GetKnownGeneration() const;
   void OnProgress(const Changes& changes, bool was_restored);
   void ConnectToPeers();
   void SendHeartbeat();
@@ -76,19 +80,18 @@ class RaftMember {
   std::optional<VoterManager> voter_manager_;
   std::map<std::string, std::string> configured_addresses_;
   std::set<std::string> learner_names_;
-  std::multiset<std::string> waived_names_;
+  LossDeclarations declarations_;
   RoleDigest stored_roles_;
   Heartbeat sent_heartbeat_;
   std::map<std::string, PeerHeartbeat> heartbeats_;
 
-  bool has_heard_worker_ = false;
+  int64_t creation_deadline_us_ = 0;
   bool awaits_first_worker_ = false;
   bool is_outdated_state_logged_ = false;
   int64_t ticked_at_us_ = 0;
   int64_t running_time_us_ = 0;  // Since Start(), without stalls, in which no peer can be heard.
   int64_t next_heartbeat_at_us_ = 0;
   Timer tick_timer_;
-  Timer stop_timer_{loop_};
 };
 
 }  // namespace kintsugi::metadata

@@ -48,11 +48,29 @@ Status Replica::Listen(const rpc::Credentials& credentials) {
   server_->SetHandler(rpc::Service::kControl, [this](std::unique_ptr<rpc::Channel> channel) {
     AcceptWorker(std::move(channel));
   });
+  server_->SetHandler(rpc::Service::kInit, [this](std::unique_ptr<rpc::Channel> channel) {
+    AcceptInitializer(std::move(channel));
+  });
   return AttributeToSetting("listen_address", server_->Listen(config_.listen_address));
 }
 
+void Replica::AcceptInitializer(std::unique_ptr<rpc::Channel> channel) {
+  const auto entry = initializers_.insert(initializers_.end(), std::move(channel));
+  auto answer = [this, entry](std::string_view bytes, std::string_view /*payload*/) {
+    InitRequest request;
+    if (!rpc::ParseMessage(bytes, request)) return;
+    if (request.authorizes_creation()) member_->AuthorizeCreation();
+    InitStatus status;
+    status.set_cluster_id(member_->network().cluster().id());
+    status.set_has_session(session_->session_id() != 0);
+    for (const auto& [name, address] : config_.coordinators) status.add_coordinator_names(name);
+    (*entry)->Send(status);
+  };
+  (*entry)->Start({answer, [this, entry](const Status&) { initializers_.erase(entry); }});
+}
+
 Status Replica::Start(const rpc::Credentials& credentials) {
-  if (server_ == nullptr) RETURN_IF_ERROR(Listen(credentials));
+  RETURN_IF_ERROR(Listen(credentials));
   member_ = std::make_unique<RaftMember>(
       loop_, config_, credentials,
       RaftMember::Handlers{
@@ -91,13 +109,22 @@ void Replica::Tick(bool is_heartbeat_due) {
   const bool is_recovering = log_->raft().role() == consensus::Raft::Role::kRecovering;
   loop_.metrics().set_ready(!is_recovering &&
                             loop_.GetMonotonicTimeUs() < session_->lease_expiry_us());
-  // A deployment may start its workers only once the coordinators are healthy.
+  // A deployment may start its workers, or run init, only once the coordinators are healthy.
   member_->set_awaits_first_worker(MayHaveOldDisks() && primary_->AwaitsFirstWorker() &&
                                    primary_->MayOpenSessions() && !snapshot_->IsOutdated());
-  const bool awaits_worker = is_recovering ? member_->IsBootstrapAwaitingWorker()
-                                           : member_->IsPrimaryAwaitingFirstWorker();
-  loop_.metrics().set_awaits_worker(awaits_worker);
-  is_recovering_metric_.Set(is_recovering && !awaits_worker);
+  const char* awaited_step = nullptr;
+  if (member_->IsAwaitingInit()) {
+    awaited_step = "kintsugi init";
+  } else if (is_recovering ? AwaitsOnlyWorkers() : member_->IsPrimaryAwaitingFirstWorker()) {
+    awaited_step = "a worker";
+  }
+  loop_.metrics().set_awaited_step(awaited_step);
+  is_recovering_metric_.Set(is_recovering && !member_->IsAwaitingInit());
+}
+
+// Not while another voter has answered: an operator would then restart that one too.
+bool Replica::AwaitsOnlyWorkers() const {
+  return config_.coordinators.size() == 1 && !log_->raft().has_recovery_answer();
 }
 
 void Replica::WaiveCoordinator(NodeId node_id) {
@@ -123,7 +150,7 @@ void Replica::ContinueShutdown() {
   bool is_done = session_->session_id() == 0 &&
                  (raft.role() != consensus::Raft::Role::kLeader || !log_->raft().CanTransfer());
   if (is_done || loop_.GetMonotonicTimeUs() >= shutdown_deadline_us_) {
-    member_->Stop(std::exchange(on_shutdown_, nullptr));
+    loop_.Post(std::exchange(on_shutdown_, nullptr));
   } else if (session_->session_id() == 0 && raft.CanPropose()) {
     log_->TransferLeadership();
   }
@@ -207,7 +234,6 @@ bool Replica::IsBecomingPrimary() const {
 
 void Replica::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
   channel->ResumeReading();
-  member_->NoteWorkerConnection();
   if (primary_ != nullptr) return primary_->AcceptWorker(std::move(channel));
   channel->Start({[](std::string_view, std::string_view) {}, [](const Status&) {}});
   if (IsBecomingPrimary()) {
@@ -348,13 +374,14 @@ std::string Replica::DescribeUnavailability() const {
         "its metadata is older than what {} has seen; start the coordinators with their current "
         "data_directory, or to accept the loss of the later changes, start this one with "
         "lost_coordinator = \"{}\"",
-        snapshot_->loss_recovery.later_node_name(), config_.name);
+        snapshot_->loss_recovery.later_node_name(), member_->FormatLossSetting(config_.name));
   }
   if (MayHaveOldDisks() && !primary_->AwaitsFirstWorker()) {
+    const std::string& name = *primary_->GetAwaitedWorkerNames().begin();
     return fmt::format(
-        "it has restarted, and {} may know of later metadata; start that worker, or if this "
-        "coordinator's data_directory is current, restart it with lost_coordinator = \"{}\"",
-        *primary_->GetAwaitedWorkerNames().begin(), config_.name);
+        "it has restarted, and {} may know of later metadata; start that worker, or if it is gone "
+        "for good, restart this coordinator with lost_coordinator = \"{}\"",
+        name, member_->FormatLossSetting(name));
   }
   if (MayHaveOldDisks()) {
     return "all coordinators have restarted, and no worker has confirmed that their metadata is "
@@ -365,11 +392,13 @@ std::string Replica::DescribeUnavailability() const {
   if (raft.IsAwaitingLog() && cluster_id != 0) {
     return fmt::format(
         "its data_directory is empty, and it waits for a node that has the metadata of cluster "
-        "{:016x}; to create a new cluster instead, stop all nodes and empty their data_directory",
+        "{:016x}; to create a new cluster instead, stop all nodes, empty their data_directory, "
+        "start them and run kintsugi init",
         cluster_id);
   }
-  if (raft.IsAwaitingLog() && raft.ListAwaitedPeers().empty()) {
-    return "its data_directory is empty, and it creates a cluster once an empty worker connects";
+  if (member_->IsAwaitingInit()) {
+    return "its data_directory is empty; start the cluster's other nodes, or to create a new "
+           "cluster, run kintsugi init";
   }
   const Node* node = snapshot_->FindNode(session_->node_id());
   if (node != nullptr && node->is_up && session_->session_id() == 0 && !raft.leader_id().empty()) {
@@ -381,8 +410,9 @@ std::string Replica::DescribeUnavailability() const {
   }
   return fmt::format(
       "it has restarted and has not heard from {}; start that node, or if it is gone for good, see "
-      "kintsugi.declare_coordinator_lost and the setting lost_coordinator",
-      fmt::join(raft.ListAwaitedPeers(), " and "));
+      "kintsugi.declare_coordinator_lost and the setting lost_coordinator = \"{}\"",
+      fmt::join(raft.ListAwaitedPeers(), " and "),
+      member_->FormatLossSetting(raft.ListAwaitedPeers().front()));
 }
 
 void Replica::Publish() {

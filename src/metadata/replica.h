@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <string>
@@ -22,7 +23,6 @@ class Replica {
           SharedState& shared_state, AdminPassword admin_password, Callback on_published);
 
   Status Start(const rpc::Credentials& credentials);
-  Status Listen(const rpc::Credentials& credentials);
   void Shutdown(Callback done);
 
   // `on_result` runs after the state that includes the command has been published.
@@ -34,6 +34,8 @@ class Replica {
   rpc::ChannelServer& channel_server() { return *server_; }
 
  private:
+  Status Listen(const rpc::Credentials& credentials);
+  void AcceptInitializer(std::unique_ptr<rpc::Channel> channel);
   void Tick(bool is_heartbeat_due);
   void ContinueShutdown();
   void HandleMessage(const std::string& from, CoordinatorMessage& message);
@@ -43,6 +45,8 @@ class Replica {
   NodeId FindCoordinatorId(const std::string& name) const;
   void IndexCoordinators();
   void AcceptWorker(std::unique_ptr<rpc::Channel> channel);
+  // Whether this is a sole coordinator whose recovery has heard from no worker.
+  bool AwaitsOnlyWorkers() const;
   bool IsBecomingPrimary() const;
   // Whether this is the primary, and no node has shown that the voters' disks are current.
   bool MayHaveOldDisks() const;
@@ -74,6 +78,7 @@ class Replica {
   std::unique_ptr<rpc::ChannelServer> server_;
   // Workers that followed this coordinator's announcement, and wait for the end of its election.
   std::deque<std::unique_ptr<rpc::Channel>> waiting_workers_;
+  std::list<std::unique_ptr<rpc::Channel>> initializers_;
 
   std::pair<consensus::Term, std::string> known_leader_;
   SnapshotPtr snapshot_;

@@ -35,6 +35,33 @@ uint64_t FindClusterId(const consensus::PersistentState& state) {
   return 0;
 }
 
+void ApplyEntry(const consensus::Entry& entry, StateMachine& state_machine) {
+  CommandBatch batch;
+  KINTSUGI_CHECK(batch.ParseFromString(entry.data()));
+  state_machine.Apply(entry.index(), batch);
+}
+
+// If `name` is the sole voter of `log`, which has then committed in full, returns the workers that
+// it lists as up. VoterManager may have given them votes.
+std::vector<consensus::Member> ListPossibleVoters(const consensus::PersistentState& log,
+                                                  const std::string& name) {
+  const consensus::Configuration* configuration = &log.image.configuration;
+  for (const consensus::Entry& entry : log.entries) {
+    if (entry.has_configuration()) configuration = &entry.configuration();
+  }
+  if (!IsSoleVoter(*configuration, name)) return {};
+  StateMachine state_machine;
+  if (log.image.data != nullptr) KINTSUGI_CHECK(state_machine.Restore(*log.image.data).ok());
+  for (const consensus::Entry& entry : log.entries) ApplyEntry(entry, state_machine);
+  std::vector<consensus::Member> members;
+  state_machine.state().nodes.Visit([&](const Node& node) {
+    if (node.role != NodeRole::kWorker || !node.is_up) return;
+    members.emplace_back().set_id(node.name);
+    members.back().set_address(node.address);
+  });
+  return members;
+}
+
 }  // namespace
 
 Result<ReplicatedLog::StoredLog> ReplicatedLog::LoadFile(const NodeConfig& config,
@@ -50,14 +77,18 @@ Result<ReplicatedLog::StoredLog> ReplicatedLog::LoadFile(const NodeConfig& confi
   }
   const uint64_t cluster_id = FindClusterId(content.state);
   RoleDigest roles = FindStoredRoleDigest(content.state);
-  return StoredLog{std::move(file), std::move(content.state), cluster_id, std::move(roles)};
+  std::vector<consensus::Member> possible_voters = ListPossibleVoters(content.state, config.name);
+  return StoredLog{std::move(file), std::move(content.state), cluster_id, std::move(roles),
+                   std::move(possible_voters)};
 }
 
 std::unique_ptr<ReplicatedLog> ReplicatedLog::Open(EventLoop& loop, const NodeConfig& config,
                                                    StoredLog stored, MemberNetwork& network,
                                                    ProgressHandler on_progress) {
-  consensus::RaftOptions options{
-      .id = config.name, .may_create_group = false, .random_seed = loop.GetRandom()};
+  consensus::RaftOptions options{.id = config.name,
+                                 .possible_voters = std::move(stored.possible_voters),
+                                 .may_create_group = false,
+                                 .random_seed = loop.GetRandom()};
   for (const CoordinatorAddress& coordinator : config.coordinators) {
     consensus::Member& voter = options.initial_voters.emplace_back();
     voter.set_id(coordinator.name);
@@ -121,8 +152,8 @@ void ReplicatedLog::ReportPartialMessage(const std::string& peer_name) {
   ScheduleWork();
 }
 
-void ReplicatedLog::SetLostPeers(std::set<std::string> peer_names) {
-  raft_.SetLostPeers(std::move(peer_names), GetTime());
+void ReplicatedLog::SetLostPeers(consensus::LostPeers peers) {
+  raft_.SetLostPeers(std::move(peers), GetTime());
   ScheduleWork();
 }
 
@@ -146,13 +177,8 @@ bool ReplicatedLog::TransferLeadership() {
   return raft_.TransferLeadership(GetTime());
 }
 
-void ReplicatedLog::Stop() {
-  raft_.Stop();
-  ScheduleWork();
-}
-
-void ReplicatedLog::RequestGeneration() {
-  raft_.RequestGeneration();
+void ReplicatedLog::RequestGeneration(uint64_t generation) {
+  raft_.RequestGeneration(generation);
   ScheduleWork();
 }
 
@@ -204,8 +230,13 @@ void ReplicatedLog::StartGenerationIfDue() {
   if (!index) return;
   LOG_WARNING("starting a generation of the metadata without a lost voter", "last_index",
               state().index, "generation", consensus::GetGeneration(*index));
-  raft_.StartGeneration(std::make_shared<const std::string>(
-      StateMachine::Serialize(MakeNextGeneration(state(), *index))));
+  // Each generation that this disk has missed may have used ids.
+  State next = state();
+  while (next.index < *index) {
+    next = MakeNextGeneration(
+        next, consensus::GetGenerationStart(consensus::GetGeneration(next.index) + 1));
+  }
+  raft_.StartGeneration(std::make_shared<const std::string>(StateMachine::Serialize(next)));
   ScheduleWork();
 }
 
@@ -260,9 +291,7 @@ bool ReplicatedLog::ApplyCommittedEntries() {
   for (int count = 0; count < kMaxEntriesPerRound; ++count) {
     const consensus::Entry* entry = raft_.TakeCommittedEntry();
     if (entry == nullptr) return image.has_value();
-    CommandBatch batch;
-    KINTSUGI_CHECK(batch.ParseFromString(entry->data()));
-    state_machine_.Apply(entry->index(), batch);
+    ApplyEntry(*entry, state_machine_);
     applied_bytes_ += sizeof(consensus::Entry) + entry->data().size();
   }
   loop_.Post(lifetime_.Guard([this] { ScheduleWork(); }));

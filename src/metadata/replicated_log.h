@@ -26,6 +26,7 @@ class ReplicatedLog {
     consensus::PersistentState state;
     uint64_t cluster_id = 0;  // 0 unless `state` shows that a Bootstrap has committed.
     RoleDigest roles;         // See FindStoredRoleDigest.
+    std::vector<consensus::Member> possible_voters;  // See RaftOptions.
   };
 
   // Blocking, and for any thread.
@@ -52,13 +53,12 @@ class ReplicatedLog {
   void Receive(const consensus::Message& message);
   void ReportDisconnected(const std::string& peer_name);
   void ReportPartialMessage(const std::string& peer_name);
-  void SetLostPeers(std::set<std::string> peer_names);
+  void SetLostPeers(consensus::LostPeers peers);
   void SetMayCreateGroup(bool may_create_group);
   void SetLearners(std::set<std::string> learner_names);
   bool ChangeVoters(const consensus::VoterSet& voters);
   bool TransferLeadership();
-  void Stop();
-  void RequestGeneration();
+  void RequestGeneration(uint64_t generation);
   // Appends `report` if it would change the state, and returns whether it would.
   bool ReportPosition(const LostPositionReport& report);
 

@@ -24,10 +24,6 @@ Service::~Service() = default;
 
 Status Service::Start(const rpc::Credentials& credentials) { return replica_->Start(credentials); }
 
-Status Service::Listen(const rpc::Credentials& credentials) {
-  return replica_->Listen(credentials);
-}
-
 void Service::Shutdown(Callback done) { replica_->Shutdown(std::move(done)); }
 
 rpc::ChannelServer& Service::GetChannelServer() { return replica_->channel_server(); }

@@ -27,8 +27,6 @@ class Service {
 
   // Reads the log and listens. Call it before any loop runs.
   Status Start(const rpc::Credentials& credentials);
-  // The first step of Start(), for a caller that needs the channel server before the log is opened.
-  Status Listen(const rpc::Credentials& credentials);
   // Hands over the primary's role and ends the session, so that the other coordinators wait for
   // nothing. Call it on the control loop once SQL has stopped; `done` runs there within 2 s.
   void Shutdown(Callback done);

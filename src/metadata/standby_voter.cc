@@ -30,13 +30,6 @@ void StandbyVoter::RequestMember() {
   loop_.Post(lifetime_.Guard([this] { StartMember(); }));
 }
 
-void StandbyVoter::Stop(Callback done) {
-  loop_.Post(lifetime_.Guard([this, done = std::move(done)]() mutable {
-    idle_timer_.Cancel();
-    member_ != nullptr ? member_->Stop(std::move(done)) : done();
-  }));
-}
-
 void StandbyVoter::Accept(std::unique_ptr<rpc::Channel> channel) {
   StartMember();
   // While the log is loading, the peer has to connect again.

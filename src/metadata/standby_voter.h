@@ -23,8 +23,6 @@ class StandbyVoter {
   void Start();
   // Thread-safe. Starts the member even without a log, for a coordinator that cannot find it.
   void RequestMember();
-  // Thread-safe. See RaftMember::Stop. `done` runs on `loop`.
-  void Stop(Callback done);
   // Takes a channel of the `raft` service, on `loop`.
   void Accept(std::unique_ptr<rpc::Channel> channel);
 

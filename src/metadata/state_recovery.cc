@@ -22,6 +22,7 @@ Status StateMachine::ApplyLostPosition(const LostPositionReport& report) {
     return {};
   }
   recovery.set_later_node_name(report.node_name());
+  recovery.set_later_generation(consensus::GetGeneration(report.position().index()));
   while (!state_.sessions.empty()) {
     SessionExpiry expiry;
     expiry.set_session_id(state_.sessions.back().id);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/log.h"
+#include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "metadata/voter_choice.h"
 
@@ -42,17 +43,13 @@ consensus::VoterSet VoterManager::ChooseVoterSet(int64_t now_us) {
   std::map<std::string_view, const Node*> nodes;
   log_.state().nodes.Visit([&](const Node& node) { nodes[node.name] = &node; });
   std::vector<VoterCandidate> candidates;
-  int coordinator_count = 0;
   for (const auto& [name, node] : nodes) {
     candidates.push_back({.node = node,
                           .is_leader = name == raft.leader_id(),
                           .is_voter = IsVoter(raft.configuration(), node->name),
                           .is_available = CheckAvailable(*node, now_us),
                           .failed_catch_up_count = failed_catch_up_counts_[node->name]});
-    coordinator_count += node->role == NodeRole::kCoordinator && candidates.back().is_available;
   }
-  // More voters would only make a sole coordinator depend on more machines.
-  if (coordinator_count == 1 && raft.configuration().voters_size() == 1) return {};
   consensus::VoterSet voters;
   for (const Node* node : ChooseVoters(std::move(candidates))) {
     consensus::Member& voter = *voters.Add();
@@ -64,6 +61,8 @@ consensus::VoterSet VoterManager::ChooseVoterSet(int64_t now_us) {
 }
 
 void VoterManager::Tick(int64_t now_us) {
+  // A new voter would replace its log, which may be the current one.
+  if (log_.state().IsOutdated()) return incoming_names_.clear();
   const consensus::VoterSet voters = ChooseVoterSet(now_us);
   const consensus::Configuration& current = log_.raft().configuration();
   std::set<std::string> incoming_names;
@@ -74,6 +73,7 @@ void VoterManager::Tick(int64_t now_us) {
   incoming_names_ = std::move(incoming_names);
   if (voters.empty() || HaveSameIds(voters, current.voters())) return;
 
+  KINTSUGI_PROBE("metadata.voters_chosen");
   if (log_.ChangeVoters(voters)) {
     LOG_INFO("changing the voters", "voters",
              fmt::format("{}, {}, {}", voters[0].id(), voters[1].id(), voters[2].id()));

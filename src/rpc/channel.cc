@@ -15,7 +15,7 @@ namespace kintsugi::rpc {
 namespace {
 
 // Rises, with the minor version of the project, when older nodes cannot serve beside newer ones.
-constexpr uint32_t kWireVersion = 5;
+constexpr uint32_t kWireVersion = 6;
 constexpr size_t kHeaderSizeBytes = 8;
 constexpr size_t kNonceSizeBytes = 32;
 constexpr size_t kMaxHandshakeFrameSizeBytes = 4096;

@@ -16,7 +16,7 @@
 namespace kintsugi::rpc {
 
 // What a connection to a node's port is for.
-enum class Service : uint8_t { kData = 1, kPeer, kCopy, kControl, kRaft, kSessions };
+enum class Service : uint8_t { kData = 1, kPeer, kCopy, kControl, kRaft, kSessions, kInit };
 
 // Limit on a message plus its payload. A peer that exceeds it is disconnected.
 constexpr size_t kMaxFrameSizeBytes = size_t{1} << 30;

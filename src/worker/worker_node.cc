@@ -260,10 +260,7 @@ void WorkerNode::WaitForHandover(int64_t deadline_us) {
   const bool is_done = (!can_hand_over && !archiver_.IsHandingOver()) ||
                        !control_.is_synchronized() || loop_.GetMonotonicTimeUs() >= deadline_us;
   shutdown_timer_.Start(kHandoverCheckIntervalUs, [this, is_done, deadline_us] {
-    if (!is_done) return WaitForHandover(deadline_us);
-    standby_voter_.Stop([&loop = loop_, done = shutdown_lifetime_.Guard([this] {
-      shutdown_done_();
-    })]() mutable { loop.Post(std::move(done)); });
+    is_done ? shutdown_done_() : WaitForHandover(deadline_us);
   });
 }
 

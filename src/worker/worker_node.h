@@ -128,7 +128,6 @@ class WorkerNode : public replication::Host {
   Timer heartbeat_timer_;
   Timer shutdown_timer_;
   Callback shutdown_done_;
-  Lifetime shutdown_lifetime_;
 };
 
 }  // namespace kintsugi::worker

@@ -49,6 +49,17 @@ def try_query(cluster, sql):
         return cluster.query(sql)
 
 
+def wait_for_refusal(cluster, message="its metadata is older than what", coordinator=0):
+    """Returns the first error that contains message. No statement may succeed before."""
+    def fetch_refusal():
+        try:
+            assert cluster.query("SELECT 1", coordinator=coordinator) is None
+        except psycopg.OperationalError as error:
+            return message in str(error) and str(error)
+
+    return wait_until(fetch_refusal)
+
+
 def wait_for_workers(cluster):
     wait_until(lambda: cluster.query_value(
         "SELECT bool_and(is_up) FROM kintsugi.nodes WHERE role = 'worker'"))

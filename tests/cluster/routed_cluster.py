@@ -36,7 +36,7 @@ class RoutedCluster(Cluster):
             "cluster_secret": secrets.token_hex(), "admin_password": secrets.token_hex(),
             "coordinators": [f"{name}={network.get_address(name)}:{NODE_PORT}"
                              for name in network.names if name.startswith("coordinator")],
-            "sql_thread_count": 2, "busy_poll_us": 0, **settings}
+            "sql_thread_count": 2, "busy_poll_us": 0, "allow_plaintext": True, **settings}
         self._nodes, self._node_settings = {}, {}
         for name in network.names:
             self._define_node(name, racks, common_settings)
@@ -97,7 +97,11 @@ class RoutedCluster(Cluster):
                        for name in self.get_node_names("coordinator"))
 
     def start(self, **settings):
+        is_new = not self._processes
         self.start_node(*self._nodes, **settings)
+        if is_new:
+            with self.network.enter_host("coordinator-1"):
+                run_command(BINARY, "init", "--config", self._nodes["coordinator-1"]["config_file"])
         wait_until(self._are_all_nodes_up, 120)
 
     def stop(self):

@@ -398,7 +398,7 @@ def test_shard_restore_names_the_removed_sources_of_lost_rows(start_cluster, tmp
 
 
 def test_later_writes_are_restorable_while_a_shard_is_unavailable(start_cluster, tmp_path):
-    source = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    source = start_cluster(workers=4, racks=4, balance_leaders=False)
     create_notes(source, shard_count=8)
     start_backup(source, tmp_path)
     placements = source.query("SELECT shard_id, array_agg(node_name) FROM kintsugi.placements "
@@ -426,7 +426,7 @@ def test_later_writes_are_restorable_while_a_shard_is_unavailable(start_cluster,
 
 
 def test_time_before_a_drop_whose_writes_were_not_archived_is_refused(start_cluster, tmp_path):
-    source = start_cluster(coordinators=1, workers=3, racks=3)
+    source = start_cluster(workers=3, racks=3)
     create_notes(source, shard_count=1)
     shard_id = source.query_value("SELECT get_shard_id_for_distribution_column('notes', 1)")
     names = [name for name, in source.query(
@@ -549,7 +549,7 @@ def test_restore_that_starts_during_a_removal_is_refused(start_cluster, tmp_path
 
 
 def test_lost_writes_of_a_returning_leader_are_not_joined_to_later_ones(start_cluster, tmp_path):
-    source = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    source = start_cluster(workers=4, racks=4, balance_leaders=False)
     directory, hidden = tmp_path / "backups", tmp_path / "unmounted"
 
     def list_workers():

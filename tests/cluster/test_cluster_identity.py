@@ -69,8 +69,8 @@ def test_directories_of_another_cluster_change_nothing(start_cluster):
 
 
 def test_an_empty_coordinator_creates_no_cluster_beside_running_nodes(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2)
-    create_tables(cluster)
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
     cluster.terminate("coordinator-1")
     with SpareNode(cluster, "coordinator-1",
                    data_directory=str(cluster.directory / "unmounted")) as coordinator:

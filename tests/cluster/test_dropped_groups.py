@@ -49,7 +49,7 @@ def test_a_dropped_shard_keeps_its_commit_decision(start_cluster):
 
 
 def test_a_dropped_shard_that_has_lost_both_workers_is_erased(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    cluster = start_cluster(workers=4, racks=4, balance_leaders=False)
     [(plain_names,)] = cluster.query(
         "SELECT array_agg(node_name) FROM kintsugi.placements WHERE shard_id = 1")
     for _ in range(20):

@@ -177,7 +177,7 @@ def test_a_deadlock_of_an_advisory_lock_and_a_row_lock_is_detected(cluster):
     (f"BEGIN; SELECT pg_advisory_xact_lock(1); {UPDATE(1)}", "COMMIT"),
     ("SELECT pg_advisory_lock(1)", UPDATE(1))])
 def test_an_advisory_lock_outlasts_a_commit_of_unknown_outcome(start_cluster, preparation, commit):
-    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    cluster = start_cluster(workers=2, racks=2)
     create_accounts(cluster, account_count=1, shard_count=1)
     names = get_placement_nodes(cluster, 1)
     with open_sessions(cluster, 2) as (first, second):

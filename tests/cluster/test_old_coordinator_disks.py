@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from metadata_loss import create_table, get_log_path, roll_back_logs, try_query
+from metadata_loss import create_table, get_log_path, roll_back_logs, try_query, wait_for_refusal
 
 
 def kill_worker(cluster, name):
@@ -23,9 +23,12 @@ def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluste
     cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
     # This worker hears of no later entry, and so lets the coordinator open a session.
     cluster.query("SELECT kintsugi.pause_repairs()")
+    wait_until(lambda: cluster.query("TABLE kintsugi.placements"))
+    kill_worker(cluster, "worker-1")  # Two running workers would vote.
     idle_name = cluster.add_worker("rack-x")
     wait_until(lambda: cluster.get_metrics(idle_name)["kintsugi_ready"])
-    cluster.kill(idle_name)
+    kill_worker(cluster, idle_name)
+    cluster.start_node("worker-1")
     cluster.query("SELECT kintsugi.start_backup(%s)", [str(tmp_path)])
     path = get_log_path(cluster, "coordinator-1")
     kill_worker(cluster, "worker-1")  # The old disk would otherwise wait for it.
@@ -64,19 +67,9 @@ def test_a_coordinator_with_an_old_disk_adds_no_point_to_the_backup(start_cluste
     assert target.query("TABLE kinds") == [(2,)]
 
 
-def wait_for_refusal(cluster, message="its metadata is older than what"):
-    def is_refused():
-        try:
-            assert cluster.query("SELECT id FROM kinds") is None
-        except psycopg.OperationalError as error:
-            return message in str(error)
-
-    wait_until(is_refused)
-
-
 @pytest.mark.parametrize("restarts_workers", [False, True])
 def test_a_sole_coordinator_does_not_serve_an_old_disk(start_cluster, restarts_workers):
-    cluster = start_cluster(coordinators=1, workers=2)
+    cluster = start_cluster(coordinators=1, workers=1)
     cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
     cluster.query("CREATE TABLE items (id int)")
     path = get_log_path(cluster, "coordinator-1")
@@ -85,7 +78,7 @@ def test_a_sole_coordinator_does_not_serve_an_old_disk(start_cluster, restarts_w
     cluster.query("INSERT INTO items SELECT id FROM kinds")
     cluster.kill("coordinator-1")
     if restarts_workers:
-        cluster.restart("worker-1", "worker-2")
+        cluster.restart("worker-1")
     current_log = path.read_bytes()
 
     def restart_coordinator(log=None, **settings):
@@ -101,10 +94,11 @@ def test_a_sole_coordinator_does_not_serve_an_old_disk(start_cluster, restarts_w
 
 
 def test_an_operator_accepts_the_old_disk_of_a_sole_coordinator(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2)
+    cluster = start_cluster(coordinators=1, workers=1)
     cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
     path = get_log_path(cluster, "coordinator-1")
     cluster.query("CREATE TABLE items (id int)")
+    cluster.query("TABLE items")  # Waits until the shard is placed.
     old_log = path.read_bytes()
     for version in (1, 2):
         # The second time, the disk also lacks the generation that the first one has started.
@@ -116,7 +110,12 @@ def test_an_operator_accepts_the_old_disk_of_a_sole_coordinator(start_cluster):
         shard_id = cluster.query_value("SELECT max(shard_id) FROM kintsugi.shards")
         cluster.kill("coordinator-1")
         path.write_bytes(old_log)
-        cluster.start_node("coordinator-1", lost_coordinator="coordinator-1")
+        # The second time, the setting of the first is still there.
+        cluster.start_node("coordinator-1", request_timeout_ms=2000)
+        setting = "coordinator-1" if version == 1 else "coordinator-1:2"
+        wait_for_refusal(cluster, f'start this one with lost_coordinator = "{setting}"')
+        cluster.kill("coordinator-1")
+        cluster.start_node("coordinator-1", lost_coordinator=setting, request_timeout_ms=30000)
         wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"])
         assert cluster.query("SELECT count(*), (SELECT count(*) FROM kinds) FROM items") == [
             (version, 0)]
@@ -164,54 +163,37 @@ def test_a_worker_with_the_log_of_another_cluster_does_not_stop_this_one(start_c
 
 
 def test_restarted_coordinators_serve_nothing_before_a_worker_connects(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2)
+    cluster = start_cluster(workers=2)
     cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
     kill_worker(cluster, "worker-2")
-    cluster.kill("coordinator-1")
+    names = cluster.get_node_names("coordinator")
+    cluster.kill(*names)
     cluster.kill("worker-1")
-    cluster.start_node("coordinator-1", request_timeout_ms=5000)
-    with pytest.raises(psycopg.OperationalError, match="no worker has confirmed"):
-        cluster.query("TABLE kinds")
+    cluster.start_node(*names, request_timeout_ms=3000)
+    errors = []
+    for name in names:
+        with pytest.raises(psycopg.OperationalError) as error:
+            cluster.query("TABLE kinds", coordinator=name)
+        errors.append(str(error.value))
+    assert "no worker has confirmed" in "".join(errors)
     cluster.start_node("worker-1")
     assert wait_until(lambda: try_query(cluster, "SELECT count(*) FROM kinds")) == [(0,)]
 
 
-def test_a_sole_coordinator_awaits_each_worker_that_its_disk_lists_as_up(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2)
-    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
-    cluster.query("CREATE TABLE items (id int)")
-    cluster.wait_for_redundancy()
-    kill_worker(cluster, "worker-1")
-    with roll_back_logs(cluster, "coordinator-1", stopped_names=["worker-2"]):
-        cluster.query("INSERT INTO kinds VALUES (1)")
-        cluster.query("INSERT INTO items SELECT id FROM kinds")
-    cluster.start_node("worker-1")
-    # The first timeout exceeds that after which the primary lists an absent worker as down.
-    for timeout_ms in (4000, 2000):
-        cluster.kill("coordinator-1")
-        cluster.start_node("coordinator-1", request_timeout_ms=timeout_ms)
-        wait_for_refusal(cluster, "worker-2 may know of later metadata")
-    cluster.start_node("worker-2")
-    wait_for_refusal(cluster)
-
-
-def test_an_operator_ends_the_wait_of_a_sole_coordinator_for_a_worker(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2)
-    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
-    cluster.wait_for_redundancy()
+def test_a_declaration_that_was_not_needed_accepts_no_later_old_disk(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1)
     cluster.kill("coordinator-1")
-    cluster.kill("worker-2")
-    cluster.start_node("coordinator-1", lost_coordinator="coordinator-1")
-    assert cluster.query("UPDATE items SET id = id + 1 RETURNING id") == [(2,)]
+    cluster.start(lost_coordinator="coordinator-1")
+    with roll_back_logs(cluster, "coordinator-1"):
+        cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    cluster.start_node("coordinator-1", request_timeout_ms=2000)
+    wait_for_refusal(cluster, 'lost_coordinator = "coordinator-1:2"')
 
 
-@pytest.mark.parametrize("coordinator_count, is_new", [(1, True), (3, True), (3, False)])
-def test_coordinators_are_healthy_before_the_first_worker_starts(
-        start_cluster, coordinator_count, is_new):
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_coordinators_are_healthy_before_the_first_worker_starts(start_cluster, coordinator_count):
     cluster = start_cluster(coordinators=coordinator_count, workers=1)
     cluster.stop()
-    for node in cluster.nodes if is_new else []:
-        shutil.rmtree(node["data_directory"])
     names = cluster.get_node_names("coordinator")
     cluster.start_node(*names)
 

@@ -2,34 +2,11 @@
 
 import contextlib
 import re
-import shutil
 
 import pytest
 
 from harness import POSTGRES_BINARIES, run_command, wait_until
-from metadata_loss import roll_back_logs, try_query
 from open_bugs import expect_fixed, mark_open_bug
-
-
-@mark_open_bug("second-cluster", is_strict=True)
-def test_an_empty_coordinator_and_an_empty_worker_create_no_second_cluster(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2)
-    cluster.stop()
-    for name in ("coordinator-1", "worker-1"):
-        shutil.rmtree(cluster.get_node(name)["data_directory"])
-        cluster.start_node(name)
-    expect_fixed(try_query(cluster, "SELECT 1") is None, "a new cluster serves")
-
-
-@mark_open_bug("sole-coordinator-old-disk", is_strict=True)
-def test_an_old_disk_is_not_served_beside_a_worker_that_missed_the_later_entries(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=1)
-    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
-    cluster.kill("worker-1")
-    with roll_back_logs(cluster, "coordinator-1"):
-        cluster.query("INSERT INTO kinds VALUES (1)")
-    cluster.start_node("coordinator-1", "worker-1")
-    expect_fixed(try_query(cluster, "TABLE kinds") != [], "the row is lost")
 
 
 @pytest.mark.parametrize("fault", [

@@ -121,7 +121,7 @@ def test_the_report_of_a_loss_names_the_participants_of_its_transactions(start_c
 
 
 def test_no_shard_prepares_while_the_deciding_shard_is_silent(start_cluster):
-    cluster = start_cluster(coordinators=1, balance_leaders=False)
+    cluster = start_cluster(balance_leaders=False)
     create_accounts(cluster, account_count=100, shard_count=12)
     locked_id, written_id = find_accounts_on_disjoint_workers(cluster)
     deciding_names = get_placement_nodes(cluster, locked_id)

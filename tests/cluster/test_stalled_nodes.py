@@ -135,7 +135,8 @@ def test_leader_with_a_hung_log_is_replaced_and_rejoins(start_cluster):
 
 
 def test_stall_of_both_disks_shows_as_unavailable_and_removes_no_placement(start_cluster):
-    cluster, directories = start_with_slow_calls(start_cluster, request_timeout_ms=3000)
+    cluster, directories = start_with_slow_calls(start_cluster, coordinators=3,
+                                                 request_timeout_ms=3000)
     shard_id, *names = create_shard(cluster, row_count=1)
     for directory in directories.values():
         (directory / "fdatasync").touch()

@@ -13,7 +13,8 @@ from single_shard import create_one_shard, read_from_each_placement
 
 def wait_until_unavailable(cluster, shard_id, expected_text):
     """Waits until the view, the gauge and `kintsugi status` all show the shard as unavailable."""
-    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_shards_unavailable"] > 0,
+    primary = cluster.get_primary_name()
+    wait_until(lambda: cluster.get_metrics(primary)["kintsugi_shards_unavailable"] > 0,
                description="the gauge")
     wait_until(lambda: expected_text in (cluster.query_value(
         "SELECT unavailable_reason FROM kintsugi.shards WHERE shard_id = %s", [shard_id]) or ""),
@@ -25,13 +26,14 @@ def wait_until_unavailable(cluster, shard_id, expected_text):
 
 
 def test_a_restarted_placement_without_its_peer_is_unavailable(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2)
+    cluster = start_cluster(workers=2)
     shard_id = create_one_shard(cluster, 10)
     names = get_placement_nodes(cluster, 1)
     cluster.pause(*names)
     cluster.kill(*names)
     cluster.start_node(names[1])
-    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_workers_down"] == 1)
+    primary = cluster.get_primary_name()
+    wait_until(lambda: cluster.get_metrics(primary)["kintsugi_workers_down"] == 1)
     wait_until_unavailable(cluster, shard_id, f"{names[1]} has restarted")
     cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, names[1]])
     assert cluster.query_value("SELECT count(*) FROM padding") == 10
@@ -40,7 +42,7 @@ def test_a_restarted_placement_without_its_peer_is_unavailable(start_cluster):
 
 
 def test_accepting_a_loss_skips_only_the_entries_that_cannot_be_replayed(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=2, scrub_bytes_per_second=0)
+    cluster = start_cluster(workers=2, scrub_bytes_per_second=0)
     shard_id = create_one_shard(cluster, 12000)
     leader, follower = get_placement_nodes(cluster, 1)
     path = Path(cluster.get_node(leader)["data_directory"]) / "shards" / f"{shard_id}.db"
@@ -82,7 +84,7 @@ def test_accepting_a_loss_skips_only_the_entries_that_cannot_be_replayed(start_c
      "TRUNCATE padding", 0)])
 def test_a_schema_step_that_fails_after_a_loss_is_no_fault(start_cluster, change, cancellation,
                                                            row_count):
-    cluster = start_cluster(coordinators=1, workers=2)
+    cluster = start_cluster(workers=2)
     shard_id = create_one_shard(cluster, 10)
     leader, follower = get_placement_nodes(cluster, 1)
     cluster.query("INSERT INTO padding VALUES (0, '')")

@@ -77,6 +77,7 @@ void BackupWorkload::ReplaceMachines(const std::vector<Machine*>& machines) {
     machine->Crash(/*is_power_loss=*/false);
   }
   scheduler_.RunUntil([] { return false; }, kSecondUs);
+  context_.cluster->Initialize();
   RequireSuccess(fmt::format("SELECT 1 FROM kintsugi.nodes WHERE is_up AND role = 'worker' "
                              "HAVING count(*) < {}",
                              context_.cluster->workers().size()),

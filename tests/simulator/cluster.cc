@@ -4,6 +4,7 @@
 #include "common/shrinkable_limit.h"
 #include "coordinator/coordinator.h"
 #include "io/allowed_disk_wait.h"
+#include "metadata/cluster_initializer.h"
 #include "simulator/sql_client.h"
 #include "worker/worker.h"
 
@@ -19,6 +20,8 @@ NodeConfig DrawCommonConfig(Random& random) {
   config.data_directory = "/data";
   config.cluster_secret = "simulated-cluster-secret";
   config.admin_password = kAdminPassword;
+  config.allow_plaintext = true;
+  config.cache_size_bytes = int64_t{2} << 30;
   for (int number = 1; number <= kCoordinatorCount; ++number) {
     const std::string name = fmt::format("coordinator-{}", number);
     config.coordinators.push_back({name, name + ":7440"});
@@ -195,7 +198,17 @@ Cluster::Cluster(Scheduler* scheduler, Verdict* verdict, bool tests_detector)
   for (int i = 0; i < worker_count; ++i) {
     AddMachine(config, NodeRole::kWorker, fmt::format("worker-{}", i + 1), 1 + i % rack_count);
   }
+  Initialize();
 }
+
+void Cluster::Initialize() {
+  const NodeConfig& config = coordinators_.front()->config();
+  initializer_ = std::make_unique<metadata::ClusterInitializer>(
+      client_loop(), config.coordinators, rpc::Credentials{"client", config.cluster_secret},
+      /*discovery_time_us=*/0);
+}
+
+Cluster::~Cluster() = default;
 
 void Cluster::AddMachine(NodeConfig config, NodeRole role, std::string name, int rack_number) {
   config.role = role;

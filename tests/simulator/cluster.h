@@ -14,6 +14,9 @@
 namespace kintsugi::coordinator {
 class Coordinator;
 }
+namespace kintsugi::metadata {
+class ClusterInitializer;
+}
 namespace kintsugi::worker {
 class Worker;
 }
@@ -106,6 +109,7 @@ class Cluster {
  public:
   // With `tests_detector` it has heartbeats, and six workers in three racks.
   Cluster(Scheduler* scheduler, Verdict* verdict, bool tests_detector = false);
+  ~Cluster();
 
   Scheduler& scheduler() { return *scheduler_; }
   Network& network() { return network_; }
@@ -117,6 +121,8 @@ class Cluster {
   const std::vector<Machine*>& workers() const { return workers_; }
   // Returns null if there is none.
   Machine* FindMachine(const std::string& name) const;
+  // Starts what `kintsugi init` does. The constructor calls it.
+  void Initialize();
   // Starts a coordinator that no other node's setting lists.
   Machine& AddCoordinator();
   // Starts the worker on a second host from a copy of its disk. The lists above do not include it.
@@ -133,6 +139,7 @@ class Cluster {
   Network network_;
   Disk shared_disk_;
   Process client_process_;
+  std::unique_ptr<metadata::ClusterInitializer> initializer_;
   std::vector<std::unique_ptr<Machine>> owned_machines_;
   std::vector<Machine*> machines_;
   std::vector<Machine*> coordinators_;

@@ -17,6 +17,8 @@
 #include "cli/cluster/manifest.h"
 #include "cli/cluster/process.h"
 #include "cli/cluster/readiness.h"
+#include "cli/init.h"
+#include "cli/node/memory_limits.h"
 #include "cli/polling.h"
 #include "io/file_system.h"
 #include "io/system_event_loop.h"
@@ -34,6 +36,8 @@ int CountAllowedCores() {
 // Among more busy nodes, an equal share of the CPUs is too little for a coordinator to keep its
 // lease.
 constexpr size_t kMaxEqualPriorityNodeCount = 100;
+constexpr int64_t kMinCacheSizeBytes = int64_t{8} << 20;
+constexpr int64_t kMaxCacheSizeBytes = int64_t{2} << 30;
 constexpr int64_t kLockTimeoutUs = 60 * kMicrosecondsPerSecond;
 constexpr int64_t kExitTimeoutUs = 5 * kMicrosecondsPerSecond;
 
@@ -150,11 +154,33 @@ class LockedCluster {
     return status;
   }
 
+  // Records that the cluster must be created if all nodes are stopped and empty. The record
+  // outlives a start that fails.
+  Status RequestInitIfEmpty() const {
+    for (const ManifestNode& node : nodes) {
+      if (node.IsRunning() || (std::filesystem::exists(node.data_directory) &&
+                               !std::filesystem::is_empty(node.data_directory))) {
+        return {};
+      }
+    }
+    return GetPosixFileSystem().WriteFileAtomically(GetInitRequestPath(), "");
+  }
+
+  Status InitializeIfRequested(int64_t timeout_seconds) const {
+    if (!std::filesystem::exists(GetInitRequestPath())) return {};
+    ASSIGN_OR_RETURN(const NodeConfig config, ReadNodeConfig(nodes.front()));
+    Status status = InitializeCluster(config, {timeout_seconds, /*are_all_nodes_empty=*/true});
+    if (!status.ok() && !status.HasCode(sqlstate::kDuplicateObject)) return status;
+    return GetPosixFileSystem().Remove(GetInitRequestPath());
+  }
+
   void Unlock() { lock_.reset(); }
 
   Manifest nodes;
 
  private:
+  std::string GetInitRequestPath() const { return directory_ + "/needs_init"; }
+
   void AssignPaths(ManifestNode& node) const {
     node.data_directory = fmt::format("{}/{}", directory_, node.name);
     node.config_file = fmt::format("{}/config/{}.toml", directory_, node.name);
@@ -203,9 +229,8 @@ Result<NodeConfig> BuildSharedConfig(const ClusterOptions& options) {
                           1, config.long_statement_thread_count);
   config.background_thread_count = std::clamp<int64_t>(
       16 * CountAllowedCores() / options.worker_count, 2, config.background_thread_count);
-  const int64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  config.cache_size_bytes = std::clamp<int64_t>(memory_bytes / 4 / options.worker_count,
-                                                int64_t{8} << 20, config.cache_size_bytes);
+  config.cache_size_bytes = std::clamp(ComputeDefaultCacheBytes(options.worker_count),
+                                       kMinCacheSizeBytes, kMaxCacheSizeBytes);
   for (int i = 0; i < options.coordinator_count; ++i) {
     config.coordinators.push_back({fmt::format("coordinator-{}", i + 1),
                                    FormatLoopbackAddress(kNodeNetwork, i, options.base_port)});
@@ -269,6 +294,15 @@ int64_t ComputeDeadlineUs(const ClusterOptions& options) {
   return GetTimeUs() + options.timeout_seconds * kMicrosecondsPerSecond;
 }
 
+Status CompleteStart(const LockedCluster& cluster, const ClusterOptions& options) {
+  const int64_t deadline_us = ComputeDeadlineUs(options);
+  for (const ManifestNode& node : cluster.nodes) {
+    RETURN_IF_ERROR(WaitUntilListening(node, deadline_us));
+  }
+  RETURN_IF_ERROR(cluster.InitializeIfRequested(options.timeout_seconds));
+  return WaitUntilServing(cluster.nodes, deadline_us);
+}
+
 }  // namespace
 
 Status StartCluster(const ClusterOptions& options) {
@@ -279,10 +313,11 @@ Status StartCluster(const ClusterOptions& options) {
   for (size_t i = 0; i < cluster.nodes.size(); ++i) {
     if (WaitForPendingExit(cluster.nodes[i])) stopped_indexes.push_back(i);
   }
+  RETURN_IF_ERROR(cluster.RequestInitIfEmpty());
   RETURN_IF_ERROR(
       cluster.Spawn(stopped_indexes, is_new ? std::vector<std::string>() : options.settings));
   cluster.Unlock();
-  Status status = WaitUntilServing(cluster.nodes, ComputeDeadlineUs(options));
+  Status status = CompleteStart(cluster, options);
   if (!status.ok() && is_new) RETURN_IF_ERROR(StopCluster(options.directory));
   return status;
 }

@@ -4,6 +4,7 @@
 
 #include "cli/client/sql_client.h"
 #include "cli/polling.h"
+#include "consensus/raft.h"
 #include "io/file_descriptor.h"
 #include "io/file_system.h"
 #include "io/socket_address.h"
@@ -28,7 +29,8 @@ Status MakeExitError(const ManifestNode& node) {
                           text.substr(text.size() - std::min(text.size(), kLogExcerptSizeBytes)));
 }
 
-// Fails unless the coordinator behind `client` sees all of `nodes` up.
+// Fails unless the coordinator behind `client` sees all of `nodes` up, and the metadata on as
+// many voters as they allow.
 Status CheckNodesAreUp(SqlClient& client, const Manifest& nodes) {
   ASSIGN_OR_RETURN(const Response response,
                    client.Query("SELECT node_name FROM kintsugi.nodes WHERE is_up"));
@@ -40,7 +42,15 @@ Status CheckNodesAreUp(SqlClient& client, const Manifest& nodes) {
       return MakeClusterError("{} is not up; see {}", node.name, node.log_file);
     }
   }
-  return {};
+  if (nodes.size() < consensus::kMinVoterCount) return {};
+  ASSIGN_OR_RETURN(
+      const Response pending,
+      client.Query(fmt::format(
+          "SELECT count(*) FROM kintsugi.nodes WHERE is_voter OR (is_up AND membership = 'member') "
+          "HAVING count(*) >= {0} AND count(*) FILTER (WHERE is_voter) < {0}",
+          consensus::kMinVoterCount)));
+  if (pending.row_count() == 0) return {};
+  return MakeClusterError("fewer than {} nodes vote", consensus::kMinVoterCount);
 }
 
 }  // namespace
@@ -57,7 +67,6 @@ Status WaitUntilListening(const ManifestNode& node, int64_t deadline_us) {
 }
 
 Status WaitUntilServing(const Manifest& nodes, int64_t deadline_us) {
-  for (const ManifestNode& node : nodes) RETURN_IF_ERROR(WaitUntilListening(node, deadline_us));
   for (const ManifestNode& coordinator : nodes) {
     if (!coordinator.is_coordinator()) continue;
     ASSIGN_OR_RETURN(const DatabaseUrl url,

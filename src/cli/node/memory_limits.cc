@@ -34,7 +34,10 @@ void* __wrap__Znwm(size_t size_bytes) {
 namespace kintsugi::cli {
 namespace {
 
-constexpr uint64_t kDefaultMemoryDivisor = 4;
+// Statements get this share of the memory by default, and so does the page cache.
+constexpr int64_t kDefaultMemoryDivisor = 4;
+// What a worker may need beside those two: stacks, log buffers and the allocator's free memory.
+constexpr int64_t kBaseMemoryBytes = 512 << 20;
 // CheckProcessHeadroom keeps this share of each limit, up to a maximum, for allocations that cannot
 // fail.
 constexpr uint64_t kHeadroomDivisor = 8;
@@ -90,9 +93,31 @@ uint64_t GetResourceLimit(int resource) {
   return getrlimit(resource, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
 }
 
-uint64_t GetUsableMemoryBytes() {
-  return std::min(
-      {resident_limit_bytes, GetResourceLimit(RLIMIT_DATA), GetResourceLimit(RLIMIT_AS)});
+uint64_t ReadResidentLimitBytes() {
+  return std::min<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
+                            ReadControlGroupLimitBytes());
+}
+
+// The processes share the machine and the control group, and each has its own rlimits.
+int64_t ComputeUsableMemoryBytes(int process_count = 1) {
+  return static_cast<int64_t>(
+      std::min({ReadResidentLimitBytes() / process_count, GetResourceLimit(RLIMIT_DATA),
+                GetResourceLimit(RLIMIT_AS)}));
+}
+
+// The cache allocates where a failure cannot be reported, so it must always fit.
+void FitCacheToMemory(NodeConfig& config) {
+  if (config.cache_size_bytes == 0) config.cache_size_bytes = ComputeDefaultCacheBytes(1);
+  const int64_t usable_bytes = ComputeUsableMemoryBytes();
+  const int64_t max_bytes =
+      std::max(usable_bytes / kDefaultMemoryDivisor,
+               usable_bytes - usable_bytes / kDefaultMemoryDivisor - kBaseMemoryBytes);
+  if (config.cache_size_bytes > max_bytes) {
+    LOG_WARNING("lowering cache_size_bytes to fit the memory limit", "cache_size_bytes", max_bytes,
+                "memory_limit_bytes", usable_bytes);
+    config.cache_size_bytes = max_bytes;
+  }
+  LOG_INFO("the page cache is limited", "cache_size_bytes", config.cache_size_bytes);
 }
 
 uint64_t ReadJemallocStatistic(const char* name) {
@@ -149,15 +174,18 @@ Status CheckProcessHeadroom(int64_t growth_bytes) {
 
 }  // namespace
 
-void EnforceMemoryLimits(const NodeConfig& config) {
+int64_t ComputeDefaultCacheBytes(int worker_count) {
+  return ComputeUsableMemoryBytes(worker_count) / kDefaultMemoryDivisor;
+}
+
+void EnforceMemoryLimits(NodeConfig& config) {
+  if (config.role == NodeRole::kWorker) FitCacheToMemory(config);
   if (__sanitizer_install_malloc_and_free_hooks != nullptr) CountSanitizerAllocations();
   statm_descriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
-  resident_limit_bytes = std::min<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
-                                            ReadControlGroupLimitBytes());
-  const int64_t node_bytes =
-      config.max_node_memory_bytes != 0
-          ? config.max_node_memory_bytes
-          : static_cast<int64_t>(GetUsableMemoryBytes() / kDefaultMemoryDivisor);
+  resident_limit_bytes = ReadResidentLimitBytes();
+  const int64_t node_bytes = config.max_node_memory_bytes != 0
+                                 ? config.max_node_memory_bytes
+                                 : ComputeUsableMemoryBytes() / kDefaultMemoryDivisor;
   LOG_INFO("statement memory is limited", "max_statement_memory_bytes",
            config.max_statement_memory_bytes, "max_node_memory_bytes", node_bytes);
   SetMemoryLimits({.statement_bytes = config.max_statement_memory_bytes,

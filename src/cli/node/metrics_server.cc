@@ -94,8 +94,8 @@ std::string MetricsServer::BuildResponse(std::string_view request) const {
     return FormatHttpResponse("200 OK", FormatMetrics(registry));
   }
   if (request.starts_with("GET /health ")) {
-    if (!registry.is_ready() && registry.awaits_worker()) {
-      return FormatHttpResponse("200 OK", "waiting for a worker\n");
+    if (const char* step = registry.awaited_step(); step != nullptr && !registry.is_ready()) {
+      return FormatHttpResponse("200 OK", fmt::format("waiting for {}\n", step));
     }
     return registry.is_ready() ? FormatHttpResponse("200 OK", "ready\n")
                                : FormatHttpResponse("503 Service Unavailable", "not ready\n");

@@ -48,8 +48,7 @@ WorkerRegistrar::WorkerRegistrar(PrimaryContext& context, PositionSource get_pos
       on_registered_(std::move(on_registered)),
       last_id_(context.loop.GetRandom() >> 1) {
   if (consensus::ListMembers(context.log.raft().configuration()).size() > 1 ||
-      context.state().loss_recovery.is_confirming_shards() ||
-      context.config.lost_coordinator == context.config.name) {
+      context.state().loss_recovery.is_confirming_shards()) {
     return;
   }
   context.state().nodes.Visit([&](const Node& node) {

@@ -46,11 +46,6 @@ TEST_F(LogFileTest, LaterWritesReplaceEntriesAndImageReplacesEverything) {
   EXPECT_EQ(state.entries[1].data(), "new");
 }
 
-TEST_F(LogFileTest, EachOpenRaisesStartCount) {
-  EXPECT_EQ(Reopen(false)->state.start_count, 1);
-  EXPECT_EQ(Reopen(false)->state.start_count, 2);
-}
-
 TEST_F(LogFileTest, TornLastRecordIsCutOffAtEveryLength) {
   WriteAll({MakeWrite(1, 1, "kept"), MakeWrite(1, 2, "torn")});
   const std::string content = *file_system_.ReadFile(path_);

@@ -19,12 +19,6 @@ void RestartMember(SimulatedGroup& group, const PeerId& id) {
   group.Start(id);
 }
 
-void StopMember(SimulatedGroup& group, const PeerId& id) {
-  if (Raft* raft = group.GetMember(id).raft.get()) raft->Stop();
-  group.RunFor(25ms);
-  group.Crash(id);
-}
-
 TEST(RaftTest, SingleMemberCommitsAndKeepsEntriesAcrossRestart) {
   SimulatedGroup group(1, 1);
   group.RunFor(10ms);
@@ -163,7 +157,7 @@ TEST(RaftTest, RecoveryDoesNotWaitForLostPeer) {
   group.Start("2");
   group.RunFor(3s);
   ASSERT_EQ(group.FindLeader(), "");
-  group.GetMember("2").raft->SetLostPeers({"1"}, group.now());
+  group.GetMember("2").raft->SetLostPeers({{"1", 1}}, group.now());
   group.RunFor(2s);
   ASSERT_NE(group.FindLeader(), "");
 
@@ -264,24 +258,6 @@ TEST(RaftTest, AddedVoterRefusesSupersededProcess) {
   EXPECT_EQ(group.FindLeader(), "");
 }
 
-TEST(RaftTest, StoppedVoterRecoversFromOnePeer) {
-  for (const PeerId id : {"1", "2"}) {
-    SimulatedGroup group(3, 1);
-    group.RunFor(500ms);
-    group.Crash("3");
-    for (const std::string data : {"first", "second"}) {
-      group.RunFor(200ms);
-      StopMember(group, id);
-      group.Start(id);
-      group.RunFor(2s);
-      ASSERT_TRUE(group.Propose(data));
-      group.RunFor(100ms);
-      EXPECT_TRUE(group.HasApplied(id, data));
-    }
-    EXPECT_EQ(GetGeneration(group.GetMember(id).raft->term()), 0);
-  }
-}
-
 TEST(RaftTest, ReplacedVoterMakesNoMemberRecoverAgain) {
   SimulatedGroup group(4, 1);
   group.RunFor(500ms);
@@ -301,96 +277,50 @@ TEST(RaftTest, ReplacedVoterMakesNoMemberRecoverAgain) {
   EXPECT_TRUE(group.HasApplied("3", "entry"));
 }
 
-TEST(RaftTest, CleanlyRestartedVoterElectsLeaderWithThePeerThatMissedItsStart) {
-  SimulatedGroup group(3, 1);
-  group.RunFor(500ms);
-  group.cut_links = {{"2", "3"}, {"3", "2"}};
-  group.RunFor(100ms);
-  StopMember(group, "2");
-  group.Start("2");
-  group.RunFor(500ms);
-  ASSERT_EQ(group.GetMember("2").raft->role(), Raft::Role::kFollower);
-  group.cut_links.clear();
-  group.Crash("1");
-  group.RunFor(3s);
-  EXPECT_NE(group.FindLeader(), "");
-}
-
-TEST(RaftTest, StopNoticeConfirmsNoOldDisk) {
-  SimulatedGroup group(3, 1);
-  group.RunFor(500ms);
-  const PersistentState old_disk = group.GetMember("2").disk;
-  group.cut_links = {{"1", "3"}};
-  group.Propose("committed");
-  group.RunFor(20ms);
-  group.Crash("1");
-  group.RunFor(1s);
-  StopMember(group, "2");
-  group.GetMember("2").disk = old_disk;
-  group.Start("2");
-  group.RunFor(3s);
-  EXPECT_EQ(group.GetMember("2").raft->role(), Raft::Role::kRecovering);
-}
-
-TEST(RaftTest, StopNoticeServesOneProcess) {
-  SimulatedGroup group(3, 1);
-  group.RunFor(500ms);
-  group.Crash("3");
-  group.RunFor(200ms);
-  StopMember(group, "2");
-  const PersistentState stopped_disk = group.GetMember("2").disk;
-  group.Start("2");
-  group.RunFor(2s);
-  ASSERT_NE(group.FindLeader(), "");
-  group.Crash("2");
-  group.GetMember("2").disk = stopped_disk;
-  group.Start("2");
-  group.RunFor(3s);
-  EXPECT_EQ(group.GetMember("2").raft->role(), Raft::Role::kRecovering);
-}
-
-// "2" leaves a stop notice with a process of "3", runs again while another replaces that, and then
-// restarts beside the first. Returns whether those two elect a leader.
-bool ElectsWithReplacedNoticeHolder(bool has_old_disk, bool keeps_start_count = false) {
+TEST(RaftTest, RolledBackVoterFormsNoQuorumWithReplacedProcess) {
   SimulatedGroup group(3, 1);
   group.RunFor(500ms);
   group.Isolate({"1"});
   group.RunFor(3s);
-  StopMember(group, "2");
-  const PersistentState stopped_disk = group.GetMember("2").disk;
+  group.Crash("2");
+  const PersistentState old_disk = group.GetMember("2").disk;
   SimulatedGroup::Member old_process = std::move(group.GetMember("3"));
   group.GetMember("3") = {.initial_voter_ids = old_process.initial_voter_ids};
   group.cut_links.clear();
   group.Start("2");
   group.Start("3");
   group.RunFor(3s);
-  EXPECT_TRUE(group.Propose("committed"));
+  ASSERT_TRUE(group.Propose("committed"));
   group.RunFor(100ms);
 
   group.Crash("2");
-  PersistentState& disk = group.GetMember("2").disk;
-  const uint64_t start_count = disk.start_count;
-  if (has_old_disk) disk = stopped_disk;
-  if (keeps_start_count) disk.start_count = start_count;
+  group.GetMember("2").disk = old_disk;
   group.GetMember("3") = std::move(old_process);
   group.Isolate({"1"});
   group.Start("2");
   group.RunFor(5s);
-  return !group.FindLeader().empty();
+  EXPECT_EQ(group.FindLeader(), "");
 }
 
-TEST(RaftTest, StopNoticeOfEarlierProcessConfirmsNothing) {
-  EXPECT_FALSE(ElectsWithReplacedNoticeHolder(/*has_old_disk=*/false));
-}
-
-TEST(RaftTest, StopNoticeConfirmsNothingAfterProcessThatStoredNoEntry) {
-  EXPECT_FALSE(ElectsWithReplacedNoticeHolder(/*has_old_disk=*/true, /*keeps_start_count=*/true));
-}
-
-// Expected to fail: journal/bugs/duplicate-voter.md.
-TEST(RaftTest, StopNoticeOfEarlierProcessConfirmsNoRolledBackDisk) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ElectsWithReplacedNoticeHolder(/*has_old_disk=*/true)),
-                          "ElectsWith");
+TEST(RaftTest, DeclaredLossStartsOneGeneration) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(500ms);
+  const PersistentState old_disk = group.GetMember("2").disk;
+  group.Crash("3");
+  // Returns whether member "2" recovers from its old disk.
+  auto restart_with_declaration = [&](uint64_t generation) {
+    group.Crash("2");
+    group.GetMember("2").disk = old_disk;
+    group.Start("2");
+    group.GetMember("2").raft->SetLostPeers({{"3", generation}}, group.now());
+    group.RunFor(3s);
+    return group.GetMember("2").raft->role() != Raft::Role::kRecovering;
+  };
+  ASSERT_TRUE(restart_with_declaration(1));
+  ASSERT_EQ(GetGeneration(group.GetMember("1").raft->last_index()), 1);
+  EXPECT_FALSE(restart_with_declaration(1));
+  EXPECT_TRUE(restart_with_declaration(3));
+  EXPECT_EQ(GetGeneration(group.GetMember("1").raft->last_index()), 3);
 }
 
 struct RandomRun {
@@ -409,14 +339,13 @@ bool ChangeToRandomVoters(SimulatedGroup& group) {
 }
 
 void InjectRandomFault(SimulatedGroup& group, std::map<PeerId, PersistentState>& backups,
-                       PeerId& forgetful_id, Index& forgotten_index, bool stops_members,
+                       PeerId& forgetful_id, Index& forgotten_index, bool saves_crashed_disks,
                        bool has_duplicate) {
   PeerId id = DrawMember(group);
   if (group.Draw(2) == 0 && !group.FindLeader().empty()) id = group.FindLeader();
   SimulatedGroup::Member& member = group.GetMember(id);
   const uint64_t fault = group.Draw(12);
-  if (stops_members && fault <= 2 && group.Draw(4) != 0) StopMember(group, id);
-  if (stops_members && fault == 0) backups[id] = member.disk;
+  if (saves_crashed_disks && fault == 0) backups[id] = member.disk;
   switch (fault) {
     case 0:
       return group.Crash(id);
@@ -472,7 +401,7 @@ void SwapProcesses(SimulatedGroup& group, SimulatedGroup::Member& other_process)
   if (member.raft == nullptr) group.Start("1");
 }
 
-RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool stops_members = false,
+RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool saves_crashed_disks = false,
                           bool has_duplicate = false) {
   SimulatedGroup group(member_count, seed,
                        {.heartbeat_interval = 5ms,
@@ -491,7 +420,7 @@ RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool stops_members
   if (seed % 3 == 0) group.standby_ids = {"4", "5"};
   for (int step = 0; step < 300 && group.violation().empty(); ++step) {
     if (group.Draw(3) == 0)
-      InjectRandomFault(group, backups, forgetful_id, forgotten_index, stops_members,
+      InjectRandomFault(group, backups, forgetful_id, forgotten_index, saves_crashed_disks,
                         has_duplicate);
     if (has_duplicate && group.Draw(8) == 0) SwapProcesses(group, other_process);
     if (member_count > 3 && group.Draw(4) == 0) voter_change_count += ChangeToRandomVoters(group);
@@ -532,8 +461,8 @@ TEST_P(RandomRaftTest, StaysSafeAndRecoversUnderRandomFaults) {
     ASSERT_EQ(run.violation, "") << "seed " << seed;
     restored_image_count += run.restored_image_count;
     voter_change_count += run.voter_change_count;
-    ASSERT_EQ(RunRandomFaults(seed, GetParam(), /*stops_members=*/true).violation, "")
-        << "seed " << seed << " with stops";
+    ASSERT_EQ(RunRandomFaults(seed, GetParam(), /*saves_crashed_disks=*/true).violation, "")
+        << "seed " << seed << " with saved disks";
   }
   EXPECT_GT(restored_image_count, 0);
   EXPECT_EQ(voter_change_count > 0, GetParam() > 3);
@@ -541,10 +470,10 @@ TEST_P(RandomRaftTest, StaysSafeAndRecoversUnderRandomFaults) {
 
 TEST_P(RandomRaftTest, StaysSafeWithTwoProcessesOfOneMember) {
   for (uint64_t seed = 1; seed <= GetSeedCount(); ++seed) {
-    EXPECT_EQ(
-        RunRandomFaults(seed, GetParam(), /*stops_members=*/seed % 4 < 2, /*has_duplicate=*/true)
-            .violation,
-        "")
+    EXPECT_EQ(RunRandomFaults(seed, GetParam(), /*saves_crashed_disks=*/seed % 4 < 2,
+                              /*has_duplicate=*/true)
+                  .violation,
+              "")
         << "seed " << seed;
   }
 }

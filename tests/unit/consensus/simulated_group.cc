@@ -24,7 +24,6 @@ void SimulatedGroup::Start(const PeerId& id) {
   for (const PeerId& voter_id : member.initial_voter_ids) {
     options.initial_voters.emplace_back().set_id(voter_id);
   }
-  ++member.disk.start_count;  // As LogFile::Open does.
   member.raft = std::make_unique<Raft>(options, member.disk, now_);
   member.raft->SetLearners({ids_.begin(), ids_.end()});
   member.state.clear();
