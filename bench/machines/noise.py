@@ -24,7 +24,7 @@ DELAY_SECONDS = (0.01, 0.15)
 LOSS_PERCENT = (2, 20)
 ACTIVATION_PATTERN = re.compile(r"shard_id=(\d+) worker=(\S+) state=active")
 ACTIVE_PLACEMENTS = "SELECT shard_id, node_name FROM kintsugi.placements WHERE state = 'active'"
-CUT_TIMES = {"warmup": "2", "fault_at": "5", "duration": "10", "restore_timeout": "20",
+CUT_TIMES = {"warmup": "2", "fault_at": "5", "duration": "10", "restore_timeout": "60",
              "request_timeout": "5"}
 
 
@@ -126,7 +126,7 @@ def run_noise(machine: Machine, seed: str = "1", burst_interval: str = "20", los
     `burst_interval` seconds on average (0: never): a pause of 50 to 500 ms, or 0.2 to 1.5 s with
     10 to 150 ms of delay or 2 to 20% of packet loss. Each also loses `loss` percent of the packets
     that it receives from other nodes. Nothing fails, so each rebuild is needless. A second run
-    then cuts `cut` off for 20 s during the same noise. It needs root."""
+    then cuts `cut` off during the same noise, until the restore or for 60 s. It needs root."""
     options = {"reference_writes": "0", "schema_change_interval": "0", **options}
     with contextlib.ExitStack() as conditions:
         if float(burst_interval):

@@ -8,10 +8,11 @@
 namespace kintsugi::health {
 namespace {
 
-// Budgets in failure timeouts of traffic: 0.05 s, 0.1 s and 0.3 s by default.
+// Budgets in failure timeouts of traffic: 0.05 s, 0.1 s, 0.3 s and 2.4 s by default.
 constexpr double kBaseBudget = 1.0 / 6;
 constexpr double kIdleBudget = 1.0 / 3;
-constexpr double kMaxBudget = 1;
+constexpr double kMaxBudgetFromOneRack = 1;
+constexpr double kMaxBudget = 8;
 // Light traffic has a budget of this many requests, up to kIdleBudget.
 constexpr double kMinBudgetRequestCount = 100;
 constexpr double kBudgetPerTransientCost = 4;
@@ -87,7 +88,8 @@ int64_t Arbiter::ComputePeerTimeoutUs() const {
 }
 
 int64_t Arbiter::ComputePrimaryTimeoutUs() const {
-  return static_cast<int64_t>(budget_us_ / kBaseBudget);
+  return std::min(static_cast<int64_t>(budget_us_ / kBaseBudget),
+                  kMaxTransientEpisode * failure_timeout_us_);
 }
 
 bool Arbiter::HasSymptom(NodeId node_id) const {
@@ -128,13 +130,22 @@ void Arbiter::EndEpisodes(const Conditions& conditions) {
 
 // A worker's own episodes do not count, or one that keeps pausing would raise its own budget.
 void Arbiter::UpdateBudget() {
-  double peak_us = 0;
+  std::map<std::string_view, double> peaks_by_rack;
   for (const auto& [id, history] : histories_) {
     if (history.episode.symptom != HEALTHY) continue;
+    double& peak_us = peaks_by_rack[ring_.FindWorker(id)->rack];
     peak_us = std::max(peak_us, history.peak_transient_cost_us.GetValue(now_us_));
   }
-  budget_us_ = std::clamp(kBudgetPerTransientCost * peak_us, ComputeMinBudgetUs(),
-                          kMaxBudget * failure_timeout_us_);
+  double highest_us = 0;
+  double second_highest_us = 0;
+  for (const auto& [rack, peak_us] : peaks_by_rack) {
+    second_highest_us = std::max(second_highest_us, std::min(highest_us, peak_us));
+    highest_us = std::max(highest_us, peak_us);
+  }
+  budget_us_ = std::max(
+      {ComputeMinBudgetUs(),
+       std::min(kBudgetPerTransientCost * highest_us, kMaxBudgetFromOneRack * failure_timeout_us_),
+       std::min(kBudgetPerTransientCost * second_highest_us, kMaxBudget * failure_timeout_us_)});
 }
 
 // The workers of a machine or a rack have one cause, and their requests wait together. Heartbeats

@@ -180,6 +180,16 @@ TEST_F(ArbiterTest, ToleratesPausesLikeThoseOfOtherWorkers) {
   EXPECT_EQ(MeasureDeactivationMs(3), 0);
 }
 
+TEST_F(ArbiterTest, ToleratesPausesThatFillTheSessionsOnceTwoOtherRacksHadThem) {
+  arbiter_.set_client_load({.session_count = 192, .statements_per_second = 50'000});
+  for (const NodeId id : {1, 2, 3}) {
+    ReportWorker(id, SILENCE);
+    EXPECT_EQ(RunFor(400).at(id).is_deactivated, id != 3);
+    reports_.clear();
+    RunFor(5000);
+  }
+}
+
 TEST_F(ArbiterTest, DoublesTheBackoffOfAWorkerThatRelapses) {
   for (const int64_t expected_ms : {0, 250, 500, 1000, 2000, 4000, 8000, 16'000, 16'000, 0}) {
     RunFor(expected_ms == 0 ? 30'000 : 5000);
