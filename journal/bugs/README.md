@@ -180,6 +180,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H41: healthy workers are suspected, and a starved worker flaps (open)](false-suspicion-and-flapping.md)
 - [H42: repair and long work delay other shards (open)](repair-delays-other-shards.md)
 - [H43: unexplained observations (open)](unexplained-observations.md)
+- [H44: a cutover held writes for over 2 s](cutover-waits-for-large-entries.md)
 
 ## Found later, in 0.4.0 or in the fixes
 

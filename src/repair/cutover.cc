@@ -1,13 +1,19 @@
 #include "repair/cutover.h"
 
+#include <algorithm>
+
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 
 namespace kintsugi::repair {
 namespace {
 
-// The target's lag at which the cutover may begin.
-const ShrinkableLimit<uint64_t> kMaxUndurableEntryCount("repair.max_undurable_entry_count", 256, 4);
+// The cutover may begin once the target acknowledges entries within this time, for which writes
+// then wait. The limit is a share of the time that it has been missed, so a slow link ends the wait
+// too.
+constexpr int64_t kMinDrainTimeUs = 50 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxDrainTimeUs = kMicrosecondsPerSecond;
+constexpr int64_t kWaitTimePerDrainTime = 4;
 const ShrinkableLimit<uint64_t> kMaxUnappliedEntryCount("repair.max_unapplied_entry_count", 2048,
                                                         8);
 // If the target's lag does not fall to this share within one interval, the shard's writers are
@@ -45,9 +51,26 @@ Cutover::Action Cutover::Step(const Input& input, const replication::Replica& ta
   return Action::kProposeActivation;
 }
 
+// The unacknowledged entries were logged after the previous round began. Their age bounds the drain
+// time unless they are a burst, whose excess over the stream's window is still unsent.
+bool Cutover::IsDrainTimeShort(const Input& input, const replication::Replica& target) {
+  const bool is_drained = target.durable_lsn == input.last_lsn;
+  if (target.durable_lsn >= round_end_lsn_) {
+    previous_round_time_us_ = is_drained ? input.now_us : round_time_us_;
+    round_time_us_ = input.now_us;
+    round_end_lsn_ = input.last_lsn;
+  }
+  if (is_drained) return true;
+  if (target.sent_lsn < input.last_lsn) return false;
+  first_sent_time_us_ = std::min(first_sent_time_us_, input.now_us);
+  return input.now_us - previous_round_time_us_ <=
+         std::clamp((input.now_us - first_sent_time_us_) / kWaitTimePerDrainTime, kMinDrainTimeUs,
+                    kMaxDrainTimeUs);
+}
+
 Cutover::Action Cutover::CatchUp(const Input& input, const replication::Replica& target) {
   const bool is_lag_small = target.is_established && target.durable_lsn >= start_lsn_ &&
-                            input.last_lsn <= target.durable_lsn + kMaxUndurableEntryCount &&
+                            IsDrainTimeShort(input, target) &&
                             input.last_lsn <= target.applied_lsn + kMaxUnappliedEntryCount;
   if (target.is_established && input.now_us >= next_lag_check_time_us_) {
     const uint64_t lag = input.last_lsn - target.applied_lsn;

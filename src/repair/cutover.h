@@ -37,7 +37,9 @@ class Cutover {
       : start_lsn_(start_lsn),
         min_applied_lsn_(commit_lsn),
         has_copied_(has_copied),
-        connected_time_us_(now_us) {}
+        connected_time_us_(now_us),
+        round_end_lsn_(commit_lsn),
+        round_time_us_(now_us) {}
 
   // The source must keep its log after this LSN.
   Lsn start_lsn() const { return start_lsn_; }
@@ -51,6 +53,7 @@ class Cutover {
   enum class Stage { kCatchingUp, kReady, kCuttingOver, kProposed };
 
   Action CatchUp(const Input& input, const replication::Replica& target);
+  bool IsDrainTimeShort(const Input& input, const replication::Replica& target);
   bool ShouldPauseWriters(const Input& input, const replication::Replica& target);
 
   Stage stage_ = Stage::kCatchingUp;
@@ -59,6 +62,12 @@ class Cutover {
   const bool has_copied_;
   int64_t connected_time_us_;  // When the target's stream was last seen established.
   Lsn cutover_lsn_ = 0;
+
+  // A round ends when the target has acknowledged what was logged before it began.
+  Lsn round_end_lsn_;
+  int64_t round_time_us_;
+  int64_t previous_round_time_us_ = INT64_MIN / 2;
+  int64_t first_sent_time_us_ = INT64_MAX;  // When the stream first had nothing left to send.
 
   uint64_t checked_lag_ = UINT64_MAX;
   Lsn checked_applied_lsn_ = 0;

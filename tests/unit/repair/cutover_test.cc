@@ -17,7 +17,7 @@ class CutoverTest : public testing::Test {
   }
   void StartCutover() {
     CatchUp();
-    input_.last_lsn += 3;
+    target_.sent_lsn = input_.last_lsn += 3;
     input_.is_granted = true;
     ASSERT_EQ(Step(), Action::kRequireTarget);
     target_.is_required = true;
@@ -57,6 +57,29 @@ TEST_F(CutoverTest, PostponesAGrantedCutoverWhileTheTargetLags) {
   EXPECT_EQ(Step(), Action::kWait);
   target_.durable_lsn = input_.last_lsn;
   EXPECT_EQ(Step(), Action::kRequireTarget);
+}
+
+TEST_F(CutoverTest, BoundsTheLagOfLargeEntriesByItsDrainTime) {
+  // Each 100 ms, 4 entries are logged and the link carries 6. The window has 10.
+  target_.durable_lsn = target_.applied_lsn = 9'400;
+  while (Step() == Action::kWait) {
+    input_.now_us += 100 * kMicrosecondsPerMillisecond;
+    input_.last_lsn += 4;
+    target_.durable_lsn = target_.applied_lsn =
+        std::min<Lsn>(target_.durable_lsn + 6, input_.last_lsn);
+    target_.sent_lsn = std::min<Lsn>(target_.durable_lsn + 10, input_.last_lsn);
+  }
+  EXPECT_LE(input_.last_lsn - target_.durable_lsn, 10);
+}
+
+TEST_F(CutoverTest, BecomesReadyOverALongRoundTripWithoutThrottling) {
+  // Each 10 ms an entry is logged, and acknowledged 200 ms later.
+  while (Step() == Action::kWait) {
+    input_.now_us += 10 * kMicrosecondsPerMillisecond;
+    target_.sent_lsn = input_.last_lsn += 1;
+    target_.durable_lsn = target_.applied_lsn = input_.last_lsn - 20;
+    ASSERT_LT(input_.now_us, 2 * kMicrosecondsPerSecond);
+  }
 }
 
 TEST_F(CutoverTest, ProposesOnceTheTargetHoldsAllThatPrecededTheCutover) {
