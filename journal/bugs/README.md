@@ -277,3 +277,4 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [nextval beside a set-returning call lacked PostgreSQL's gaps](nextval-beside-set-returning-call.md)
 - [pg_dump exits 0 with the effects of a later conversion or TRUNCATE](snapshot-sees-later-conversion.md)
 - [pg_locks had no mode for a wait for a table](lock-wait-has-no-mode.md)
+- [A digest mismatch replaced the follower, whichever placement was wrong](digest-mismatch-replaces-follower.md)

@@ -17,7 +17,7 @@ those of checkpoints. That costs one read of each file. Tests: `test_a_file_with
 Left:
 
 - A page that was reverted before the backfill reached it. A disk that loses both the page's write and the entry's.
-- A digest mismatch that no checksum explains still replaces the follower.
+- A digest mismatch that no checksum explains replaced the follower. It now [stops the shard](digest-mismatch-replaces-follower.md).
 
 **Tried in vain: finding the wrong placement.** We reverted one page of a leader, and removed both checksum files. `verify_placements()` reported the difference, but
 `PRAGMA integrity_check` passed on both files. No rule can choose once the log is trimmed: "1 was changed to 2, and the leader lost that" and "2 was changed to 1, and

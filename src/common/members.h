@@ -20,6 +20,9 @@ enum class ServiceState : uint8_t {
   kDistrusted,
   // It serves nothing until its leader has carried out the restore order.
   kRestoring,
+  // Two of its copies gave different results for one log entry, and nothing shows which is right.
+  // It serves nothing, and no copy is replaced, until an operator chooses one.
+  kDiverged,
 };
 
 // A worker that takes part in a shard's commits, with its incarnation when it was last confirmed.

@@ -130,6 +130,9 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard, const Member& p
   if (shard.is_unconfirmed) {
     return node.name + " waits for other workers, which may hold newer copies after a recovery";
   }
+  if (shard.state == ServiceState::kDiverged) {
+    return "its copies differ, and an operator must choose one";
+  }
   if (shard.IsRestoring()) return node.name + " is restoring it from a backup";
   if (shard.IsDistrusted()) return node.name + " came back with an old or empty disk";
   if (const std::string_view fault = GetPlacementFault(shard.id, node.id); !fault.empty()) {

@@ -65,6 +65,7 @@ void Encode(const Shard& shard, image::Shard& output) {
   output.set_is_swap_requested(shard.is_swap_requested);
   output.set_is_distrusted(shard.IsDistrusted());
   output.set_is_restoring(shard.IsRestoring());
+  output.set_is_diverged(shard.state == ServiceState::kDiverged);
   output.set_is_unconfirmed(shard.is_unconfirmed);
   output.set_newest_copy_node_id(shard.newest_copy_node_id);
   output.set_last_kept_epoch(shard.last_kept_epoch);
@@ -84,6 +85,7 @@ Members DecodeMembers(const image::Shard& input) {
 }
 
 ServiceState DecodeState(const image::Shard& input) {
+  if (input.is_diverged()) return ServiceState::kDiverged;
   if (input.is_restoring()) return ServiceState::kRestoring;
   return input.is_distrusted() ? ServiceState::kDistrusted : ServiceState::kServing;
 }

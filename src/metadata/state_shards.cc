@@ -21,6 +21,10 @@ void AddFormerNode(Shard& shard, NodeId id) {
   ids.front() = id;
 }
 
+bool HasFormerPlacement(const Shard& shard, NodeId id) {
+  return std::ranges::count(shard.former_node_ids, id) != 0 || shard.displaced_node_id == id;
+}
+
 // Call it after a change of the active placements, before the former ones are forgotten.
 void UpdateDisplacement(const Snapshot& state, const Shard& previous, Shard& shard) {
   const auto is_kept = [&](const Member& placement) { return shard.IsActiveOn(placement.node_id); };
@@ -82,7 +86,9 @@ bool IsProposalValid(const Snapshot& state, NodeId proposer_id,
   if (shard == nullptr || shard->IsBlocked()) return false;
   const Members members = rpc::GetProposedMembers(proposal);
   if (!KINTSUGI_SAFETY_RULE("epoch_compare_and_swap")) return members.leader().node_id != 0;
-  if (shard->epoch != proposal.expected_epoch() || !shard->IsActiveOn(proposer_id) ||
+  const bool may_propose = shard->IsActiveOn(proposer_id) ||
+                           (proposal.is_diverged() && HasFormerPlacement(*shard, proposer_id));
+  if (shard->epoch != proposal.expected_epoch() || !may_propose ||
       !shard->IsActiveOn(members.leader().node_id)) {
     return false;
   }
@@ -211,11 +217,7 @@ void StateMachine::DistrustShard(ShardId id, const std::string& reason) {
 void StateMachine::ForgetFormerPlacements(NodeId node_id, bool is_only_displacement) {
   std::vector<ShardId> shard_ids;
   state_.shards.Visit([&](const Shard& shard) {
-    const auto& ids = shard.former_node_ids;
-    if (std::find(ids.begin(), ids.end(), node_id) != ids.end() ||
-        shard.displaced_node_id == node_id) {
-      shard_ids.push_back(shard.id);
-    }
+    if (HasFormerPlacement(shard, node_id)) shard_ids.push_back(shard.id);
   });
   for (ShardId id : shard_ids) {
     Shard& shard = EditShard(id);
@@ -256,7 +258,11 @@ Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {
 
 void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal) {
   const Shard& shard = *state_.FindShard(proposal.shard_id());
-  if (IsActivationValid(state_, shard, proposal)) {
+  if (proposal.is_diverged()) {
+    changes_.placement_events.push_back(
+        {shard.id, proposer_id, "diverged", shard.epoch + 1, proposal.reason()});
+    EditShard(shard.id).state = ServiceState::kDiverged;
+  } else if (IsActivationValid(state_, shard, proposal)) {
     Repair& repair = EndRepair(shard.repair_id, Repair::Stage::kDone, "");
     repair.bytes_copied = proposal.bytes_copied();
     repair.cutover_wait_us = proposal.cutover_wait_us();

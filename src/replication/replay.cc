@@ -6,6 +6,24 @@
 namespace kintsugi::replication {
 namespace {
 
+constexpr std::string_view kDivergenceContext = "the leader of the entry had another result";
+
+// Whether the rows caused the failure of a statement that the leader has run without one. A storage
+// fault, a resource limit or a time zone that this machine lacks would not depend on them.
+bool IsCausedByRows(const storage::ExecuteResult& result) {
+  if (result.outcome != storage::ExecuteOutcome::kUserError) return false;
+  const std::string& code = result.status.error().sqlstate;
+  return code == sqlstate::kDataCorrupted || code.starts_with("23") ||
+         (code.starts_with("22") && code != sqlstate::kInvalidParameterValue);
+}
+
+Status MarkAsDivergence(const Status& status) {
+  if (status.ok()) return status;
+  Error error = status.error();
+  error.context = kDivergenceContext;
+  return error;
+}
+
 Status MakeMalformedEntryError(Lsn lsn) {
   return MakeError(sqlstate::kDataCorrupted, "the log entry at LSN {} is malformed", lsn);
 }
@@ -23,7 +41,8 @@ Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
         header != nullptr && header->is_migrated()
             ? database.Replay(AdaptToMigrations(*header, logged), options)
             : database.Replay(logged, options);
-    RETURN_IF_ERROR(result.status);
+    if (!result.ok())
+      return IsCausedByRows(result) ? MarkAsDivergence(result.status) : result.status;
     if (effect_digest != nullptr) *effect_digest += result.effect_digest;
     last_result = {std::move(result.rows), result.row_count, result.changed_row_count};
     return {};
@@ -58,8 +77,10 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
       ASSIGN_OR_RETURN(WriteResult result,
                        RunStatements(database, shard_id, prepared->second.statements,
                                      /*is_log_replay=*/true, &prepared->second.header, &digest));
-      if (entry.has_migrated_effect_digest())
-        RETURN_IF_ERROR(database.CheckEffectDigest(digest, entry.migrated_effect_digest()));
+      if (entry.has_migrated_effect_digest()) {
+        RETURN_IF_ERROR(
+            MarkAsDivergence(database.CheckEffectDigest(digest, entry.migrated_effect_digest())));
+      }
       return result;
     }
     default:
@@ -68,6 +89,10 @@ Result<WriteResult> ReplayEffects(storage::Database& database, const ShardState&
 }
 
 }  // namespace
+
+bool IsDivergence(const Status& status) {
+  return !status.ok() && status.error().context == kDivergenceContext;
+}
 
 Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_id,
                                      const StatementList& statements) {

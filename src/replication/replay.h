@@ -51,4 +51,8 @@ Result<rpc::LogEntry::Kind> ReplayEntry(const ReplayTarget& target, Lsn lsn,
 Result<rpc::LogEntry::Kind> ReplayEntry(storage::ShardFile& file, ShardState& state, Lsn lsn,
                                         std::string_view bytes, bool skips_statements = false);
 
+// Whether a replay failed because this placement's rows differ from those of the entry's leader,
+// although every page passed its checksum. Either placement may be the wrong one.
+bool IsDivergence(const Status& status);
+
 }  // namespace kintsugi::replication

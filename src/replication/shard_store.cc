@@ -121,7 +121,8 @@ void ShardStore::ReportFault(const Status& fault) {
     fault_ = fault;
     page_fault_ = core_->file.NeedsPageRecovery() ? PageFault::kUnverified : PageFault::kNone;
   }
-  if (fault.HasCode(sqlstate::kDataCorrupted) && !std::exchange(is_damaged_, true)) {
+  if (fault.HasCode(sqlstate::kDataCorrupted) && !IsDivergence(fault) &&
+      !std::exchange(is_damaged_, true)) {
     auto mark = [core = core_] {
       if (const Status status = core->file.MarkDamaged(); !status.ok()) {
         LOG_WARNING("cannot mark a shard file as damaged", "error", status.ToString());
@@ -132,6 +133,8 @@ void ShardStore::ReportFault(const Status& fault) {
   needs_revert_ = true;
   host_.SchedulePoll(shard_id_);
 }
+
+bool ShardStore::HasDiverged() const { return !is_damaged_ && IsDivergence(fault_); }
 
 void ShardStore::ClearFault() {
   fault_ = {};
@@ -522,9 +525,8 @@ Lsn ShardStore::FindCommonLsn(const EpochHistory& history) const {
 void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
                               Function<void(Status)> done) {
   ReplaceFile(
-      [image = std::move(image), quarantines = is_damaged_](storage::ShardFile& file) mutable {
-        return file.Install(std::move(image), quarantines);
-      },
+      [image = std::move(image), quarantines = is_damaged_ || HasDiverged()](
+          storage::ShardFile& file) mutable { return file.Install(std::move(image), quarantines); },
       [this, done = std::move(done)](const Status& status) mutable {
         if (status.ok()) is_damaged_ = false;
         done(status);

@@ -59,8 +59,10 @@ class ShardStore {
   // Returns true once the fault is known to have cost no row: it was an unreadable page, and every
   // page has been read or rebuilt since. Until then, each call may start that in the background.
   bool VerifyPages();
-  // Whether a fault was XX001. That lasts through ClearFault() and restarts, until the file is
-  // replaced.
+  // Whether fault() satisfies IsDivergence(), and no known damage explains it.
+  bool HasDiverged() const;
+  // Whether another fault was XX001. That lasts through ClearFault() and restarts, until the file
+  // is replaced.
   bool is_damaged() const { return is_damaged_; }
   // Whether a repair must replace the file, instead of continuing from it.
   bool NeedsCopy() const {

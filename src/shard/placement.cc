@@ -22,7 +22,12 @@ Placement::Placement(Host& host, std::shared_ptr<storage::ShardDirectory> direct
 
 void Placement::Configure(const rpc::ShardConfig& config) {
   const bool is_new_epoch = config.epoch() != protocol_.config().epoch();
+  const bool is_divergence_resolved = protocol_.config().is_diverged() && !config.is_diverged();
   protocol_.Configure(config);
+  if (is_divergence_resolved && !is_active()) {
+    // This keeps the file under another name when it is replaced.
+    store_.ReportFault(MakeError(sqlstate::kDataCorrupted, "an operator chose another copy"));
+  }
   if (is_new_epoch) {
     // The removed peer may hold entries that this log does not.
     const bool has_taken_over = protocol_.is_configured_leader() && !leader_;
@@ -195,6 +200,7 @@ bool Placement::StepProtocol() {
        .is_log_durable = store_.GetDurableLsn() == store_.last_lsn(),
        .is_faulty = !store_.fault().ok(),
        .is_damaged = store_.fault().HasCode(sqlstate::kDataCorrupted),
+       .has_diverged = store_.HasDiverged(),
        .peer_incarnation = host_.cluster().GetIncarnation(peer_node_id),
        .follower_failure = follower != nullptr ? follower->failure : std::string_view(),
        .has_leader_transactions = follower_ && follower_->HasLeaderTransactions()});

@@ -46,7 +46,7 @@ bool PlacementProtocol::MaySwap() const {
 
 void PlacementProtocol::Configure(const rpc::ShardConfig& config) {
   if (config.epoch() != config_.epoch()) {
-    has_proposed_ = is_removing_peer_ = is_leader_failure_confirmed_ = false;
+    has_proposed_ = is_removing_peer_ = is_stopping_shard_ = is_leader_failure_confirmed_ = false;
     leader_failure_.clear();
     peer_report_.reset();
     next_report_time_us_ = 0;
@@ -72,7 +72,12 @@ void PlacementProtocol::HandleLeaderRecovery() {
 
 PlacementProtocol::Output PlacementProtocol::Step(const Input& input) {
   Output output;
-  if (is_active() && !config_.is_distrusted()) {
+  if (config_.is_distrusted() || config_.epoch() == 0) return output;
+  // A sole placement that cannot replay its log replaces no other copy.
+  const bool is_sole = is_active() && !members_.HasFollower();
+  if (input.has_diverged && !is_sole) {
+    StopShard(output);
+  } else if (is_active()) {
     HasRestarted() ? Reconcile(input, output) : SupervisePeer(input, output);
   }
   return output;
@@ -110,6 +115,15 @@ Incarnation PlacementProtocol::GetOwnConfiguredIncarnation() const {
 
 Incarnation PlacementProtocol::GetPeerConfiguredIncarnation() const {
   return members_.ListPeers(node_id_).leader().incarnation;
+}
+
+// It reports no fault to its peer, which would remove it and copy the other file over this one.
+void PlacementProtocol::StopShard(Output& output) {
+  if (std::exchange(is_stopping_shard_, true)) return;
+  RecordProposal();
+  output.proposal =
+      MakeProposal(members_, "a replayed statement had another effect than on its leader");
+  output.proposal->set_is_diverged(true);
 }
 
 void PlacementProtocol::SupervisePeer(const Input& input, Output& output) {

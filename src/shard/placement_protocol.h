@@ -27,6 +27,7 @@ class PlacementProtocol {
     bool is_log_durable = true;
     bool is_faulty = false;
     bool is_damaged = false;               // The fault is corruption.
+    bool has_diverged = false;             // See ShardStore::HasDiverged().
     Incarnation peer_incarnation = 0;      // The latest that the primary has announced.
     std::string_view follower_failure;     // Of a leader's replication stream.
     bool has_leader_transactions = false;  // A follower's takeover would abort one.
@@ -84,6 +85,7 @@ class PlacementProtocol {
   bool IsPeerFaulty() const { return peer_report_ && peer_report_->is_faulty(); }
 
   rpc::ShardProposal Propose(const Members& members, std::string_view reason);
+  void StopShard(Output& output);
   void SupervisePeer(const Input& input, Output& output);
   void Reconcile(const Input& input, Output& output);
   void ReconcileWith(const rpc::PlacementReport& peer, const Input& input, Output& output);
@@ -99,6 +101,7 @@ class PlacementProtocol {
   // These last for one epoch.
   bool has_proposed_ = false;
   bool is_removing_peer_ = false;
+  bool is_stopping_shard_ = false;
   std::string leader_failure_;
   bool is_leader_failure_confirmed_ = false;
   std::optional<rpc::PlacementReport> peer_report_;

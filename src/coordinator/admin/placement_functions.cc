@@ -204,7 +204,13 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
   const rpc::InactivePlacement* inactive = snapshot.FindInactivePlacement(shard.id, node.id);
   std::string_view loss =
       "that worker has no copy of it, so the shard becomes empty and all its rows are lost";
-  if (shard.IsActiveOn(node.id) && shard.IsDistrusted()) {
+  const bool has_inactive_copy = std::ranges::count(inactive_ids, node.id) > 0 &&
+                                 (inactive == nullptr || !inactive->has_no_copy());
+  if (shard.state == ServiceState::kDiverged && (shard.IsActiveOn(node.id) || has_inactive_copy)) {
+    loss =
+        "each write that it lacks or cannot repeat is lost, and so are the other copies' versions "
+        "of the rows that differ; running workers keep those files as .quarantined";
+  } else if (shard.IsActiveOn(node.id) && shard.IsDistrusted()) {
     loss = "its disk is old or empty, so every acknowledged write that the disk lacks is lost";
   } else if (shard.IsActiveOn(node.id) && !snapshot.GetPlacementFault(shard.id, node.id).empty()) {
     loss = "each log entry that cannot be applied is skipped, and an unreadable one ends the log";
@@ -216,8 +222,7 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
         "every write that this worker lacks is lost, perhaps all rows";
   } else if (shard.IsActiveOn(node.id)) {
     loss = "it has restarted, so if its disk is old, every write that the disk lacks is lost";
-  } else if (std::count(inactive_ids.begin(), inactive_ids.end(), node.id) > 0 &&
-             (inactive == nullptr || !inactive->has_no_copy())) {
+  } else if (has_inactive_copy) {
     loss = "every write acknowledged since that placement became inactive is lost";
   }
   return fmt::format("{} becomes the only active placement of shard {}: {}.", node.name, shard.id,

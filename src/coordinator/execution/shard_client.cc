@@ -202,6 +202,13 @@ void ShardClient::DispatchCall(ShardCall& call) {
                                            request.shard_id()),
                     .hint = "Restore the disk, or have an operator accept the loss."});
   }
+  if (location->state == ServiceState::kDiverged) {
+    return InterruptCall(
+        call, Error{.sqlstate = std::string(sqlstate::kObjectNotInPrerequisiteState),
+                    .message = fmt::format("shard {} is stopped because its copies differ",
+                                           request.shard_id()),
+                    .hint = "Have an operator choose one with kintsugi.accept_data_loss."});
+  }
   if (location->schema_version < call.min_schema_version_) return ParkCall(call);
   WorkerConnection* connection = OpenConnection(
       call.options_.node_id != 0 ? call.options_.node_id : location->members.leader().node_id);

@@ -17,6 +17,7 @@ void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
   config.set_evicted_node_id(shard.evicted_node_id);
   config.set_is_swap_requested(shard.is_swap_requested);
   config.set_is_distrusted(shard.IsBlocked());
+  config.set_is_diverged(shard.state == ServiceState::kDiverged);
   if (shard.IsRestoring()) *config.mutable_restore() = snapshot.restore_order;
   for (NodeId id : ListInvolvedNodes(snapshot, &shard)) {
     if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);

@@ -66,6 +66,18 @@ TEST(PlacementProtocolTest, FollowerSealsWhenItProposesToTakeOver) {
   EXPECT_EQ(StepForProposal(follower), kNoProposal);
 }
 
+TEST(PlacementProtocolTest, DivergedPlacementStopsTheShardInsteadOfReportingAFault) {
+  const Input diverged = {.is_faulty = true, .has_diverged = true};
+  for (const rpc::ShardConfig& config : {MakeConfig(), MakeConfig(5, kLeaderId, 0)}) {
+    PlacementProtocol placement = MakeProtocol(kFollowerId, 1, config);
+    const PlacementProtocol::Output output = placement.Step(diverged);
+    EXPECT_FALSE(output.report);
+    EXPECT_TRUE(output.proposal && output.proposal->is_diverged());
+    EXPECT_FALSE(placement.Step(diverged).proposal);
+  }
+  EXPECT_FALSE(MakeProtocol(kLeaderId, 1, MakeConfig(5, kLeaderId, 0)).Step(diverged).proposal);
+}
+
 TEST(PlacementProtocolTest, SuspicionDefersTheTakeoverWhileTransactionsAreOpen) {
   PlacementProtocol follower = MakeProtocol(kFollowerId);
   follower.HandleLeaderFailure(kLeaderId, "suspected", Evidence::kSuspicion);
