@@ -32,7 +32,7 @@ bool HasEntriesBetween(replication::Host& host, const ShardPosition& position, E
 // Whether the state reflects every entry that has a timestamp.
 bool IsStateSettled(shard::Placement& placement) {
   return placement.leader() != nullptr && placement.store().is_state_current() &&
-         placement.store().connection_owner() != replication::ConnectionOwner::kEntryWriter;
+         placement.store().connection().owner() != replication::ConnectionOwner::kEntryWriter;
 }
 
 }  // namespace
@@ -173,7 +173,7 @@ void ShardChain::Restart(const replication::ShardStore& store) {
   is_log_unreadable_ = false;
   ++generation_;
   current_backup_id_ = 0;
-  position_.set_epoch(store.last_epoch());
+  position_.set_epoch(store.log().last_epoch());
   position_.set_lsn(store.last_lsn());
   position_.set_backup_id(0);
 }

@@ -42,7 +42,7 @@ void ShardRestorer::FillMessage(rpc::WorkerMessage& message) {
   for (const auto& [shard_id, epoch] : restored_epochs_) {
     // The message's durable position then covers the new file.
     replication::ShardStore& store = find_placement_(shard_id)->store();
-    if (store.GetDurableLsn() != store.last_lsn()) continue;
+    if (!store.log().IsDurable()) continue;
     rpc::RestoredShard& restored = *message.add_restored_shards();
     restored.set_shard_id(shard_id);
     restored.set_epoch(epoch);

@@ -50,7 +50,7 @@ void Source::Poll() {
   shard::Leader* leader = placement_.leader();
   if (!store_.fault().ok()) return Abandon("the source is faulty: " + store_.fault().ToString());
   if (leader == nullptr) return Abandon("the source does not serve");
-  if (store_.GetPinnedLogBytes() >
+  if (store_.log().GetPinnedBytes() >
       std::min(host_.config().log_retention_bytes + kMaxPinnedLogBytes,
                store_.pool()->disk_budget().GetRetentionLimitBytes())) {
     return Abandon("the source's log grew too large during the repair");
@@ -111,7 +111,7 @@ void Source::ChooseMethod(shard::Leader& leader) {
   if (!image) return;
   KINTSUGI_PROBE("repair.copies");
   KINTSUGI_PROBE("repair.phase.copy");
-  store_.PinLog(start_lsn_);
+  store_.log().PinForRepair(start_lsn_);
   if (start_lsn_ == 0) image = nullptr;
   image_ = image;
   report_.set_bytes_total(image ? image->GetSizeBytes() : 0);
@@ -124,7 +124,7 @@ bool Source::CanReplayFrom(Lsn lsn, Epoch epoch) const {
   // Equal LSNs are the same entry only in the same epoch.
   if (lsn != 0 && store_.state().GetEpochAt(lsn) != epoch) return false;
   if (lsn == store_.last_lsn()) return true;
-  if (lsn < store_.min_catch_up_lsn()) return false;
+  if (lsn < store_.log().min_catch_up_lsn()) return false;
   const std::optional<storage::LogRange> range = host_.log().GetRange(store_.shard_id());
   return range && range->first_lsn <= lsn + 1 &&
          store_.last_lsn() - lsn <=
@@ -144,7 +144,7 @@ void Source::StartCatchUp(Lsn lsn) {
   lifetime_.Reset();
   sender_.reset();
   if (placement_.leader() == nullptr) return Abandon("the source does not serve");
-  store_.PinLog(start_lsn_ = lsn);
+  store_.log().PinForRepair(start_lsn_ = lsn);
   placement_.leader()->replicator().AddTarget(order_, lsn);
   cutover_ = std::make_unique<Cutover>(lsn, placement_.leader()->replicator().commit_lsn(),
                                        /*has_copied=*/report_.bytes_total() != 0,
@@ -180,7 +180,7 @@ bool Source::StepCutover(shard::Leader& leader) {
   leader.set_throttled(cutover_->is_throttled() &&
                        !host_.cluster().IsActivationPostponed(order_.target_node_id()));
   // Reading the log for a target that is far behind must not meet a trimmed record.
-  store_.PinLog(cutover_->start_lsn());
+  store_.log().PinForRepair(cutover_->start_lsn());
   switch (action) {
     case Cutover::Action::kWait:
       break;
@@ -237,7 +237,7 @@ void Source::Abandon(const std::string& reason) {
 void Source::ReleaseTarget() {
   lifetime_.Reset();
   sender_.reset();
-  store_.PinLog(replication::ShardStore::kNoPin);
+  store_.log().PinForRepair(replication::ShardLog::kNoPin);
   shard::Leader* leader = placement_.leader();
   const rpc::ShardConfig& config = placement_.config();
   if (leader == nullptr) return;

@@ -62,7 +62,7 @@ shard::Placement* Target::FindOrderedPlacement() {
 
 void Target::ReplaceFile(shard::Placement& placement) {
   replication::ShardStore& store = placement.store();
-  if (request_.kind() == rpc::CopyRequest::OPEN && store.ChooseCopy()) {
+  if (request_.kind() == rpc::CopyRequest::OPEN && store.health().ChooseCopy()) {
     // Until its replacement is durable, this may still become the shard's best copy.
     rpc::CopyReply reply;
     reply.set_needs_copy(true);
@@ -78,7 +78,7 @@ void Target::ReplaceFile(shard::Placement& placement) {
       }
       placement.FollowAsTarget(request_.repair_id());
       reply.set_last_lsn(placement.store().last_lsn());
-      reply.set_last_epoch(placement.store().last_epoch());
+      reply.set_last_epoch(placement.store().log().last_epoch());
     }
     Reply(status, std::move(reply));
   });

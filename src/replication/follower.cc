@@ -55,7 +55,7 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
     const Status status = store_.pool()->disk_budget().CheckReceivedEntry(std::ssize(entry.entry()),
                                                                           is_repair_target_);
     if (!status.ok()) return store_.ReportFault(status);
-    store_.Append(entry.epoch(), entry.entry());
+    store_.log().Append(entry.epoch(), entry.entry());
     last_append_time_us_ = host_.GetRunningTimeUs();
   }
   commit_lsn_ = std::max<Lsn>(commit_lsn_, append.commit_lsn());
@@ -63,7 +63,7 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
 }
 
 NextPoll Follower::Poll() {
-  const Lsn durable_lsn = store_.GetDurableLsn();
+  const Lsn durable_lsn = store_.log().GetDurableLsn();
   needs_result_ |= reported_applied_lsn_ < std::min(awaited_lsn_, store_.applied_lsn());
   if (connection_id_ != 0 && (needs_result_ || durable_lsn != reported_durable_lsn_ ||
                               IsBacklogged() != reported_backlog_)) {
@@ -134,7 +134,7 @@ void Follower::SendResult(rpc::AppendResult::Status status) {
   result.set_shard_id(store_.shard_id());
   result.set_stream_id(stream_id_);
   result.set_status(status);
-  result.set_durable_lsn(reported_durable_lsn_ = store_.GetDurableLsn());
+  result.set_durable_lsn(reported_durable_lsn_ = store_.log().GetDurableLsn());
   result.set_applied_lsn(reported_applied_lsn_ = store_.applied_lsn());
   result.set_is_backlogged(reported_backlog_ = IsBacklogged());
   result.set_verified_lsn(verified_lsn_);

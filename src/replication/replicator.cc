@@ -35,7 +35,7 @@ Replicator::Replicator(Host& host, ShardStore& store, Epoch leader_epoch)
 
 Replicator::~Replicator() {
   KINTSUGI_CHECK(held_responses_.empty());
-  store_.PinLog(ShardStore::kNoPin);
+  store_.log().PinForRepair(ShardLog::kNoPin);
 }
 
 void Replicator::RefuseHeldResponses() {
@@ -184,7 +184,7 @@ void Replicator::HandleConnectionLoss(NodeId node_id, const std::string& reason)
 }
 
 void Replicator::ReleaseResponses() {
-  Lsn durable_lsn = store_.GetDurableLsn();
+  Lsn durable_lsn = store_.log().GetDurableLsn();
   for (const Replica& replica : replicas_) {
     if (!replica.is_required) continue;
     if (!replica.failure.empty() && !KINTSUGI_SAFETY_RULE("commit_removal_first")) continue;
@@ -316,7 +316,7 @@ void Replicator::SendEntries(Replica& replica) {
     replica.failure = records.status().ToString();
     const bool is_trimmed = records.status().HasCode(sqlstate::kObjectNotInPrerequisiteState);
     if (!is_trimmed) {
-      store_.AvoidCommittedLogRecords();
+      store_.log().set_min_catch_up_lsn(store_.file_lsn());
       store_.ReportFault(records.status());
     }
     return;

@@ -22,12 +22,6 @@ const ShrinkableLimit<uint64_t> kCommitEntryCount("shard_store.commit_entry_coun
 constexpr int64_t kMeanCommitIntervalUs = kMicrosecondsPerSecond;
 constexpr int64_t kShardsPerDeferralFactor = 32;
 constexpr int64_t kMaxDeferralFactor = 16;
-// Work that asked for a connection may wait for admission before it asks again.
-constexpr int64_t kFirstUseTimeoutUs = 2 * kMicrosecondsPerSecond;
-// While the process has no free descriptor. The waiting request may hold the others itself.
-constexpr int kMaxOpenRetryCount = 50;
-constexpr int64_t kOpenRetryIntervalUs = 100 * kMicrosecondsPerMillisecond;
-constexpr int64_t kDescriptorShortageDurationUs = 3 * kOpenRetryIntervalUs;
 
 const ShrinkableLimit<uint64_t> kReplayBatchBytes("shard_store.replay_batch_bytes", 1 << 20, 512);
 constexpr uint64_t kTypicalEntryBytes = 1024;
@@ -58,59 +52,32 @@ Status RecoverPages(storage::ShardFile& file) {
 
 }  // namespace
 
-Status ShardStore::Core::Reload(Function<Status(storage::ShardFile&)> change) {
-  file.Close();
-  state = ShardState();
-  if (change) RETURN_IF_ERROR(change(file));
-  RETURN_IF_ERROR(file.Open());
-  Result<ShardState> parsed = ShardState::Parse(file.state());
-  const Status status =
-      parsed.ok() ? parsed->ReadPreparedTables(file.database(), file.pool()) : parsed.status();
-  file.Close();
-  RETURN_IF_ERROR(status);
-  state = *std::move(parsed);
-  return {};
-}
-
-Status ShardStore::Core::Reopen(Lsn expected_lsn) {
-  RETURN_IF_ERROR(file.Open());
-  ASSIGN_OR_RETURN(const ShardState stored, ShardState::Parse(file.state()));
-  if (stored.applied_lsn() == expected_lsn) return {};
-  return MakeError(sqlstate::kDataCorrupted, "the file of shard {} ends at LSN {}, expected {}",
-                   file.shard_id(), stored.applied_lsn(), expected_lsn);
-}
-
-Status ShardStore::Core::Commit() {
-  RETURN_IF_ERROR(state.WritePreparedTables(file.database()));
-  ASSIGN_OR_RETURN(std::string record, state.Serialize());
-  return file.Commit(std::move(record));
-}
-
 ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> directory,
                        ShardId shard_id, bool has_file)
     : host_(host),
-      directory_(std::move(directory)),
       shard_id_(shard_id),
-      core_(std::make_shared<Core>(directory_, shard_id)),
-      is_damaged_(directory_->WasDamaged(shard_id)) {
+      health_(directory->WasDamaged(shard_id)),
+      connection_(host, std::move(directory), shard_id),
+      log_(host, pool()->disk_budget(), shard_id),
+      checkpointer_(host, connection_, log_, file_lsn_,
+                    [this](const Status& fault) { ReportFault(fault); }) {
   auto finish_load = [this](Status status) {
     AdoptFileState();
-    checkpointed_lsn_ = file_lsn_;
     needs_revert_ = !status.ok();
-    const Status log_status = AdoptLogRange();
+    const Status log_status = log_.Load(state().applied_epoch(), file_lsn_);
     if (status.ok()) status = log_status;
     if (!status.ok()) ReportRecoveryFault(status, /*failed_lsn=*/0);
     is_loaded_ = true;
   };
   if (has_file) {
-    RunReloadJob({}, finish_load);
+    connection_.RunReloadJob({}, finish_load);
   } else {
     finish_load({});
   }
 }
 
 void ShardStore::ReportFault(const Status& fault) {
-  if (fault_.ok()) {
+  if (health_.fault().ok()) {
     KINTSUGI_PROBE("placement.fault");
     if (fault.HasCode(sqlstate::kDiskFull)) {
       LOG_ERROR("placement is out of disk space", "shard_id", shard_id_, "reason",
@@ -118,13 +85,10 @@ void ShardStore::ReportFault(const Status& fault) {
     } else {
       LOG_ERROR("placement is faulty", "shard_id", shard_id_, "reason", fault.ToString());
     }
-    fault_ = fault;
-    page_fault_ = core_->file.NeedsPageRecovery() ? PageFault::kUnverified : PageFault::kNone;
   }
-  if (fault.HasCode(sqlstate::kDataCorrupted) && !IsDivergence(fault) &&
-      !std::exchange(is_damaged_, true)) {
-    auto mark = [core = core_] {
-      if (const Status status = core->file.MarkDamaged(); !status.ok()) {
+  if (health_.RecordFault(fault, core().file.NeedsPageRecovery())) {
+    auto mark = [file = connection_.ShareFile()] {
+      if (const Status status = file->MarkDamaged(); !status.ok()) {
         LOG_WARNING("cannot mark a shard file as damaged", "error", status.ToString());
       }
     };
@@ -134,19 +98,20 @@ void ShardStore::ReportFault(const Status& fault) {
   host_.SchedulePoll(shard_id_);
 }
 
-bool ShardStore::HasDiverged() const { return !is_damaged_ && IsDivergence(fault_); }
-
 void ShardStore::ClearFault() {
-  fault_ = {};
-  if (core_->file.NeedsPageRecovery()) needs_revert_ = needs_page_recovery_ = true;
+  health_.ClearFault();
+  if (core().file.NeedsPageRecovery()) needs_revert_ = needs_page_recovery_ = true;
 }
 
 bool ShardStore::VerifyPages() {
-  if (page_fault_ != PageFault::kUnverified) return page_fault_ == PageFault::kVerified;
+  using PageFault = PlacementHealth::PageFault;
+  if (health_.page_fault() != PageFault::kUnverified) {
+    return health_.page_fault() == PageFault::kVerified;
+  }
   if (is_busy() || host_.GetRunningTimeUs() < verification_retry_time_us_) return false;
-  is_open_ = false;
+  connection_.MarkClosed();
   EndReclamation();
-  RunJob(
+  connection_.RunJob(
       [](Core& core) {
         return core.Reload([](storage::ShardFile& file) {
           return file.RecoverPages(/*checks_all_pages=*/true).status();
@@ -155,71 +120,35 @@ bool ShardStore::VerifyPages() {
       [this](const Status& status) {
         host_.NoteCommit(shard_id_);
         verification_retry_time_us_ = host_.GetRunningTimeUs() + kVerificationRetryIntervalUs;
-        if (status.ok() && page_fault_ != PageFault::kNone) page_fault_ = PageFault::kVerified;
+        if (status.ok()) health_.RecordVerifiedPages();
       },
       ConnectionOwner::kStoreJob, kReplayJobGroupId);
   return false;
 }
 
-bool ShardStore::ChooseCopy() {
-  if (NeedsCopy() || fault_.ok()) return NeedsCopy();
-  return std::exchange(has_tried_log_repair_, !has_tried_log_repair_);
-}
-
 void ShardStore::ReportRecoveryFault(const Status& fault, Lsn failed_lsn) {
-  recovery_fault_ = fault;
-  failed_lsn_ = failed_lsn;
+  health_.RecordRecoveryFault(fault, failed_lsn);
   ReportFault(fault);
 }
 
 int64_t ShardStore::GetDeferralFactor() const {
-  return std::clamp<int64_t>(directory_->GetOpenShardCount() / kShardsPerDeferralFactor, 1,
-                             kMaxDeferralFactor);
-}
-
-Lsn ShardStore::GetDurableLsn() {
-  if (pending_syncs_.empty()) return durable_lsn_;
-  const storage::SyncSequence durable_sequence = host_.log().GetDurableSequence();
-  auto sync = pending_syncs_.begin();
-  for (; sync != pending_syncs_.end() && sync->first <= durable_sequence; ++sync) {
-    durable_lsn_ = sync->second;
-  }
-  pending_syncs_.erase(pending_syncs_.begin(), sync);
-  return durable_lsn_;
-}
-
-Lsn ShardStore::Append(Epoch epoch, std::string_view entry) {
-  const storage::SyncSequence sequence = host_.log().Append(shard_id_, ++last_lsn_, epoch, entry);
-  pool()->disk_budget().NoteLogWrite(std::ssize(entry));
-  last_epoch_ = epoch;
-  if (!pending_syncs_.empty() && pending_syncs_.back().first == sequence) {
-    pending_syncs_.back().second = last_lsn_;
-  } else {
-    pending_syncs_.emplace_back(sequence, last_lsn_);
-    host_.SchedulePollAfterSync(shard_id_);
-  }
-  return last_lsn_;
-}
-
-void ShardStore::PinLog(Lsn lsn) {
-  pinned_lsn_ = lsn;
-  UpdateTrimLsn();
+  return std::clamp<int64_t>(connection_.directory().GetOpenShardCount() / kShardsPerDeferralFactor,
+                             1, kMaxDeferralFactor);
 }
 
 storage::Database* ShardStore::GetDatabase() {
-  if (is_busy() || !fault_.ok() || is_open_postponed_) return nullptr;
+  if (is_busy() || !health_.fault().ok() || connection_.is_open_postponed()) return nullptr;
   if (needs_revert_) {
     StartRevert();
     return nullptr;
   }
-  was_used_ = true;
-  first_use_deadline_us_ = 0;
-  if (is_open_ && core_->file.database().has_lost_transaction() &&
+  connection_.MarkUsed();
+  if (connection_.is_open() && core().file.database().has_lost_transaction() &&
       KINTSUGI_SAFETY_RULE("revert_after_failed_read")) {
     ReportFault(MakeError(sqlstate::kInternalError, "a rolled back connection was not reverted"));
     return nullptr;
   }
-  if (is_open_) return &core_->file.database();
+  if (connection_.is_open()) return &core().file.database();
   // The caller's poll may rely on the connection's owner to stay the same.
   if (!std::exchange(is_open_requested_, true)) {
     host_.loop().Defer(lifetime_.Guard([this] { StartOpen(); }));
@@ -230,86 +159,40 @@ storage::Database* ShardStore::GetDatabase() {
 void ShardStore::StartOpen() {
   is_open_requested_ = false;
   if (is_busy() || needs_revert_) return;
-  RunJob([lsn = file_lsn_](Core& core) { return core.Reopen(lsn); },
-         [this](const Status& status) {
-           if (PostponeOpen(status)) return;
-           if (!status.ok()) return ReportFault(status);
-           is_open_ = true;
-           first_use_deadline_us_ = host_.GetRunningTimeUs() + kFirstUseTimeoutUs;
-           PlanReclamation();
-           host_.NoteFileOpened(shard_id_);
-         });
-}
-
-bool ShardStore::PostponeOpen(const Status& status) {
-  auto& shortage = directory_->descriptor_shortage();
-  if (!status.HasCode(sqlstate::kInsufficientResources)) {
-    if (std::exchange(open_retry_count_, 0) != 0) ++shortage.successful_retry_count;
-    return false;
-  }
-  // While other shards get descriptors, this one waits for its turn.
-  const uint64_t count = shortage.successful_retry_count;
-  if (std::exchange(seen_successful_retry_count_, count) != count) open_retry_count_ = 0;
-  ++open_retry_count_;
-  shortage.end_time_us = host_.GetRunningTimeUs() + kDescriptorShortageDurationUs;
-  is_open_postponed_ = true;
-  open_timer_.Start(kOpenRetryIntervalUs, [this] {
-    is_open_postponed_ = false;
-    if (!postponed_reload_done_) return host_.SchedulePoll(shard_id_);
-    ReleaseConnection(ConnectionOwner::kStoreJob);
-    RunReloadJob({}, std::exchange(postponed_reload_done_, {}));
+  connection_.StartOpen(file_lsn_, [this](const Status& status) {
+    if (!status.ok()) return ReportFault(status);
+    PlanReclamation();
+    host_.NoteFileOpened(shard_id_);
   });
-  return true;
-}
-
-bool ShardStore::IsShortOfDescriptors() const {
-  return host_.GetRunningTimeUs() < directory_->descriptor_shortage().end_time_us;
-}
-
-bool ShardStore::TakeOpenTimeout() {
-  if (open_retry_count_ < kMaxOpenRetryCount) return false;
-  open_retry_count_ = 0;
-  return true;
 }
 
 std::atomic<int64_t>& ShardStore::GetRowIdCounter() {
-  if (core_->last_row_id < core_->state.last_row_id()) {
-    core_->last_row_id = core_->state.last_row_id();
+  if (core().last_row_id < core().state.last_row_id()) {
+    core().last_row_id = core().state.last_row_id();
   }
-  return core_->last_row_id;
+  return core().last_row_id;
 }
 
 void ShardStore::Record(rpc::LogEntry entry, WriteResult result, StatementList statements) {
   if (applied_lsn_ == file_lsn_) StartCommitInterval();
   if (entry.kind() == rpc::LogEntry::WRITE || entry.kind() == rpc::LogEntry::SCHEMA_CHANGE ||
       entry.kind() == rpc::LogEntry::COMMIT_PREPARED) {
-    changed_rows_lsn_ = last_lsn_;
+    changed_rows_lsn_ = last_lsn();
   }
-  core_->state.Record(last_lsn_, std::move(entry), std::move(result), std::move(statements));
-  applied_lsn_ = last_lsn_;
+  core().state.Record(last_lsn(), std::move(entry), std::move(result), std::move(statements));
+  applied_lsn_ = last_lsn();
 }
 
 void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callback done,
                                  ConnectionOwner owner, std::optional<uint64_t> long_job_group_id) {
-  KINTSUGI_CHECK(is_open_);
-  RunJob(
+  KINTSUGI_CHECK(connection_.is_open());
+  connection_.RunJob(
       [work = std::move(work)](Core& core) mutable {
         work(core.file.database());
         return Status();
       },
       [done = std::move(done)](const Status& /*status*/) mutable { done(); }, owner,
       long_job_group_id);
-}
-
-void ShardStore::AcquireConnection(ConnectionOwner owner) {
-  KINTSUGI_CHECK(connection_owner_ == ConnectionOwner::kEventLoop);
-  connection_owner_ = owner;
-  schema_version_before_job_ = core_->state.schema_version();
-}
-
-void ShardStore::ReleaseConnection(ConnectionOwner owner) {
-  KINTSUGI_CHECK(connection_owner_ == owner);
-  connection_owner_ = ConnectionOwner::kEventLoop;
 }
 
 void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
@@ -328,7 +211,7 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
     batch_bytes = std::min(batch_bytes, (lsn - applied_lsn_) * kTypicalEntryBytes);
   }
   const bool is_skipped = is_salvaging_ && applied_lsn_ + 1 == skipped_lsn_;
-  const bool is_long = MayReplayMassWrite(core_->state);
+  const bool is_long = MayReplayMassWrite(core().state);
   auto work = [read = host_.log().PrepareRead(shard_id_, applied_lsn_ + 1, batch_bytes), lsn,
                commit_lsn, is_skipped, is_long, progress](Core& core) -> Status {
     ASSIGN_OR_RETURN(const std::vector<storage::LogRecord> records, read());
@@ -353,12 +236,13 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
     if (kind == rpc::LogEntry::VERIFY) progress->verified_snapshot = core.file.CreateSnapshot();
     return {};
   };
-  RunJob(
+  connection_.RunJob(
       std::move(work),
       [this, progress, on_verify = std::move(on_verify)](const Status& status) mutable {
-        if (!status.ok()) return ReportRecoveryFault(status, core_->state.applied_lsn() + 1);
-        applied_lsn_ = changed_rows_lsn_ = core_->state.applied_lsn();
-        if (applied_lsn_ >= std::min(failed_lsn_, last_lsn_)) recovery_fault_ = {};
+        if (!status.ok()) return ReportRecoveryFault(status, core().state.applied_lsn() + 1);
+        applied_lsn_ = changed_rows_lsn_ = core().state.applied_lsn();
+        if (applied_lsn_ >= std::min(health_.failed_lsn(), last_lsn()))
+          health_.ClearRecoveryFault();
         if (progress->committed_lsn != 0) NoteCommitted();
         if (progress->verified_snapshot && on_verify) {
           on_verify(applied_lsn_, std::move(progress->verified_snapshot));
@@ -368,21 +252,21 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
 }
 
 void ShardStore::Revert() {
-  if (!is_open_ && !is_busy()) return;
+  if (!connection_.is_open() && !is_busy()) return;
   needs_revert_ = true;
   if (!is_busy()) StartRevert();
 }
 
 bool ShardStore::HasLargeUncommittedChange() const {
-  return is_open_ && core_->file.GetUncommittedBytes() >= kCommitSizeBytes;
+  return connection_.is_open() && core().file.GetUncommittedBytes() >= kCommitSizeBytes;
 }
 
 int ShardStore::GetCommitUrgency() {
   if (is_reclamation_job_due_ && applied_lsn_ == file_lsn_ && !is_busy()) return 1;
-  if (applied_lsn_ == file_lsn_ || is_busy() || !is_open_ || needs_revert_) return 0;
-  if (core_->state.has_fragments() || HasLongPreparedTransaction(core_->state)) return 0;
+  if (applied_lsn_ == file_lsn_ || is_busy() || !connection_.is_open() || needs_revert_) return 0;
+  if (core().state.has_fragments() || HasLongPreparedTransaction(core().state)) return 0;
   if (std::exchange(measured_lsn_, applied_lsn_) != applied_lsn_) {
-    uncommitted_bytes_ = core_->file.GetUncommittedBytes();
+    uncommitted_bytes_ = core().file.GetUncommittedBytes();
   }
   const int64_t age_us = host_.GetRunningTimeUs() - first_uncommitted_time_us_;
   return static_cast<int>(std::max({uncommitted_bytes_ / kCommitSizeBytes.value(),
@@ -392,34 +276,34 @@ int ShardStore::GetCommitUrgency() {
 
 void ShardStore::Commit() {
   // GetDatabase() also succeeds while the entry writer has the connection, but no job may start.
-  if (connection_owner_ != ConnectionOwner::kEventLoop) return;
+  if (connection_.owner() != ConnectionOwner::kEventLoop) return;
   if (is_reclamation_job_due_ && applied_lsn_ == file_lsn_ && GetDatabase() != nullptr) {
     return StartReclamationJob();
   }
-  if (applied_lsn_ == file_lsn_ || GetDatabase() == nullptr || core_->state.has_fragments()) return;
+  if (applied_lsn_ == file_lsn_ || GetDatabase() == nullptr || core().state.has_fragments()) return;
   RetainLastCommit();
   auto work = [](Core& core) { return core.Commit(); };
   auto finish = [this](const Status& status) {
     status.ok() ? NoteCommitted() : ReportFault(status);
   };
-  const bool is_short = core_->file.GetUncommittedBytes() <= kMaxForegroundCommitBytes &&
-                        !HasLongPreparedTransaction(core_->state) &&
-                        !core_->state.HasPendingTableChanges();
+  const bool is_short = core().file.GetUncommittedBytes() <= kMaxForegroundCommitBytes &&
+                        !HasLongPreparedTransaction(core().state) &&
+                        !core().state.HasPendingTableChanges();
   if (is_short && pool()->HasFreeMemory(/*is_bulk=*/false)) {
     const Status status = [&] {
       const storage::NonBlockingScope scope;
-      return work(*core_);
+      return work(core());
     }();
     if (!status.HasCode(kNotCachedCode)) return finish(status);
   }
-  RunJob(work, finish, ConnectionOwner::kStoreJob, /*long_job_group_id=*/{}, is_short);
+  connection_.RunJob(work, finish, ConnectionOwner::kStoreJob, /*long_job_group_id=*/{}, is_short);
 }
 
 std::shared_ptr<const storage::ShardSnapshot> ShardStore::CreateSnapshot() {
   // A job that leaves the state alone neither commits nor closes the file.
   const bool is_accessible =
-      is_busy() ? connection_owner_ != ConnectionOwner::kStoreJob : GetDatabase() != nullptr;
-  return is_accessible ? core_->file.CreateSnapshot() : nullptr;
+      is_busy() ? connection_.owner() != ConnectionOwner::kStoreJob : GetDatabase() != nullptr;
+  return is_accessible ? core().file.CreateSnapshot() : nullptr;
 }
 
 void ShardStore::ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> snapshot,
@@ -434,274 +318,121 @@ void ShardStore::ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> sna
 }
 
 void ShardStore::PrefetchPage(uint32_t page_number, Callback done) {
-  host_.page_reads().AddRead({core_, &core_->file}, page_number, std::move(done));
-}
-
-ShardStore::Backlog ShardStore::GetCheckpointBacklog() const {
-  return {file_lsn_ - checkpointed_lsn_,       core_->file.GetUncheckpointedBytes(),
-          first_uncheckpointed_time_us_,       last_commit_time_us_,
-          !is_open_ && checkpointed_lsn_ != 0, core_->file.GetFileExcess(),
-          core_->file.GetEvictionSizes()};
-}
-
-void ShardStore::EvictPages(Function<void(uint64_t size_bytes)> done) {
-  auto size_bytes = std::make_shared<uint64_t>();
-  host_.loop().RunInBackground(
-      Lane::kBulk, [size_bytes, core = core_] { *size_bytes = core->file.EvictPages(); },
-      [size_bytes, done = std::move(done)]() mutable { done(*size_bytes); });
-}
-
-void ShardStore::BackfillChecksums(Function<void(Status)> done) {
-  constexpr int64_t kStepSizeBytes = 1 << 20;
-  auto status = std::make_shared<Status>();
-  host_.resources().RunSlice(
-      WorkClass::kMaintenance, {1, kStepSizeBytes},
-      [status, core = core_] { *status = core->file.BackfillChecksums(kStepSizeBytes); },
-      [status, done = std::move(done)]() mutable { done(*status); });
-}
-
-void ShardStore::RunCheckpointStep(int64_t size_bytes, Function<void(bool is_finished)> done) {
-  is_checkpointing_ = true;
-  const bool is_first = checkpointing_lsn_ == 0;
-  if (is_first) checkpointing_lsn_ = file_lsn_;
-  auto is_finished = std::make_shared<Result<bool>>(false);
-  auto finish_step = [this, is_finished, file = file_lifetime_.GetToken()] {
-    is_checkpointing_ = false;
-    host_.SchedulePoll(shard_id_);
-    if (file.expired()) return true;
-    if (is_finished->ok() && !**is_finished) return false;
-    first_uncheckpointed_time_us_ = host_.GetRunningTimeUs();
-    if (is_finished->ok()) {
-      checkpointed_lsn_ = checkpointing_lsn_;
-      UpdateTrimLsn();
-    } else if (!is_finished->status().HasCode(storage::kCheckpointPostponedCode) &&
-               !is_finished->status().HasCode(sqlstate::kInsufficientResources)) {
-      ReportFault(is_finished->status());
-    }
-    checkpointing_lsn_ = 0;
-    return true;
-  };
-  host_.loop().RunInBackground(
-      Lane::kBulk,
-      [=, core = core_] { *is_finished = core->file.RunCheckpointStep(size_bytes, is_first); },
-      [finish_step, store = lifetime_.GetToken(), done = std::move(done)]() mutable {
-        done(store.expired() || finish_step());
-      });
+  host_.page_reads().AddRead(connection_.ShareFile(), page_number, std::move(done));
 }
 
 bool ShardStore::TryClose() {
-  if (!is_open_) return true;
+  if (!connection_.is_open()) return true;
   commit_interval_us_ = std::min(commit_interval_us_, kMeanCommitIntervalUs);
-  if (host_.GetRunningTimeUs() < first_use_deadline_us_) return false;
-  if (std::exchange(was_used_, false) || is_busy() || applied_lsn_ != file_lsn_) return false;
-  core_->file.Close();
-  is_open_ = false;
-  return true;
+  return connection_.TryClose(/*has_uncommitted_entries=*/applied_lsn_ != file_lsn_);
 }
 
 void ShardStore::ResetToCommonPrefix(const EpochHistory& history, Function<void(Status)> done) {
-  const Lsn common_lsn = FindCommonLsn(history);
+  const Lsn common_lsn = log_.FindCommonLsn(history);
   // If no dropped entry is applied, the connection stays open and keeps its cache.
-  if (common_lsn != 0 && common_lsn >= applied_lsn_ && !needs_revert_ && recovery_fault_.ok() &&
-      !is_salvaging_) {
+  if (common_lsn != 0 && common_lsn >= applied_lsn_ && !needs_revert_ &&
+      health_.recovery_fault().ok() && !is_salvaging_) {
     KINTSUGI_PROBE("placement.keeps_connection");
-    TruncateLog(common_lsn);
+    log_.Truncate(common_lsn);
     return done({});
   }
   ReplaceFile([](storage::ShardFile& file) { return file.Checkpoint(); }, std::move(done),
               common_lsn);
 }
 
-// One leader writes all entries of an epoch, so logs that share an (epoch, LSN) agree up to it.
-Lsn ShardStore::FindCommonLsn(const EpochHistory& history) const {
-  for (const rpc::EpochRange& range : history) {
-    const Lsn lsn = std::min<Lsn>(range.last_lsn(), last_lsn_);
-    if (lsn >= range.first_lsn() && host_.log().GetEpoch(shard_id_, lsn) == range.epoch())
-      return lsn;
-  }
-  return 0;
-}
-
 void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
                               Function<void(Status)> done) {
   ReplaceFile(
-      [image = std::move(image), quarantines = is_damaged_ || HasDiverged()](
+      [image = std::move(image), quarantines = health_.is_damaged() || health_.HasDiverged()](
           storage::ShardFile& file) mutable { return file.Install(std::move(image), quarantines); },
       [this, done = std::move(done)](const Status& status) mutable {
-        if (status.ok()) is_damaged_ = false;
+        if (status.ok()) health_.ClearDamage();
         done(status);
       });
 }
 
 // The log goes first: after a crash, a trimmed log without its file would count as damage.
 void ShardStore::Erase(Function<void(Status)> done) {
-  AcquireConnection(ConnectionOwner::kStoreJob);
+  connection_.Acquire(ConnectionOwner::kStoreJob);
   erasure_ = {host_.log().Reset(shard_id_, /*lsn=*/0, /*epoch=*/0), std::move(done)};
   host_.SchedulePollAfterSync(shard_id_);
 }
 
 void ShardStore::ContinueErasure() {
   if (!erasure_ || host_.log().GetDurableSequence() < erasure_->reset_sequence) return;
-  ReleaseConnection(ConnectionOwner::kStoreJob);
-  checkpointed_lsn_ = 0;
-  SetLogEnd(/*epoch=*/0, /*lsn=*/0, erasure_->reset_sequence);
+  connection_.Release(ConnectionOwner::kStoreJob);
+  log_.set_checkpointed_lsn(0);
+  log_.SetEnd(/*epoch=*/0, /*lsn=*/0, erasure_->reset_sequence);
   ReplaceFile(
-      [is_faulty = NeedsCopy()](storage::ShardFile& file) {
+      [is_faulty = health_.NeedsCopy()](storage::ShardFile& file) {
         return is_faulty ? file.Quarantine() : file.Delete();
       },
       [this, done = std::move(erasure_->done)](const Status& status) mutable {
-        if (status.ok()) is_damaged_ = false;
+        if (status.ok()) health_.ClearDamage();
         done(status);
       });
   erasure_.reset();
-}
-
-void ShardStore::RunJob(Function<Status(Core&)> work, Function<void(Status)> done,
-                        ConnectionOwner owner, std::optional<uint64_t> long_job_group_id,
-                        bool is_short) {
-  AcquireConnection(owner);
-  auto status = std::make_shared<Status>();
-  auto run = [core = core_, status, work = std::move(work)]() mutable { *status = work(*core); };
-  auto finish = lifetime_.Guard([this, owner, status, done = std::move(done)]() mutable {
-    ReleaseConnection(owner);
-    host_.SchedulePoll(shard_id_);
-    done(*status);
-  });
-  if (long_job_group_id) {
-    return host_.loop().RunLongJob(*long_job_group_id, std::move(run), std::move(finish));
-  }
-  // Followers' replay can occupy every thread of Lane::kGeneral on an overloaded worker.
-  const Lane lane =
-      is_short || owner != ConnectionOwner::kStoreJob ? Lane::kStatements : Lane::kGeneral;
-  host_.loop().RunInBackground(lane, std::move(run), std::move(finish));
-}
-
-void ShardStore::RunReloadJob(Function<Status(storage::ShardFile&)> change,
-                              Function<void(Status)> done) {
-  auto change_status = std::make_shared<Status>();
-  auto reload = [change_status, change = std::move(change)](Core& core) mutable {
-    return core.Reload([&](storage::ShardFile& file) {
-      if (change) *change_status = change(file);
-      return *change_status;
-    });
-  };
-  RunJob(std::move(reload),
-         [this, change_status, done = std::move(done)](const Status& status) mutable {
-           if (!change_status->ok() || !PostponeOpen(status)) return done(status);
-           AcquireConnection(ConnectionOwner::kStoreJob);
-           postponed_reload_done_ = std::move(done);
-         });
 }
 
 void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
                              Function<void(Status)> done, Lsn kept_lsn) {
   file_lifetime_.Reset();
   EndReclamation();
-  pinned_commit_lsns_.clear();
-  is_open_ = false;
+  log_.UnpinAllCommits();
+  connection_.MarkClosed();
   // A failed change may drop the commits that are not durable. A revert then finds what is left.
-  applied_lsn_ = changed_rows_lsn_ = file_lsn_ = checkpointed_lsn_;
-  checkpointing_lsn_ = 0;
-  RunReloadJob(std::move(change),
-               [this, kept_lsn, done = std::move(done)](const Status& status) mutable {
-                 // A checkpoint may have started during the job.
-                 file_lifetime_.Reset();
-                 checkpointing_lsn_ = 0;
-                 if (!status.ok()) {
-                   ReportRecoveryFault(status, /*failed_lsn=*/0);
-                   return done(status);
-                 }
-                 AdoptFileState();
-                 checkpointed_lsn_ = file_lsn_;
-                 needs_revert_ = false;
-                 fault_ = recovery_fault_ = {};
-                 is_salvaging_ = false;
-                 kept_lsn > file_lsn_ ? TruncateLog(kept_lsn) : ResetLog();
-                 done(status);
-               });
+  applied_lsn_ = changed_rows_lsn_ = file_lsn_ = log_.checkpointed_lsn();
+  checkpointer_.Abandon();
+  connection_.RunReloadJob(std::move(change),
+                           [this, kept_lsn, done = std::move(done)](const Status& status) mutable {
+                             // A checkpoint may have started during the job.
+                             file_lifetime_.Reset();
+                             checkpointer_.Abandon();
+                             if (!status.ok()) {
+                               ReportRecoveryFault(status, /*failed_lsn=*/0);
+                               return done(status);
+                             }
+                             AdoptFileState();
+                             log_.set_checkpointed_lsn(file_lsn_);
+                             needs_revert_ = false;
+                             health_.ClearFault();
+                             health_.ClearRecoveryFault();
+                             is_salvaging_ = false;
+                             kept_lsn > file_lsn_ ? log_.Truncate(kept_lsn) : ResetLog();
+                             done(status);
+                           });
 }
 
 void ShardStore::AdoptFileState() {
-  applied_lsn_ = file_lsn_ = changed_rows_lsn_ = core_->state.applied_lsn();
-  file_timestamp_ = core_->state.max_timestamp();
-}
-
-Status ShardStore::AdoptLogRange() {
-  last_lsn_ = durable_lsn_ = file_lsn_;
-  last_epoch_ = core_->state.applied_epoch();
-  const std::optional<storage::LogRange> range = host_.log().GetRange(shard_id_);
-  if (!range) {
-    // Versions before 0.5 trimmed a shard's last LSN too, so their files are trusted once.
-    if (file_lsn_ != 0) host_.log().Reset(shard_id_, file_lsn_, last_epoch_);
-    return {};
-  }
-  if (IsLogBehindFile()) {
-    KINTSUGI_PROBE("placement.log_behind_file");
-    ResetLog();
-    return {};
-  }
-  last_lsn_ = durable_lsn_ = range->last_lsn;
-  if (last_lsn_ > file_lsn_) last_epoch_ = range->last_epoch;
-  if (range->first_lsn > file_lsn_ + 1) {
-    return MakeError(sqlstate::kDataCorrupted, "the file ends at LSN {}, but the log starts at {}",
-                     file_lsn_, range->first_lsn);
-  }
-  host_.log().SetTrimLsn(shard_id_, file_lsn_);
-  return {};
-}
-
-bool ShardStore::IsLogBehindFile() const {
-  const Epoch epoch = core_->state.applied_epoch();
-  return host_.log().GetRange(shard_id_).value_or(storage::LogRange()).last_lsn < file_lsn_ ||
-         host_.log().GetEpoch(shard_id_, file_lsn_).value_or(epoch) != epoch;
-}
-
-void ShardStore::ResetLog() {
-  const Epoch epoch = core_->state.applied_epoch();
-  SetLogEnd(epoch, file_lsn_, host_.log().Reset(shard_id_, file_lsn_, epoch));
-}
-
-void ShardStore::TruncateLog(Lsn lsn) {
-  KINTSUGI_PROBE("placement.keeps_log_prefix");
-  host_.log().Truncate(shard_id_, lsn);
-  SetLogEnd(host_.log().GetEpoch(shard_id_, lsn).value_or(0), lsn, host_.log().RequestSync());
-}
-
-void ShardStore::SetLogEnd(Epoch epoch, Lsn lsn, storage::SyncSequence sequence) {
-  last_lsn_ = lsn;
-  last_epoch_ = epoch;
-  // The position counts as durable only after this sync, which also raises the durable position.
-  durable_lsn_ = 0;
-  pending_syncs_ = {{sequence, lsn}};
-  host_.SchedulePollAfterSync(shard_id_);
-  UpdateTrimLsn();
+  applied_lsn_ = file_lsn_ = changed_rows_lsn_ = core().state.applied_lsn();
+  file_timestamp_ = core().state.max_timestamp();
 }
 
 void ShardStore::StartRevert() {
   KINTSUGI_PROBE("placement.revert");
-  is_open_ = false;
+  connection_.MarkClosed();
   const bool recovers_pages = std::exchange(needs_page_recovery_, false);
   // The recovery frees the dropped trees, so their scan must not continue.
   if (recovers_pages) EndReclamation();
-  RunJob(
+  connection_.RunJob(
       [recovers_pages](Core& core) {
         return recovers_pages ? core.Reload(RecoverPages) : core.Reload({});
       },
       [this, recovers_pages](const Status& status) {
         if (recovers_pages) host_.NoteCommit(shard_id_);
-        if (PostponeOpen(status)) return;
+        if (connection_.PostponeOpen(status)) return;
         if (!status.ok()) return ReportRecoveryFault(status, /*failed_lsn=*/0);
         needs_revert_ = needs_page_recovery_;
-        if (failed_lsn_ == 0) recovery_fault_ = {};
+        if (health_.failed_lsn() == 0) health_.ClearRecoveryFault();
         AdoptFileState();
         // The file was replaced by an older one, so it needs more of the log.
-        if (checkpointed_lsn_ > file_lsn_) {
-          checkpointed_lsn_ = file_lsn_;
-          UpdateTrimLsn();
+        if (log_.checkpointed_lsn() > file_lsn_) {
+          log_.set_checkpointed_lsn(file_lsn_);
+          log_.UpdateTrimLsn();
         }
         // The file was unreadable when the placement was loaded, or a change of it has failed.
-        if (IsLogBehindFile()) ResetLog();
-        if (checkpointed_lsn_ < file_lsn_) host_.NoteCommit(shard_id_);
+        if (log_.IsBehindFile(state().applied_epoch(), file_lsn_)) ResetLog();
+        if (log_.checkpointed_lsn() < file_lsn_) host_.NoteCommit(shard_id_);
       },
       ConnectionOwner::kStoreJob, recovers_pages ? std::optional(kReplayJobGroupId) : std::nullopt);
 }
@@ -715,18 +446,12 @@ void ShardStore::StartCommitInterval() {
 }
 
 void ShardStore::NoteCommitted() {
-  last_commit_time_us_ = host_.GetRunningTimeUs();
-  if (checkpointed_lsn_ == file_lsn_) first_uncheckpointed_time_us_ = last_commit_time_us_;
+  checkpointer_.NoteCommit();
   file_lsn_ = applied_lsn_;
-  file_timestamp_ = core_->state.max_timestamp();
+  file_timestamp_ = core().state.max_timestamp();
   PlanReclamation();
   if (is_reclamation_job_due_) StartReclamationJob();
   host_.NoteCommit(shard_id_);
-}
-
-void ShardStore::UpdateTrimLsn() {
-  const Lsn pinned_commit_lsn = pinned_commit_lsns_.empty() ? kNoPin : *pinned_commit_lsns_.begin();
-  host_.log().SetTrimLsn(shard_id_, std::min({checkpointed_lsn_, pinned_lsn_, pinned_commit_lsn}));
 }
 
 }  // namespace kintsugi::replication

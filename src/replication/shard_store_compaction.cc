@@ -37,7 +37,7 @@ struct ShardStore::Reclamation {
 };
 
 void ShardStore::PlanReclamation() {
-  const storage::ShardFile& file = core_->file;
+  const storage::ShardFile& file = core().file;
   const bool is_planned = reclamation_ && (reclamation_->scan || !file.has_dropped_trees());
   if (is_planned || !(file.has_dropped_trees() || file.needs_compaction())) return;
   EndReclamation();
@@ -82,14 +82,15 @@ void ShardStore::StartReclamationJob() {
   KINTSUGI_CHECK(applied_lsn_ == file_lsn_);
   is_reclamation_job_due_ = false;
   if (!reclamation_->scan) return StartCompactionRound();
-  RunJob([scan = reclamation_->scan](Core& core) { return core.file.FreeDroppedTrees(**scan); },
-         [this](const Status& status) {
-           EndReclamation();
-           if (!status.ok()) return ReportFault(status);
-           KINTSUGI_PROBE("placement.dropped_trees_freed");
-           host_.NoteCommit(shard_id_);
-           PlanReclamation();
-         });
+  connection_.RunJob(
+      [scan = reclamation_->scan](Core& core) { return core.file.FreeDroppedTrees(**scan); },
+      [this](const Status& status) {
+        EndReclamation();
+        if (!status.ok()) return ReportFault(status);
+        KINTSUGI_PROBE("placement.dropped_trees_freed");
+        host_.NoteCommit(shard_id_);
+        PlanReclamation();
+      });
 }
 
 void ShardStore::StartCompactionRound() {
@@ -102,7 +103,7 @@ void ShardStore::StartCompactionRound() {
     *has_ended = core.file.RunCompactionRound(move_count, *is_cancelled);
     return has_ended->status();
   };
-  RunJob(work, [this, has_ended](const Status& status) {
+  connection_.RunJob(work, [this, has_ended](const Status& status) {
     Reclamation& reclamation = *reclamation_;
     const bool has_delayed_work =
         *std::exchange(reclamation.is_round_cancelled, nullptr) || reclamation.timer.is_pending();

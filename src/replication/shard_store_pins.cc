@@ -8,23 +8,21 @@ namespace kintsugi::replication {
 PinnedCommitPointer ShardStore::PinLastCommit() {
   auto image = CreateSnapshot();
   if (!image) return nullptr;
-  const auto log_pin = pinned_commit_lsns_.insert(file_lsn_);
+  log_.PinCommit(file_lsn_);
   return {new PinnedCommit{std::move(image), file_lsn_, file_timestamp_, file_lifetime_.GetToken()},
-          [this, log_pin](const PinnedCommit* released) {
+          [this](const PinnedCommit* released) {
             const std::unique_ptr<const PinnedCommit> commit(released);
-            if (commit->file_token.expired()) return;
-            pinned_commit_lsns_.erase(log_pin);
-            UpdateTrimLsn();
+            if (!commit->file_token.expired()) log_.UnpinCommit(commit->file_lsn);
           }};
 }
 
 bool ShardStore::FreezeLastCommit(Lsn hidden_lsn) {
-  if (frozen_commit_ || has_uncommitted_rows() || !is_open_ || needs_revert_ ||
-      connection_owner_ == ConnectionOwner::kStoreJob) {
+  if (frozen_commit_ || has_uncommitted_rows() || !connection_.is_open() || needs_revert_ ||
+      connection_.owner() == ConnectionOwner::kStoreJob) {
     return false;
   }
   frozen_commit_ = std::make_unique<FrozenCommit>(FrozenCommit{
-      core_->file.CreateSnapshot(), file_lsn_, core_->state.schema_version(), hidden_lsn});
+      core().file.CreateSnapshot(), file_lsn_, core().state.schema_version(), hidden_lsn});
   return true;
 }
 

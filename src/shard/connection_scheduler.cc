@@ -77,7 +77,8 @@ bool ConnectionScheduler::CommitFile() {
 
 void ConnectionScheduler::Poll(bool has_requests) {
   if (store_.is_busy()) return;
-  if (resident_ && (resident_->has_ended || (!has_requests && store_.IsShortOfDescriptors())) &&
+  if (resident_ &&
+      (resident_->has_ended || (!has_requests && store_.connection().IsShortOfDescriptors())) &&
       !Evict()) {
     return;
   }

@@ -61,7 +61,7 @@ void EntryWriter::AbandonEntry() {
   host_.clients().Respond(reply.connection_id, MakeResponse(reply.sequence, rpc::WRONG_LEADER));
   lifetime_.Reset();
   large_entry_ = nullptr;
-  store_.ReleaseConnection(ConnectionOwner::kEntryWriter);
+  store_.connection().Release(ConnectionOwner::kEntryWriter);
 }
 
 void EntryWriter::AnswerHiddenWrite(bool is_visible) {
@@ -93,7 +93,7 @@ void EntryWriter::WriteTransaction(rpc::LogEntry entry, const PendingRequest& re
 }
 
 void EntryWriter::Start(PendingEntry& pending) {
-  KINTSUGI_CHECK(store_.connection_owner() == ConnectionOwner::kEventLoop);
+  KINTSUGI_CHECK(store_.connection().owner() == ConnectionOwner::kEventLoop);
   rpc::LogEntry& entry = pending.entry;
   entry.set_epoch(epoch_);
   StampCommitTime(host_.snapshots(), store_.state(), entry);
@@ -104,12 +104,12 @@ void EntryWriter::Start(PendingEntry& pending) {
   if (size_bytes <= replication::kFragmentSizeBytes && pending.statements.tail() == nullptr) {
     buffer_.resize(size_bytes);
     entry.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer_.data()));
-    store_.Append(epoch_, buffer_);
+    store_.log().Append(epoch_, buffer_);
     if (buffer_.capacity() > replication::kFragmentSizeBytes / 64) buffer_ = std::string();
     return Finish(pending);
   }
   KINTSUGI_PROBE("leader.fragmented_entry");
-  store_.AcquireConnection(ConnectionOwner::kEntryWriter);
+  store_.connection().Acquire(ConnectionOwner::kEntryWriter);
   large_entry_ = std::make_shared<LargeEntry>(LargeEntry{std::move(pending)});
   PrepareFragments();
 }
@@ -187,11 +187,11 @@ void EntryWriter::WriteFragments() {
     return host_.SchedulePollAfterSync(store_.shard_id());
   }
   for (const std::string& fragment : std::exchange(large_entry_->fragments, {})) {
-    store_.Append(large_entry_->entry.epoch(), fragment);
+    store_.log().Append(large_entry_->entry.epoch(), fragment);
   }
   if (large_entry_->splitter->has_more()) return PrepareFragments();
   const std::shared_ptr<LargeEntry> finished = std::move(large_entry_);
-  store_.ReleaseConnection(ConnectionOwner::kEntryWriter);
+  store_.connection().Release(ConnectionOwner::kEntryWriter);
   all_keys_lsn_ = store_.last_lsn();
   Finish(*finished);
 }

@@ -21,7 +21,7 @@ class EntryWriter {
   ~EntryWriter() { KINTSUGI_CHECK(large_entry_ == nullptr); }
 
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
-  bool is_busy() const { return store_.connection_owner() == ConnectionOwner::kEntryWriter; }
+  bool is_busy() const { return store_.connection().owner() == ConnectionOwner::kEntryWriter; }
   // The same, except for a PREPARE entry.
   bool IsWritingRows() const;
   // Whether a write that can no longer be refused has a stale fencing token, and reads miss it.

@@ -160,7 +160,7 @@ NextPoll Leader::Poll() {
   CheckConnectionOwner();
   replicator_.ReleaseResponses();
   writer_.Poll();
-  if (store_.TakeOpenTimeout()) FailRequestsWithoutDescriptor();
+  if (store_.connection().TakeOpenTimeout()) FailRequestsWithoutDescriptor();
   bool needs_tick = !PrepareState();
   bool is_resolving = false;
   bool may_have_pending_drop = false;
@@ -244,7 +244,7 @@ std::shared_ptr<const storage::ShardSnapshot> Leader::TakeImage(Lsn min_lsn, Lsn
 }
 
 void Leader::CheckConnectionOwner() const {
-  const ConnectionOwner owner = store_.connection_owner();
+  const ConnectionOwner owner = store_.connection().owner();
   // The converses do not hold, because a job may outlive the previous leader.
   KINTSUGI_CHECK(!queues_.batch() || owner == ConnectionOwner::kStatementBatch);
   // After a fault, Leader::Resign() answers the request that was running.

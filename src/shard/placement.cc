@@ -90,7 +90,7 @@ NextPoll Placement::Poll() {
   if (!store_.is_loaded()) return early_requests_.empty() ? NextPoll::kNever : NextPoll::kOnTick;
   store_.ContinueErasure();
   if (!store_.fault().ok() && !store_.is_salvaging()) RecoverFromFault();
-  if (store_.is_damaged()) ReportKnownDamage();
+  if (store_.health().is_damaged()) ReportKnownDamage();
   UpdateRole();
   if (!early_requests_.empty()) DispatchEarlyRequests();
 
@@ -195,12 +195,12 @@ bool Placement::StepProtocol() {
   const Replica* follower = leader_ ? leader_->replicator().FindReplica(peer_node_id) : nullptr;
   PlacementProtocol::Output output = protocol_.Step(
       {.now_us = host_.GetRunningTimeUs(),
-       .last_entry_epoch = store_.last_epoch(),
+       .last_entry_epoch = store_.log().last_epoch(),
        .last_lsn = store_.last_lsn(),
-       .is_log_durable = store_.GetDurableLsn() == store_.last_lsn(),
+       .is_log_durable = store_.log().IsDurable(),
        .is_faulty = !store_.fault().ok(),
        .is_damaged = store_.fault().HasCode(sqlstate::kDataCorrupted),
-       .has_diverged = store_.HasDiverged(),
+       .has_diverged = store_.health().HasDiverged(),
        .peer_incarnation = host_.cluster().GetIncarnation(peer_node_id),
        .follower_failure = follower != nullptr ? follower->failure : std::string_view(),
        .has_leader_transactions = follower_ && follower_->HasLeaderTransactions()});

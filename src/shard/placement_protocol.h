@@ -27,7 +27,7 @@ class PlacementProtocol {
     bool is_log_durable = true;
     bool is_faulty = false;
     bool is_damaged = false;               // The fault is corruption.
-    bool has_diverged = false;             // See ShardStore::HasDiverged().
+    bool has_diverged = false;             // See PlacementHealth::HasDiverged().
     Incarnation peer_incarnation = 0;      // The latest that the primary has announced.
     std::string_view follower_failure;     // Of a leader's replication stream.
     bool has_leader_transactions = false;  // A follower's takeover would abort one.

@@ -78,7 +78,7 @@ void CheckpointScheduler::Poll() {
   std::erase_if(dirty_shard_ids_, [&](ShardId shard_id) {
     const replication::ShardStore* store = find_store_(shard_id);
     if (store == nullptr) return true;
-    const replication::ShardStore::Backlog backlog = store->GetCheckpointBacklog();
+    const replication::Checkpointer::Backlog backlog = store->checkpointer().GetBacklog();
     if (backlog.IsEmpty()) return backlog.file_excess == storage::FileExcess::kNone;
     const uint64_t eviction_bytes = std::max(
         backlog.eviction.evicted_bytes, backlog.eviction.file_bytes / kEvictionFileSizeDivisor);
@@ -132,7 +132,7 @@ void CheckpointScheduler::RelocateIdleRecords(const std::vector<ShardId>& pinnin
     pinning_lsns_[shard_id] = store->last_lsn();
     const auto previous = previous_lsns.find(shard_id);
     if (previous != previous_lsns.end() && previous->second == store->last_lsn() &&
-        store->GetCheckpointBacklog().IsEmpty()) {
+        store->checkpointer().GetBacklog().IsEmpty()) {
       idle_shard_ids.push_back(shard_id);
     }
   }
@@ -150,7 +150,7 @@ void CheckpointScheduler::RelievePool() {
   for (const ShardId shard_id : dirty_shard_ids_) {
     const replication::ShardStore* store = find_store_(shard_id);
     if (store == nullptr) continue;
-    const replication::ShardStore::Backlog backlog = store->GetCheckpointBacklog();
+    const replication::Checkpointer::Backlog backlog = store->checkpointer().GetBacklog();
     sizes.emplace_back(
         backlog.eviction.file_bytes == 0 ? backlog.size_bytes : backlog.eviction.evictable_bytes,
         shard_id);
@@ -173,12 +173,13 @@ void CheckpointScheduler::RelievePool() {
 // It waits for no admission: commits need its memory, and would otherwise spill page by page.
 void CheckpointScheduler::StartEviction(replication::ShardStore& store) {
   is_evicting_ = true;
-  store.EvictPages(lifetime_.Guard([this, shard_id = store.shard_id()](uint64_t size_bytes) {
-    is_evicting_ = false;
-    if (size_bytes == 0) unevictable_shard_ids_.insert(shard_id);
-    RelievePool();
-    RequestSteps();
-  }));
+  store.checkpointer().EvictPages(
+      lifetime_.Guard([this, shard_id = store.shard_id()](uint64_t size_bytes) {
+        is_evicting_ = false;
+        if (size_bytes == 0) unevictable_shard_ids_.insert(shard_id);
+        RelievePool();
+        RequestSteps();
+      }));
 }
 
 bool CheckpointScheduler::IsIdle() {
@@ -217,16 +218,16 @@ void CheckpointScheduler::StartStep(int64_t size_bytes) {
     const ShardId shard_id = shard_ids.front();
     shard_ids.pop_front();
     replication::ShardStore* store = find_store_(shard_id);
-    if (store != nullptr && store->is_checkpointing()) continue;
+    if (store != nullptr && store->checkpointer().is_running()) continue;
     checkpointing_shard_ids_.erase(shard_id);
-    if (store == nullptr || store->GetCheckpointBacklog().IsEmpty()) {
+    if (store == nullptr || store->checkpointer().GetBacklog().IsEmpty()) {
       unevictable_shard_ids_.erase(shard_id);
       continue;
     }
     checkpointing_shard_ids_.insert(shard_id);
     step_count_.Add();
     const int64_t start_time_us = host_.loop().GetMonotonicTimeUs();
-    return store->RunCheckpointStep(
+    return store->checkpointer().RunStep(
         size_bytes, lifetime_.Guard([this, shard_id, start_time_us](bool is_finished) {
           const int64_t now_us = host_.loop().GetMonotonicTimeUs();
           budget_.RecordSlice(now_us, WorkClass::kCheckpoint, now_us - start_time_us);

@@ -30,7 +30,7 @@ void ChecksumBackfill::StartNextShard(ShardId previous_shard_id) {
 }
 
 void ChecksumBackfill::RunStep(replication::ShardStore& store) {
-  store.BackfillChecksums(
+  store.checkpointer().BackfillChecksums(
       lifetime_.Guard([this, shard_id = store.shard_id()](const Status& status) {
         // The next pass repeats a failed step. The scrub reports a page that stays unreadable.
         StartNextShard(status.ok() ? ShardId(shard_id - 1) : shard_id);

@@ -35,7 +35,8 @@ bool MigrationReservations::IsPending(ShardId shard_id, uint64_t schema_version)
   const replication::ShardStore& store = placement->store();
   if (!store.is_loaded()) return true;
   // A shard at version 0 has no rows, and migrates only for its first write.
-  return store.applied_schema_version() != 0 && store.applied_schema_version() < schema_version;
+  return store.connection().GetSchemaVersion() != 0 &&
+         store.connection().GetSchemaVersion() < schema_version;
 }
 
 void MigrationReservations::UpdateReservation() {

@@ -233,7 +233,7 @@ void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
       rpc::InactivePlacement& inactive = *faults.add_inactive_placements();
       inactive.set_shard_id(shard_id);
       inactive.set_has_no_copy(store.HasNoCopy());
-      if (!store.NeedsCopy()) inactive.set_reusable_bytes(store.GetSizeBytes());
+      if (!store.health().NeedsCopy()) inactive.set_reusable_bytes(store.GetSizeBytes());
     }
     if (const shard::Leader* leader = slot->placement.leader();
         leader != nullptr && !leader->migration_failure().ok()) {
@@ -242,9 +242,10 @@ void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
       failure.set_reason(leader->migration_failure().ToString());
     }
     // Other faults are cleared, and retried, as long as the placement may serve.
-    const bool awaits_peer = store.recovery_fault().ok() && slot->placement.GetPeerNodeId() != 0 &&
+    const bool awaits_peer = store.health().recovery_fault().ok() &&
+                             slot->placement.GetPeerNodeId() != 0 &&
                              !slot->placement.protocol().MayServeDespiteFault();
-    const Status& status = awaits_peer ? store.fault() : store.recovery_fault();
+    const Status& status = awaits_peer ? store.fault() : store.health().recovery_fault();
     if (status.ok() || !slot->placement.is_active()) continue;
     rpc::PlacementFault& fault = *faults.add_placements();
     fault.set_shard_id(shard_id);
@@ -329,7 +330,7 @@ void PlacementTable::PollSource(ShardId shard_id, Slot& slot) {
 
 bool PlacementTable::ContinueRemoval(ShardId shard_id, Slot& slot) {
   replication::ShardStore& store = slot.placement.store();
-  if (store.is_busy() || store.is_checkpointing()) return true;
+  if (store.is_busy() || store.checkpointer().is_running()) return true;
   if (!std::exchange(slot.is_erased, true)) {
     store.Erase([](const Status& /*status*/) {});
     return true;
