@@ -16,6 +16,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [conformance_with_postgres.md](conformance_with_postgres.md) | Conformance with PostgreSQL |
 | [copysets.md](copysets.md) | Copysets and repair sources |
 | [cost-per-shard.md](cost-per-shard.md) | What a shard costs, when there are 64,000 |
+| [deactivation-by-cost.md](deactivation-by-cost.md) | Suspecting reversibly, and deactivating by the cost of waiting |
 | [dumps-and-views.md](dumps-and-views.md) | Dumps, views and advisory locks |
 | [event_loop.md](event_loop.md) | Event loop: epoll by default, io_uring as a switch |
 | [failure-detection.md](failure-detection.md) | Failure detection |

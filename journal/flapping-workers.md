@@ -1,5 +1,7 @@
 # Flapping workers
 
+The backoff of [deactivation by cost](deactivation-by-cost.md) has replaced this suspension.
+
 ## Problem
 
 A worker on a host that stole half of its CPU time was silent for over 300 ms again and again

@@ -24,6 +24,9 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
                     for index, (host, port) in enumerate(coordinator_endpoints)]
     flags = [f"--set={key}={value}" for key, value in settings.items()]
     init_config_file = None
+    # A baseline of version 0.5 or earlier has neither that command nor the setting.
+    has_init = b"\n  init " in subprocess.check_output([machine.binary, "--help"])
+    version_settings = {"allow_plaintext": True} if has_init else {}
 
     def start_node(name: str, port: int, **role_settings: object) -> None:
         node = LocalNode(machine.directory / name)
@@ -31,7 +34,7 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
         node.start_process(command, {
             "name": name, "data_directory": str(node.directory / "data"),
             "coordinators": coordinators[:VOTER_COUNT], "cluster_secret": machine.secret,
-            "listen_address": f"0.0.0.0:{port}", "allow_plaintext": True,
+            "listen_address": f"0.0.0.0:{port}", **version_settings,
             "metrics_listen_address": f"127.0.0.1:{port + METRICS_PORT_OFFSET}", **role_settings,
         })
 
@@ -54,7 +57,7 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
                    sql_listen_address=f"0.0.0.0:{machine.port + SQL_PORT_OFFSET + index}")
         if index == 0 and is_empty:
             init_config_file = node.config_file
-    if init_config_file:
+    if init_config_file and has_init:
         result = subprocess.run(
             [str(machine.binary), "init", f"--config={init_config_file}", *flags],
             capture_output=True, text=True)

@@ -177,7 +177,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H38: `COPY` errors named no line, and an oversized message reset the connection](copy-line-and-oversized-message.md)
 - [H39: a huge FOLLOWING offset never ended](large-following-offset.md)
 - [H40: a second voter's restart stops the cluster (no safe fix with three voters)](second-voter-restart-stops-cluster.md)
-- [H41: healthy workers are suspected, and a starved worker flaps (open)](false-suspicion-and-flapping.md)
+- [H41: healthy workers are suspected, and a starved worker flaps; H45: general packet loss removes placements](false-suspicion-and-flapping.md)
 - [H42: repair and long work delay other shards (open)](repair-delays-other-shards.md)
 - [H43: unexplained observations (open)](unexplained-observations.md)
 - [H44: a cutover held writes for over 2 s](cutover-waits-for-large-entries.md)

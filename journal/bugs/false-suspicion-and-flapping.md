@@ -1,4 +1,7 @@
-# H41: healthy workers are suspected, and a starved worker flaps (open)
+# H41: healthy workers are suspected, and a starved worker flaps
+
+[Deactivation by cost](../deactivation-by-cost.md) replaced the rules below, and also fixed H45, in which 1% of packet loss on all links kept a third of the shards on one placement.
+The rest of this file describes 0.5.0.
 
 **Found by** the project's own benchmarks on virtual machines.
 

@@ -29,5 +29,5 @@ silent rack aborts open transactions at once. Five short runs do not exclude tha
 
 Reading the repair planner and scheduler showed no wrong rule behind the first row.
 
-**Expected to fail.** `test_a_silent_rack_on_a_busy_machine_is_suspected` in `tests/cluster/test_open_storage_issues.py`, which passed with the attempt. The first row is only
+**Since 0.5.0.** [Only `STALL` is withheld](../deactivation-by-cost.md), and `test_a_silent_rack_on_a_busy_machine_is_suspected` passes. The first row is only
 a timing, and needs separate machines; the commands in [Performance](../../docs/performance.md) measure it.

@@ -1,0 +1,67 @@
+# Deactivation by cost
+
+## Problem
+
+In 0.5.0 a suspicion removed the worker's placements, and three penalties (an extension from the third suspicion, 32 s after a relapse, and a
+suspension) outlasted the grace period, so they started rebuilds. On 400 workers on shared virtual machines, that gave 41,368 repairs in 120 s
+without a fault. A rack that was cut off then held the only active placement of 424 shards. No local run showed it, because heartbeats were off
+above 128 workers on a machine, and findings were withheld on a busy one.
+
+## The stand-in
+
+`bench/machines/stand_in.py` runs the existing steps for separate machines, each machine in a network namespace. A user-space packet router was
+the alternative, but every packet would pass one thread, whose own pauses look like a pause of the whole network. The `noise` step also runs on real machines.
+
+Each machine, coordinators included, has a burst every 20 s on average: a pause of 50 to 500 ms, or 0.2 to 1.5 s with 10 to 150 ms of delay or 2 to 20% of loss.
+These numbers are a guess, not a trace. They were fixed before the new rules first ran.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Longer timeouts | `failure_timeout_ms=3000` had no needless repair, but a rack's loss cost 0.9 s of traffic. |
+| Each link learns its jitter, as in 0.5.0 | Every machine must first pause and be removed once, and the learnt timeout ignores what waiting costs. Deleted, except for `SHORT_SILENCE`. |
+| A fixed budget of 0.005 s, which waits a second for one worker of 400 | On paper it removes a machine that holds 5% of the workers after 50 ms, as before. Not built. |
+| Coordinators count the requests that wait for each worker | Exact, but needs a path from every SQL thread to the primary within tens of milliseconds. Not built. |
+| **A model of the cost, checked against the busy sessions, with a budget that follows the other machines** | Chosen. [The manual](../docs/failure-detection.md) has the rules. |
+
+Every coordinator runs the arbiter. So a new primary keeps the budget and the backoffs, and the voters know whether a failover waits for a silent
+primary. If none does, they wait for it too.
+
+A deactivated placement follows the log as an ordinary rejoin whose cutover is postponed. That replaced the early cutover lock of [rejoin.md](rejoin.md),
+since the catch-up now ends before the worker has recovered. Such a target never throttles the shard's writers.
+
+## Measurements
+
+100 workers on 20 machines in 10 racks, at 1,000 operations/s, on a machine with a load average of 30 to 70. One run each, of different lengths.
+
+| | needless rebuilds | time on one placement | elections | disruption without a fault | rack cut: disruption, restore |
+|---|---|---|---|---|---|
+| 0.5.0, 15 s | 101 | 5.7% | 1 | 0.30 s | 0.127 s, 10.8 s |
+| 2ff688e0, 40 s | 0 | 0 | 0 | 0.59 s | 0.031 s, 2.9 s |
+
+The rules of that commit were measured only together.
+
+### The target shape on one machine
+
+400 workers in 20 racks with 64,000 shards, at 30,000 operations/s and 1,024 connections, for 30 s on a quiet 32-core machine. One run each.
+The machine saturates at 27,700 operations/s, so these runs are in overload, and say nothing about the disruption.
+
+| | needless rebuilds | time on one placement | elections |
+|---|---|---|---|
+| 426a66b0, 40 machines, no bursts | 0 | 0 | 0 |
+| 0.5.0, 40 machines, a burst every 40 s on each | 1,534 | 18.9% | 3 |
+| 426a66b0, the same | 0 | 1.1% | 0 |
+| 426a66b0, 20 machines, a burst every 20 s on each | 1 | 7.7% | 6 |
+
+The likely cause of the last two rows is that every pause fills the sessions there, which spends the largest budget of that commit, 0.3 s, in 100 ms.
+A larger cap for all would let one machine's single pause raise the price of the next slow worker. So the cap is 2.4 s only once two racks have paused.
+
+Only separate machines can answer two questions: whether their real noise stays within the budget, and what the loss of a rack with the primary costs at the target rate.
+
+## Wrong guesses
+
+- **The heartbeats' delay tells what a slow worker costs.** A worker that was stopped for 20 of each 25 ms was suspected, but by Little's law 20 ms
+  did not fill the sessions. It stayed active, and cost 6.7 s of traffic in 5 s. It lacks capacity, so its queue grows, and no heartbeat shows that. Counting the
+  coordinators' busy sessions gave 0.018 s (one run each, on a busy machine).
+- **A verdict concerns only active placements.** Each one reset the link, and so abandoned the catch-ups too: 18 times for 9 shards in one run, and none after the fix.
