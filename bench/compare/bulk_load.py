@@ -9,10 +9,14 @@ from worker_usage import read_largest_usage
 ROWS_PER_PARCEL = 11
 
 
-def measure_load(run: Run) -> Figures:
-    start_time = time.monotonic()
+def load_parcels(run: Run) -> None:
     run_command(WORKLOAD / "load_data", run.system.urls[0], run.shard_count, run.parcel_count,
                 *run.system.load_arguments, cores=run.client_cores)
+
+
+def measure_load(run: Run) -> Figures:
+    start_time = time.monotonic()
+    load_parcels(run)
     rate = run.parcel_count * ROWS_PER_PARCEL / (time.monotonic() - start_time)
     run_sql(run.system.urls[0], "ANALYZE")
     if run.system.is_kintsugi:

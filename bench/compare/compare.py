@@ -28,7 +28,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS,
                         help="run in this order; a rack fault must be the last")
     parser.add_argument("--system", action="append", required=True, metavar="LABEL=SYSTEM",
-                        help='"postgres", a Kintsugi binary with ",KEY=VALUE" settings, or the '
+                        help='"postgres", "replicated-postgres", a Kintsugi binary with '
+                        '",KEY=VALUE" settings, or the '
                         "URLs of a running server, whose parcel tables are dropped")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--shards", type=int, default=24)

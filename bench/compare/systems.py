@@ -23,6 +23,23 @@ DROP_PARCEL_TABLES = "DROP TABLE IF EXISTS parcel_events, parcels, depots"
 POSTGRES_USER = "postgres" if os.geteuid() == 0 else None
 RESTART_TIMEOUT_SECONDS = 120
 IDLE_DISK_SECONDS = 3
+POOL_CONNECTION_COUNT = 192
+PGBOUNCER = "/usr/sbin/pgbouncer"
+# Debian 12's PgBouncer supports prepared statements only in session mode.
+PGBOUNCER_CONFIG = """
+[databases]
+postgres = host=127.0.0.1 port={server_port}
+[pgbouncer]
+listen_addr = 127.0.0.1
+listen_port = {port}
+unix_socket_dir =
+logfile = {directory}/pgbouncer-{port}.log
+auth_type = scram-sha-256
+auth_file = {directory}/users
+pool_mode = session
+default_pool_size = 190
+max_client_conn = 20000
+"""
 # One PostgreSQL server has no shards, so the workload's distribution calls do nothing there.
 DISTRIBUTION_FUNCTIONS = """
 CREATE FUNCTION create_reference_table(text) RETURNS void LANGUAGE sql AS '';
@@ -43,6 +60,17 @@ def run_command(*arguments: object, cores: str | None = None, user: str | None =
 
 def run_sql(url: str, sql: str) -> str:
     return run_command("psql", "-XAtq", "--set=ON_ERROR_STOP=1", "--command", sql, url).strip()
+
+
+def wait_for_row(url: str, sql: str) -> None:
+    """Polls until the server accepts connections and `sql` returns a row."""
+    deadline = time.monotonic() + RESTART_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(RuntimeError):
+            if run_sql(url, sql):
+                return
+        time.sleep(0.1)
+    raise RuntimeError(f"{sql!r} returned no row within {RESTART_TIMEOUT_SECONDS} s")
 
 
 def read_process_tree_cpu_seconds(pid: int) -> float:
@@ -101,7 +129,7 @@ class Postgres(System):
         self._directory = Path(tempfile.mkdtemp(prefix="kintsugi-compare-"))
         if POSTGRES_USER:
             shutil.chown(self._directory, POSTGRES_USER)
-        password = os.urandom(12).hex()
+        password = self._password = os.urandom(12).hex()
         (self._directory / "password").write_text(password)
         self._data = f"--pgdata={self._directory}/data"
         run_command(POSTGRES_BINARIES / "initdb", self._data, "--locale=C.UTF-8", "--no-sync",
@@ -109,7 +137,8 @@ class Postgres(System):
                     f"--pwfile={self._directory}/password", user=POSTGRES_USER)
         self.cores = cores
         self._server_options = (f"-p {port} -k '' -h 127.0.0.1 -c max_connections=600 "
-                                "-c shared_buffers=8GB -c max_wal_size=8GB -c timezone=UTC")
+                                "-c shared_buffers=8GB -c max_wal_size=8GB -c timezone=UTC "
+                                "-c random_page_cost=1.1")
         settings = [option for option in options if not option.startswith("--")]
         options = [option for option in options if option not in settings]
         self._run_server("start", settings)
@@ -129,8 +158,8 @@ class Postgres(System):
         self.pids[0] = self._read_pid()
         self.bench_arguments.append(f"--server-pid={self.pids[0]}")
 
-    def _read_pid(self) -> int:
-        return int((self._directory / "data/postmaster.pid").read_text().split()[0])
+    def _read_pid(self, pid_file: str = "data/postmaster.pid") -> int:
+        return int((self._directory / pid_file).read_text().split()[0])
 
     def list_log_files(self) -> list[Path]:
         return [self._directory / "log"]
@@ -139,6 +168,63 @@ class Postgres(System):
         run_command(POSTGRES_BINARIES / "pg_ctl", "stop", self._data, "--mode=immediate",
                     user=POSTGRES_USER)
         shutil.rmtree(self._directory)
+
+
+class ReplicatedPostgres(Postgres):
+    """PostgreSQL with a synchronous standby, behind PgBouncer.
+
+    PgBouncer has one thread, so there is a process for every four cores, and at least three.
+    """
+
+    def __init__(self, options: list[str], port: int, cores: str) -> None:
+        if not any(option.startswith("--connections=") for option in options):
+            options = [*options, f"--connections={POOL_CONNECTION_COUNT}"]
+        super().__init__(options, port, cores)
+        self._standby_data = f"--pgdata={self._directory}/standby"
+        self._start_standby(port + 1)
+        core_count = int(run_command("nproc", cores=cores))
+        pooler_ports = range(port + 2, port + 2 + max(core_count // 4, 3))
+        self._poolers = [self._start_pooler(port, pooler_port) for pooler_port in pooler_ports]
+        added_pids = [self._read_pid("standby/postmaster.pid"),
+                      *(pooler.pid for pooler in self._poolers)]
+        self.pids += added_pids
+        self.bench_arguments.remove(f"--url={self.urls[0]}")
+        self.urls = [self.urls[0].replace(f":{port}/", f":{pooler_port}/")
+                     for pooler_port in pooler_ports]
+        self.bench_arguments += [f"--url={url}" for url in self.urls]
+        self.bench_arguments += [f"--server-pid={pid}" for pid in added_pids]
+        for url in self.urls:
+            wait_for_row(url, "SELECT 1")
+
+    def _start_standby(self, port: int) -> None:
+        run_command(POSTGRES_BINARIES / "pg_basebackup", f"--dbname={self.urls[0]}", "--no-sync",
+                    self._standby_data, "--write-recovery-conf", "--checkpoint=fast",
+                    "--create-slot", "--slot=standby", user=POSTGRES_USER)
+        run_command(POSTGRES_BINARIES / "pg_ctl", "start", self._standby_data,
+                    f"--log={self._directory}/standby.log", "--options",
+                    f"{self._server_options} -p {port}", cores=self.cores, user=POSTGRES_USER)
+        run_sql(self.urls[0], "ALTER SYSTEM SET synchronous_standby_names = '*'")
+        run_sql(self.urls[0], "SELECT pg_reload_conf()")
+        wait_for_row(self.urls[0], "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'")
+
+    def _start_pooler(self, server_port: int, port: int) -> subprocess.Popen[bytes]:
+        (self._directory / "users").write_text(f'"postgres" "{self._password}"\n')
+        config_path = self._directory / f"pgbouncer-{port}.ini"
+        config_path.write_text(PGBOUNCER_CONFIG.format(
+            directory=self._directory, server_port=server_port, port=port))
+        return subprocess.Popen(["taskset", "--cpu-list", self.cores, PGBOUNCER, "--quiet",
+                                 config_path], user=POSTGRES_USER, cwd="/")
+
+    def list_log_files(self) -> list[Path]:
+        return list(self._directory.glob("*log"))
+
+    def destroy(self) -> None:
+        for pooler in self._poolers:
+            pooler.kill()
+            pooler.wait()
+        run_command(POSTGRES_BINARIES / "pg_ctl", "stop", self._standby_data, "--mode=immediate",
+                    user=POSTGRES_USER)
+        super().destroy()
 
 
 class Kintsugi(System):
@@ -207,10 +293,12 @@ class Kintsugi(System):
 
 
 def start_system(specification: str, port: int, cores: str) -> System:
-    """`specification` is "postgres", "URL[,URL...]" or "BINARY", followed by ",OPTION..."."""
+    """`specification` is "[replicated-]postgres", "URL[,URL...]" or "BINARY", and ",OPTION..."."""
     parts = specification.split(",")
     if parts[0] == "postgres":
         return Postgres(parts[1:], port, cores)
+    if parts[0] == "replicated-postgres":
+        return ReplicatedPostgres(parts[1:], port, cores)
     if "://" in specification:
         return System([part for part in parts if not part.startswith("--")],
                       [part for part in parts if part.startswith("--")])

@@ -32,6 +32,12 @@ def measure_open_loop(run: Run) -> Figures:
     return {f"open loop, {label}": value for label, value in figures.items()}
 
 
+def measure_low_rates(run: Run) -> Figures:
+    return {f"{rate:,}/s, server CPU per operation, us": run.run_bench(
+        f"rate-{rate}", f"--rate={rate}", "--no-verify-placements")["server_cpu_us_per_operation"]
+        for rate in (5000, 20000)}
+
+
 def measure_worker_cpu(run: Run) -> Figures:
     """Separates the workers' CPU time from the coordinators'. Requires --rate."""
     if not isinstance(run.system, Kintsugi) or run.rate is None:
@@ -54,5 +60,6 @@ SCENARIOS: Scenarios = {
     "pipelined-peak": lambda run: measure_peak(run, "pipelined-peak", "--pipeline=4",
                                                "--connections=1024"),
     "open-loop": measure_open_loop,
+    "low-rates": measure_low_rates,
     "worker-cpu": measure_worker_cpu,
 }
