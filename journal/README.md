@@ -73,6 +73,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [trade-offs.md](trade-offs.md) | Trade-offs that are built both ways |
 | [tree-review.md](tree-review.md) | Review of the whole tree |
 | [types_on_sqlite.md](types_on_sqlite.md) | PostgreSQL's types on SQLite |
+| [failing-fast.md](failing-fast.md) | When a statement stops waiting for an unavailable shard |
 | [unavailable-shards.md](unavailable-shards.md) | Showing an unavailable shard, and getting past a failed replay |
 | [voter-changes.md](voter-changes.md) | Voters that replace themselves, and coordinators that do not vote |
 | [wake-coalescing.md](wake-coalescing.md) | Coordinator CPU per operation, and wake-up coalescing |

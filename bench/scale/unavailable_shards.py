@@ -47,7 +47,7 @@ def measure_outage(fault: str, arguments: argparse.Namespace) -> Report:
         load = executor.submit(
             harness.run_command, harness.REPOSITORY / "build" / "kintsugi", "bench", "--dir",
             cluster.directory, "--json", report_path, f"--fault-at={HEALTHY_SECONDS}",
-            f"--fault-command=touch {marker_path}", "--restore-timeout=0",
+            f"--fault-command=touch {marker_path}", "--restore-timeout=1",
             f"--duration={HEALTHY_SECONDS + OUTAGE_SECONDS + 2}", "--no-verify-placements")
         while not marker_path.exists() and not load.done():
             time.sleep(0.001)

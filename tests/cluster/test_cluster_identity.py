@@ -92,7 +92,7 @@ def test_a_coordinator_does_not_use_the_workers_of_another_cluster(start_cluster
     with SpareNode(other, "worker-1",
                    listen_address=read_settings(cluster, "worker-1")["listen_address"]) as worker:
         worker.wait_for_log("connected to the primary")
-        with pytest.raises(psycopg.errors.SerializationFailure):
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is unavailable"):
             cluster.query("DELETE FROM items")
         worker.wait_for_log("coordinator-1 belongs to cluster")
         assert other.query("SELECT id FROM items") == [(1,)]

@@ -77,7 +77,7 @@ def test_wait_for_the_schema_on_a_sole_placement_times_out(start_cluster):
     (directories[leader] / f"recv-{get_host(cluster, primary)}").touch()
     cluster.query("ALTER TABLE items ADD note text")
     with cluster.connect(other, options=OPTIONS) as connection:
-        with pytest.raises(psycopg.errors.SerializationFailure):
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is unavailable"):
             connection.execute("SELECT note FROM items WHERE id = 1")
     wait_for_unavailability(cluster, shard_id, "is down")
 
@@ -195,7 +195,7 @@ def test_unreachable_sole_placement_shows_as_unavailable(start_cluster):
     proxy = NodeProxy(cluster, "worker-1")
     shard_id, _ = create_shard(cluster, row_count=1)
     proxy.blocked_names.add("coordinator-1")
-    with pytest.raises(psycopg.errors.SerializationFailure):
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is unavailable"):
         cluster.query("SELECT amount FROM items WHERE id = 1")
     wait_for_unavailability(cluster, shard_id, "answers no coordinator")
     proxy.blocked_names.clear()

@@ -56,7 +56,10 @@ bool Session::IsExpectedError(const QueryResult& result, std::string_view sql) c
   if (code == sqlstate::kOutOfMemory) return any_machine(&Machine::has_had_allocation_fault);
   if (code == sqlstate::kInsufficientResources)
     return is_operator_call || (has_faults && result.message.starts_with("no "));
-  if (code == sqlstate::kObjectNotInPrerequisiteState) return is_operator_call || may_have_damage;
+  if (code == sqlstate::kObjectNotInPrerequisiteState) {
+    return is_operator_call || may_have_damage ||
+           (has_faults && result.message.find(" is unavailable: ") != std::string::npos);
+  }
   if (code == sqlstate::kIoError) return is_operator_call || may_have_damage;
   if (code == sqlstate::kDataCorrupted) return may_have_damage;
   if (code == sqlstate::kUniqueViolation) return sql.starts_with("INSERT");

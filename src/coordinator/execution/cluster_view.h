@@ -34,6 +34,12 @@ class ClusterView {
   virtual Incarnation GetIncarnation(NodeId node_id) const = 0;
   // Whether the worker lacks the primary or a working disk, so that a request may wait forever.
   virtual bool IsWorkerStalled(NodeId node_id) const = 0;
+  // Whether the placement cannot serve for a reason of its own, such as a damaged file.
+  virtual bool IsPlacementBlocked(ShardId shard_id, NodeId node_id) const = 0;
+  // Why no placement of the shard can serve, or "".
+  virtual std::string DescribeUnavailability(ShardId shard_id) const = 0;
+  // Ascending, without removed workers.
+  virtual std::vector<NodeId> ListWorkers() const = 0;
   virtual size_t GetNodeCount() const = 0;
   // The version that a statement needs if it names `table_ids`, or any table if that is null.
   virtual uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids) const = 0;

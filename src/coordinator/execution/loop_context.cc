@@ -53,6 +53,30 @@ class SnapshotClusterView final : public ClusterView {
     return (node != nullptr && !node->is_up) || (faults != nullptr && faults->is_disk_stalled());
   }
 
+  bool IsPlacementBlocked(ShardId shard_id, NodeId node_id) const override {
+    const metadata::Snapshot& snapshot = *metadata_.snapshot();
+    const metadata::Shard* shard = snapshot.FindShard(shard_id);
+    if (shard == nullptr) return false;
+    // An unconfirmed shard whose workers are all up is about to serve.
+    const auto is_down = [&](NodeId id) { return !snapshot.FindNode(id)->is_up; };
+    return !snapshot.GetPlacementFault(shard_id, node_id).empty() ||
+           (shard->is_unconfirmed &&
+            std::ranges::any_of(snapshot.loss_recovery.unchecked_worker_ids(), is_down));
+  }
+
+  std::string DescribeUnavailability(ShardId shard_id) const override {
+    const metadata::Shard* shard = metadata_.snapshot()->FindShard(shard_id);
+    return shard == nullptr ? "" : metadata_.snapshot()->DescribeUnavailability(*shard);
+  }
+
+  std::vector<NodeId> ListWorkers() const override {
+    std::vector<NodeId> node_ids;
+    metadata_.snapshot()->nodes.Visit([&](const metadata::Node& node) {
+      if (node.role == NodeRole::kWorker && !node.IsForgotten()) node_ids.push_back(node.id);
+    });
+    return node_ids;
+  }
+
   size_t GetNodeCount() const override { return metadata_.snapshot()->nodes.size(); }
 
   uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids) const override {

@@ -13,6 +13,7 @@ void ShardCall::Start(const CallOptions& options) {
   status_ = Status();
   cancellation_reason_ = Status();
   proof_ = Proof::kByLeader;
+  node_id_ = 0;
   may_be_applied_ = false;
   min_schema_version_ = 0;
   last_unavailable_time_us_ = 0;

@@ -55,6 +55,9 @@ struct CallOptions {
   NodeId node_id = 0;
   // For a request on behalf of several shards: their followers, who are told of a silent leader.
   std::span<const NodeId> follower_node_ids;
+  // For work that is costly to repeat, such as a schema change: an unavailable shard gives 40001
+  // after request_timeout_ms instead of an early 55000. So it does without a `cancellation`.
+  bool waits_through_outage = false;
 };
 
 // Is told when a call has a response or has failed.
@@ -112,6 +115,7 @@ class ShardCall final : private Cancellation::Observer {
   bool has_more_rows() const { return status_.ok() && response_.is_partial(); }
   // After a success: the worker that answered.
   NodeId node_id() const { return node_id_; }
+  bool was_sent() const { return node_id_ != 0; }
   // After a failure: whether the request may have been applied, or may still be.
   bool may_be_applied() const { return may_be_applied_; }
 
@@ -136,6 +140,9 @@ class ShardCall final : private Cancellation::Observer {
 
   void OnCancelled(const Status& reason) override;
 
+  bool FailsFast() const {
+    return options_.cancellation != nullptr && !options_.waits_through_outage;
+  }
   bool IsProofPending() const { return proof_ == Proof::kRequested || proof_ == Proof::kAwaited; }
   bool IsExactlyOnce() const {
     return request_.has_commit() || (request_.has_write() && !request_.has_transaction());

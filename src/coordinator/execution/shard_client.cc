@@ -14,6 +14,7 @@ constexpr int kSessionIdShift = 40;
 constexpr size_t kMaxBatchSizeBytes = 256 << 10;
 // A snapshot may never read an unreachable worker, so it waits only long enough for a failover.
 constexpr int64_t kOpenSnapshotTimeoutUs = 2 * kMicrosecondsPerSecond;
+constexpr int64_t kAnsweringLeaderTimeoutUs = kMicrosecondsPerSecond;
 // An outage is observed at least every 100 ms, so after a longer gap the shard was available.
 constexpr int64_t kMaxOutageGapUs = 500 * kMicrosecondsPerMillisecond;
 
@@ -85,6 +86,7 @@ void ShardClient::OnClusterChanged() {
     }
     connection->ResetBackoff();
   }
+  outages_.OnClusterChanged();
   const std::vector<ShardCall*> moved_calls = ListCallsInFlight([this](const ShardCall& call) {
     const std::optional<ShardLocation> location = cluster_.LocateShard(call.request_.shard_id());
     return !location || location->leader_epoch != call.leader_epoch_;
@@ -210,6 +212,11 @@ void ShardClient::DispatchCall(ShardCall& call) {
                     .hint = "Have an operator choose one with kintsugi.accept_data_loss."});
   }
   if (location->schema_version < call.min_schema_version_) return ParkCall(call);
+  if (outages_.HasFailedWorker()) {
+    // A write that is never sent has a definite outcome.
+    const auto outage = FindOutage(call, request.shard_id());
+    if (outage && outage->is_leader_unresponsive) return ParkCall(call);
+  }
   WorkerConnection* connection = OpenConnection(
       call.options_.node_id != 0 ? call.options_.node_id : location->members.leader().node_id);
   if (connection == nullptr) return ParkCall(call);
@@ -283,8 +290,18 @@ bool ShardClient::ExpireCall(ShardCall& call, bool applies_lock_timeout) {
   }
   const int64_t elapsed_us = now_us - call.unavailable_since_us_;
   const int64_t lock_timeout_us = call.options_.lock_timeout_ms * kMicrosecondsPerMillisecond;
-  if (elapsed_us >= unavailable_timeout_us_ ||
-      (call.request_.has_open_snapshot() && elapsed_us >= kOpenSnapshotTimeoutUs)) {
+  const ShardId shard_id = call.request_.shard_id();
+  const auto outage = FindOutage(call, shard_id);
+  // A snapshot may never read the shard. A leader that answers may only be slow with this request.
+  const bool fails_early =
+      outage && (outage->is_leader_unresponsive || elapsed_us >= kAnsweringLeaderTimeoutUs) &&
+      (call.request_.has_open_snapshot() ||
+       outages_.ShouldFail(*outage, call.options_.cancellation, elapsed_us));
+  if (fails_early || (elapsed_us >= unavailable_timeout_us_ && call.FailsFast() && HasLease() &&
+                      outages_.IsLeaderUnavailable(shard_id))) {
+    InterruptCall(call, outages_.MakeOutageError(shard_id));
+  } else if (elapsed_us >= unavailable_timeout_us_ ||
+             (call.request_.has_open_snapshot() && elapsed_us >= kOpenSnapshotTimeoutUs)) {
     InterruptCall(call, MakeError(sqlstate::kSerializationFailure,
                                   "shard {} has had no reachable leader for {} ms",
                                   call.request_.shard_id(), elapsed_us / 1000));

@@ -18,6 +18,7 @@
 #include "common/metrics.h"
 #include "coordinator/execution/batch_interval.h"
 #include "coordinator/execution/cluster_view.h"
+#include "coordinator/execution/outage_tracker.h"
 #include "coordinator/execution/send_interval.h"
 #include "coordinator/execution/shard_call.h"
 #include "coordinator/execution/worker_connection.h"
@@ -35,7 +36,8 @@ namespace kintsugi::coordinator {
 // their peers and relays deadlock probes. It outlives its calls.
 class ShardClient {
  public:
-  // A call fails once its shard has had no reachable leader for `unavailable_timeout_ms`.
+  // A call fails once its shard has had no reachable leader for `unavailable_timeout_ms`, or
+  // earlier as the OutageTracker decides.
   ShardClient(EventLoop& loop, ClusterView& cluster, rpc::Credentials credentials,
               int64_t unavailable_timeout_ms);
   ~ShardClient();
@@ -46,6 +48,7 @@ class ShardClient {
   // Makes reads ask the follower for their proof while the leader executes them, which saves the
   // round trip between the two workers.
   void set_requests_confirmations(bool is_enabled) { requests_confirmations_ = is_enabled; }
+  OutageTracker& outages() { return outages_; }
   SendIntervalPolicy& send_interval_policy() { return send_interval_policy_; }
 
   // Must precede the first call, and follow every change of the coordinator's session, whose id is
@@ -106,6 +109,11 @@ class ShardClient {
   // Fails the call and returns true if its shard has been unavailable for too long. The lock
   // timeout applies only if the leader cannot enforce it.
   bool ExpireCall(ShardCall& call, bool applies_lock_timeout = true);
+  bool HasLease() const { return loop_.GetMonotonicTimeUs() < lease_expiry_us_; }
+  // Returns nullopt if the call waits regardless. Without a lease, the fault may be this node's.
+  std::optional<OutageTracker::Outage> FindOutage(const ShardCall& call, ShardId shard_id) {
+    return call.FailsFast() && HasLease() ? outages_.FindOutage(shard_id) : std::nullopt;
+  }
   // For an attempt that will get no definite response.
   void RetryLostAttempt(ShardCall& call, bool is_delayed);
   // A delayed call is sent at the next tick or change of the metadata.
@@ -163,6 +171,7 @@ class ShardClient {
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
   std::vector<WorkerConnection*> connections_to_flush_;
+  OutageTracker outages_{loop_, cluster_, [this](NodeId node_id) { SendPing(node_id); }};
   // These count only single-shard statements. A few clients' fan-outs would look like many clients.
   BatchIntervalPolicy batch_interval_policy_;
   SendIntervalPolicy send_interval_policy_;

@@ -74,6 +74,7 @@ void ShardClient::CloseConnection(WorkerConnection& connection, const Status& re
   const std::vector<ShardCall*> calls = ListCallsInFlight(
       [&connection](const ShardCall& call) { return call.connection_ == &connection; });
   connection.Close(loop_.GetMonotonicTimeUs());
+  outages_.RecordSilence(connection.node_id(), loop_.GetMonotonicTimeUs());
   if (!was_reachable && silence_handler_) silence_handler_(connection.node_id());
   ReportSuspect(connection.node_id(), calls);
   for (ShardCall* call : calls) {
@@ -121,7 +122,7 @@ void ShardClient::EndYielding(int32_t process_id) {
 
 void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction,
                                 bool is_idle) {
-  if (loop_.GetMonotonicTimeUs() >= lease_expiry_us_) return;
+  if (!HasLease()) return;
   const std::optional<ShardLocation> location = cluster_.LocateShard(shard_id);
   WorkerConnection* connection =
       location ? OpenConnection(location->members.leader().node_id) : nullptr;
@@ -194,6 +195,7 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
     return CloseConnection(connection,
                            MakeError(sqlstate::kProtocolViolation, "malformed ResponseBatch"));
   }
+  outages_.RecordAnswer(connection.node_id());
   if (KINTSUGI_SAFETY_RULE("coordinator_merges_clocks")) {
     AdvanceClock(LogicalTime::FromMessage(response_batch_.clock()));
   }
@@ -299,7 +301,14 @@ void ShardClient::CheckSilence(WorkerConnection& connection) {
                            MakeError(sqlstate::kConnectionFailure, "no response for {} ms",
                                      tick_count * kTickIntervalUs / kMicrosecondsPerMillisecond));
   }
+  // A part of a large response is an answer too.
+  if (loop_.GetMonotonicTimeUs() - connection.last_receive_time_us() < kTickIntervalUs &&
+      connection.has_completed_handshake()) {
+    outages_.RecordAnswer(connection.node_id());
+  }
   if (tick_count % kSuspicionIntervalTickCount != kSuspicionTickCount) return;
+  outages_.RecordSilence(connection.node_id(),
+                         loop_.GetMonotonicTimeUs() - tick_count * kTickIntervalUs);
   const std::vector<ShardCall*> calls = ListCallsInFlight(
       [&connection](const ShardCall& call) { return call.connection_ == &connection; });
   ReportSuspect(connection.node_id(), calls);
@@ -309,7 +318,7 @@ void ShardClient::CheckSilence(WorkerConnection& connection) {
 // A worker that answers pings may still wait for its disk, or for a primary that it cannot reach or
 // that does not exist.
 void ShardClient::ExpireStalledCalls() {
-  const bool has_lease = loop_.GetMonotonicTimeUs() < lease_expiry_us_;
+  const bool has_lease = HasLease();
   std::set<const WorkerConnection*> stalled_connections;
   for (const auto& connection : connections_) {
     if (connection != nullptr && connection->request_count > 0 &&

@@ -157,7 +157,8 @@ Task<Result<std::string>> RunWrite(LoopContext& context, ShardTransaction& trans
   FillMissingContext(context.loop(), request);
   call.request() = std::move(request);
   CO_RETURN_IF_ERROR(transaction.AttachWrite(call.request()));
-  call.Start({.cancellation = cancellation.get(), .process_id = process_id});
+  call.Start(
+      {.cancellation = cancellation.get(), .process_id = process_id, .waits_through_outage = true});
   const Status status = co_await call.Wait();
   transaction.RecordWrite(call);
   CO_RETURN_IF_ERROR(status);
@@ -213,7 +214,8 @@ Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request
   ShardCall call(context.shard_client());
   FillMissingContext(context.loop(), request);
   call.request() = std::move(request);
-  call.Start({.cancellation = cancellation, .process_id = process_id});
+  call.Start(
+      {.cancellation = cancellation, .process_id = process_id, .waits_through_outage = true});
   CO_RETURN_IF_ERROR(co_await call.Wait());
   rpc::Response response = call.response();
   while (call.has_more_rows()) {

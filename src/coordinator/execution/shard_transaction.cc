@@ -171,7 +171,11 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
   Participant& participant = participants_.at(call.request().shard_id());
   participant.has_pending_write = false;
   --pending_write_count_;
-  if (call.status().ok()) {
+  participant.was_contacted |= call.was_sent();
+  if (!participant.was_contacted) {
+    // An ABORT would wait for the unavailable shard.
+    participants_.erase(call.request().shard_id());
+  } else if (call.status().ok()) {
     ++participant.write_count;
     participant.is_prepared = call.response().is_prepared();
     for (const rpc::KeyEvent& event : call.response().key_events()) {

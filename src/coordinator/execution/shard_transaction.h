@@ -92,6 +92,7 @@ class ShardTransaction {
   struct Participant {
     uint32_t write_count = 0;
     uint64_t size_bytes = 0;
+    bool was_contacted = false;  // A recorded write was sent.
     bool has_pending_write = false;
     bool is_prepared = false;  // By its last write.
     // The last statement that wrote the shard, and `write_count` before it.

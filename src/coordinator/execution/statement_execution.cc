@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "coordinator/execution/shard_client.h"
 #include "io/future.h"
 
 namespace kintsugi::coordinator {
@@ -10,7 +11,12 @@ StatementExecution::StatementExecution(LoopContext& context, Function<void(Statu
     : loop_(context.loop()),
       on_cancelled_(std::move(on_cancelled)),
       timeout_timer_(loop_),
-      call_(context.shard_client()) {}
+      call_(context.shard_client()),
+      outages_(context.shard_client().outages()) {
+  outages_.AdjustSessionCount(1);
+}
+
+StatementExecution::~StatementExecution() { outages_.AdjustSessionCount(-1); }
 
 void StatementExecution::Begin(int64_t timeout_ms) {
   KINTSUGI_CHECK(!is_running_);

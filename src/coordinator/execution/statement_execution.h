@@ -6,6 +6,7 @@
 #include "catalog/catalog.h"
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/loop_context.h"
+#include "coordinator/execution/outage_tracker.h"
 #include "coordinator/execution/shard_call.h"
 #include "io/event_loop.h"
 
@@ -17,6 +18,7 @@ class StatementExecution {
  public:
   // `on_cancelled` ends the waits that do not observe cancellation().
   StatementExecution(LoopContext& context, Function<void(Status)> on_cancelled);
+  ~StatementExecution();
 
   // Requires !is_running(). The statement is cancelled after `timeout_ms`, unless that is zero.
   void Begin(int64_t timeout_ms);
@@ -61,6 +63,7 @@ class StatementExecution {
   Cancellation cancellation_;
   catalog::CatalogPtr published_catalog_;
   ShardCall call_;
+  OutageTracker& outages_;
 };
 
 }  // namespace kintsugi::coordinator

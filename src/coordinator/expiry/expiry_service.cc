@@ -113,7 +113,10 @@ Task<> ExpiryService::ExpireTable(const catalog::Table& table, NodeId node_id) {
     const metadata::Shard* shard = context_.snapshot()->FindShard(shard_id);
     if (shard == nullptr || shard->leader().node_id != node_id || shard->IsDistrusted()) continue;
     const Status status = co_await ExpireShard(context_, table.id(), shard_id, metrics_);
-    if (status.ok() || status.HasCode(sqlstate::kSerializationFailure)) continue;
+    if (status.ok() || status.HasCode(sqlstate::kSerializationFailure) ||
+        status.HasCode(sqlstate::kObjectNotInPrerequisiteState)) {
+      continue;
+    }
     LOG_WARNING("cannot delete expired rows", "table", table.name(), "shard_id", shard_id, "error",
                 status.ToString());
   }

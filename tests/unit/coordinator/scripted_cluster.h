@@ -140,6 +140,7 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
   ScriptedWorker worker2_{scheduler_, network_, "worker2"};
   std::map<ShardId, ShardLocation> shards_;
   size_t node_count_ = 3;
+  std::vector<NodeId> worker_ids_ = {1, 2};
   uint64_t reported_position_ = 0;
   ShardClient client_{process_.loop(), *this, {"coordinator", "secret"}, kUnavailableTimeoutMs};
   Cancellation cancellation_;
@@ -157,6 +158,9 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
   }
   Incarnation GetIncarnation(NodeId /*node_id*/) const override { return 1; }
   bool IsWorkerStalled(NodeId /*node_id*/) const override { return false; }
+  bool IsPlacementBlocked(ShardId /*shard_id*/, NodeId /*node_id*/) const override { return false; }
+  std::string DescribeUnavailability(ShardId /*shard_id*/) const override { return ""; }
+  std::vector<NodeId> ListWorkers() const override { return worker_ids_; }
   size_t GetNodeCount() const override { return node_count_; }
   uint64_t GetReferenceVersion(const std::vector<TableId>* /*table_ids*/) const override {
     return 0;

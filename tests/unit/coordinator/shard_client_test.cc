@@ -132,7 +132,7 @@ TEST_F(ShardClientTest, PingsBackOffInALargeClusterUntilTheNextRequest) {
 TEST_F(ShardClientTest, AWriteThatWasNeverSentFailsDefinitely) {
   worker1_.process().Kill(/*is_silent=*/false);
   StartTask(Call(rpc::Request::kWrite, 1));
-  EXPECT_EQ(WaitForResult(kUnavailableTimeoutMs + 200), sqlstate::kSerializationFailure);
+  EXPECT_EQ(WaitForResult(kUnavailableTimeoutMs + 200), sqlstate::kObjectNotInPrerequisiteState);
 }
 
 TEST_F(ShardClientTest, WaitsForTheNewerSchemaVersion) {

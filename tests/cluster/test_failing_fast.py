@@ -1,0 +1,49 @@
+"""Statements on a shard without a live placement fail with 55000, and others do not wait."""
+
+import pytest
+from harness import wait_until
+from psycopg import errors
+
+# A statement that waited for the request timeout would get 57014 first.
+REQUEST_TIMEOUT_MS = 600_000
+OPTIONS = "-c statement_timeout=60s"
+KEY_WORKERS_SQL = """
+    SELECT node_name FROM get_shard_id_for_distribution_column('items', '{}') shard_id
+    JOIN kintsugi.placements USING (shard_id) WHERE state = 'active'"""
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_statements_on_an_unavailable_shard_fail_until_it_returns(start_cluster, fault):
+    cluster = start_cluster(workers=6, racks=3, request_timeout_ms=REQUEST_TIMEOUT_MS,
+                            failure_timeout_ms=3000)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, amount int); "
+                  "SELECT create_distributed_table('items', 'id', shard_count => 12)")
+    cluster.query("INSERT INTO items SELECT id, 0 FROM generate_series(1, 60) id")
+    cluster.wait_for_redundancy()
+    workers = {key: {name for name, in cluster.query(KEY_WORKERS_SQL.format(key))}
+               for key in range(1, 61)}
+    healthy_key = next(key for key in workers if not workers[key] & workers[1])
+    cluster.pause(*workers[1])
+    if fault == "kill":
+        cluster.kill(*workers[1])
+    with cluster.connect(options=OPTIONS) as connection:
+        for sql in ("SELECT amount FROM items WHERE id = 1", "SELECT sum(amount) FROM items",
+                    "UPDATE items SET amount = 1 WHERE id = 1",
+                    f"UPDATE items SET amount = 1 WHERE id IN (1, {healthy_key})"):
+            with pytest.raises(errors.ObjectNotInPrerequisiteState, match="is unavailable"):
+                connection.execute(sql)
+        connection.execute("BEGIN; SAVEPOINT before_write")
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match="is unavailable"):
+            connection.execute("UPDATE items SET amount = 1 WHERE id = 1")
+        connection.execute("ROLLBACK TO before_write")
+        connection.execute(f"UPDATE items SET amount = amount + 10 WHERE id = {healthy_key}")
+        connection.execute("COMMIT")
+        (cluster.start_node if fault == "kill" else cluster.resume)(*workers[1])
+
+        def read_total():
+            try:
+                return connection.execute("SELECT sum(amount) FROM items").fetchall()
+            except errors.ObjectNotInPrerequisiteState:
+                return None
+
+        assert wait_until(read_total) == [(10,)]
