@@ -1,11 +1,17 @@
-# Third-party libraries. Static archives are preferred, so that the binary can be copied to a
+# Third-party libraries. Debian's libpq cannot be linked statically, and must share its OpenSSL.
+find_library(libpq_path libpq.so REQUIRED)
+find_library(libssl_path libssl.so REQUIRED)
+find_library(libcrypto_path libcrypto.so REQUIRED)
+set(OPENSSL_SSL_LIBRARY ${libssl_path})
+set(OPENSSL_CRYPTO_LIBRARY ${libcrypto_path})
+find_package(OpenSSL REQUIRED)
+
+# For the others, static archives are preferred, so that the binary can be copied to a
 # machine that has none of them.
 set(CMAKE_FIND_LIBRARY_SUFFIXES .a .so)
-set(OPENSSL_USE_STATIC_LIBS ON)
 set(Protobuf_USE_STATIC_LIBS ON)
 
 find_package(Threads REQUIRED)
-find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(GTest REQUIRED)
 

@@ -45,3 +45,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The backups cannot restore the last minute."}
+      - alert: KintsugiCertificateExpiring
+        expr: (kintsugi_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A TLS certificate of {{ $labels.instance }} expires within 14 days."}

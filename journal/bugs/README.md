@@ -95,6 +95,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [W23: a subquery in LIMIT was hidden from the planner](limit-subquery-hidden.md)
 - [W24: a literal template gave the next statement a wrong order](template-keeps-volatile-keys-separate.md)
 - [W25: after a `tzdata` update, shards and unique indexes followed different rules](zone-update-splits-answers.md)
+- [W45: nodes with different `tzdata` answered one query differently](zone-rules-differ-between-nodes.md)
 - [W26: foreign keys, indexes and checks of version 0.3 gave wrong results](definitions-of-an-earlier-version.md)
 - [W27: `verify_placements()` reads no index](verification-ignores-indexes.md)
 - [W28: Constraint modes and late validation differ from PostgreSQL](constraints-checked-late-in-migrations.md)
@@ -115,6 +116,9 @@ The testers were models. The ids are those of the list of bugs that they found i
 
 ## Security holes and crashes
 
+- [C20, C21: fixed defaults exceeded the limits of the process](defaults-exceed-process-limits.md)
+- [C22: the tools verified servers unlike libpq](tools-differ-from-libpq.md)
+- [C23: certificates were never reloaded](certificates-never-reloaded.md)
 - [C1: A role that a transaction created turns into another session's role](new-role-becomes-another-role.md)
 - [C2: a coordinator that missed a change accepted old passwords and revoked roles](stale-login.md)
 - [C3: a restart brought back a replaced admin password](restart-restores-admin-password.md)
@@ -178,6 +182,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H39: a huge FOLLOWING offset never ended](large-following-offset.md)
 - [H40: a second voter's restart stops the cluster (no safe fix with three voters)](second-voter-restart-stops-cluster.md)
 - [H41: healthy workers are suspected, and a starved worker flaps; H45: general packet loss removes placements](false-suspicion-and-flapping.md)
+- [H48, H49, H50: `vacuumdb`, `lost+found` and right-to-left passwords](standard-tools-fail.md)
 - [H42: repair and long work delay other shards (open)](repair-delays-other-shards.md)
 - [H43: unexplained observations (open)](unexplained-observations.md)
 - [H44: a cutover held writes for over 2 s](cutover-waits-for-large-entries.md)

@@ -1,4 +1,4 @@
-kintsugi_library(cli kintsugi_coordinator kintsugi_worker kintsugi_io third_party::re2)
+kintsugi_library(cli kintsugi_coordinator kintsugi_worker kintsugi_io third_party::re2 ${libpq_path})
 target_compile_definitions(kintsugi_cli PRIVATE KINTSUGI_VERSION="${PROJECT_VERSION}")
 # For node/memory_limits.cc. The symbol is operator new(size_t).
 target_link_options(kintsugi_cli INTERFACE LINKER:--wrap=_Znwm)

@@ -32,11 +32,12 @@ metadata::AdminPassword MakeAdminPassword(const NodeConfig& config) {
   return {make_verifier, obsolete_verifier.substr(0, obsolete_verifier.rfind('$'))};
 }
 
-// Removes the temporary files that a crash left.
+// Removes the temporary files that a crash left. A volume of its own has other entries too.
 Status PrepareSpillDirectory(FileSystem& file_system, const std::string& path) {
   RETURN_IF_ERROR(file_system.CreateDirectories(path));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(path));
   for (const std::string& name : names) {
+    if (!name.starts_with("rows-") && !name.starts_with("pages")) continue;
     RETURN_IF_ERROR(file_system.Remove(fmt::format("{}/{}", path, name)));
   }
   return {};

@@ -24,6 +24,10 @@ void Poller::Modify(int descriptor, uint32_t events, Handler* handler) {
 
 void Poller::Remove(int descriptor, Handler* handler) {
   Control(EPOLL_CTL_DEL, descriptor, 0, nullptr);
+  DiscardEvents(handler);
+}
+
+void Poller::DiscardEvents(Handler* handler) {
   for (int i = 0; i < event_count_; ++i) {
     if (events_[i].data.ptr == handler) events_[i].data.ptr = nullptr;
   }

@@ -24,6 +24,8 @@ class Poller {
   void Modify(int descriptor, uint32_t events, Handler* handler);
   // `handler` is not called afterwards, even by the Wait() that is running.
   void Remove(int descriptor, Handler* handler);
+  // Remove() for a descriptor that its owner has closed already.
+  void DiscardEvents(Handler* handler);
   // Waits for events, indefinitely if `timeout_us` is negative. Returns whether there are any.
   bool Wait(int64_t timeout_us);
   // Passes the events of the last Wait() to their handlers.

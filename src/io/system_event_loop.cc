@@ -214,6 +214,7 @@ class LinuxEventLoop final : public SystemEventLoop {
     return contention_ ? contention_->MeasureThreadsPerCore(GetMonotonicTimeUs()) : 0;
   }
 
+  Poller& poller() override { return poller_; }
   MetricRegistry& metrics() override { return *metrics_; }
 
   TimerId AddTimer(int64_t delay_us, Callback callback) override {

@@ -8,6 +8,7 @@
 namespace kintsugi {
 
 class BackgroundPool;
+class Poller;
 
 // The EventLoop of a real process.
 class SystemEventLoop : public EventLoop {
@@ -27,6 +28,9 @@ class SystemEventLoop : public EventLoop {
   // Creates an epoll loop, and aborts if that fails.
   static std::unique_ptr<SystemEventLoop> Create();
   static Result<std::unique_ptr<SystemEventLoop>> Create(Options options);
+
+  // For the sockets of a library that does its own I/O.
+  virtual Poller& poller() = 0;
 
   // Runs iterations on the calling thread until Stop(). It may be called again afterwards.
   virtual void Run() = 0;

@@ -38,8 +38,23 @@ std::string ComputeCertificateHash(X509* certificate) {
   return {hash.begin(), hash.begin() + size};
 }
 
-// Each node is both a client and a server, with one certificate.
-Status VerifyOwnCertificate(SSL_CTX* handle, const std::string& path) {
+int64_t GetExpiryTime(const X509* certificate) {
+  tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return timegm(&time);
+}
+
+int64_t FindFirstExpiryTime(const STACK_OF(X509) * chain) {
+  int64_t time_seconds = INT64_MAX;
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    time_seconds = std::min(time_seconds, GetExpiryTime(sk_X509_value(chain, index)));
+  }
+  return time_seconds;
+}
+
+// Each node is both a client and a server, with one certificate. Returns the first expiry time in
+// its chain, the authority included.
+Result<int64_t> VerifyOwnCertificate(SSL_CTX* handle, const std::string& path) {
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> store(X509_STORE_CTX_new(),
                                                                               X509_STORE_CTX_free);
   STACK_OF(X509)* chain = nullptr;
@@ -47,32 +62,18 @@ Status VerifyOwnCertificate(SSL_CTX* handle, const std::string& path) {
   KINTSUGI_CHECK(X509_STORE_CTX_init(store.get(), SSL_CTX_get_cert_store(handle),
                                      SSL_CTX_get0_certificate(handle), chain) == 1);
   X509_VERIFY_PARAM_set1(X509_STORE_CTX_get0_param(store.get()), SSL_CTX_get0_param(handle));
-  if (X509_verify_cert(store.get()) == 1) return {};
+  if (X509_verify_cert(store.get()) == 1)
+    return FindFirstExpiryTime(X509_STORE_CTX_get0_chain(store.get()));
   return MakeError(sqlstate::kConfigFileError,
                    "tls_certificate_file \"{}\" is no valid server certificate of tls_ca_file: {}",
                    path, X509_verify_cert_error_string(X509_STORE_CTX_get_error(store.get())));
-}
-
-// As in libpq, an address may be an alternative name of either kind, or the common name.
-int VerifyChainAndHost(X509_STORE_CTX* store, void* peer_host) {
-  if (X509_verify_cert(store) != 1) return 0;
-  const std::string& host = *static_cast<const std::string*>(peer_host);
-  X509* certificate = X509_STORE_CTX_get0_cert(store);
-  if (X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
-      X509_check_host(certificate, host.data(), host.size(), X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS,
-                      nullptr) == 1) {
-    return 1;
-  }
-  X509_STORE_CTX_set_error(store, X509_V_ERR_HOSTNAME_MISMATCH);
-  return 0;
 }
 
 }  // namespace
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& certificate_file,
                                                            const std::string& key_file,
-                                                           const std::string& ca_file,
-                                                           const std::string& peer_host) {
+                                                           const std::string& ca_file) {
   std::shared_ptr<TlsContext> context(new TlsContext);
   SSL_CTX* handle = context->handle_ = SSL_CTX_new(TLS_method());
   KINTSUGI_CHECK(handle != nullptr);
@@ -80,16 +81,18 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& ce
   SSL_CTX_set_options(handle, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(handle, 0);
-  if (!certificate_file.empty()) {
-    if (SSL_CTX_use_certificate_chain_file(handle, certificate_file.c_str()) != 1) {
-      return MakeLoadError("tls_certificate_file", certificate_file);
-    }
-    if (SSL_CTX_use_PrivateKey_file(handle, key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
-        SSL_CTX_check_private_key(handle) != 1) {
-      return MakeLoadError("tls_key_file", key_file);
-    }
-    context->certificate_hash_ = ComputeCertificateHash(SSL_CTX_get0_certificate(handle));
+  if (SSL_CTX_use_certificate_chain_file(handle, certificate_file.c_str()) != 1) {
+    return MakeLoadError("tls_certificate_file", certificate_file);
   }
+  if (SSL_CTX_use_PrivateKey_file(handle, key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(handle) != 1) {
+    return MakeLoadError("tls_key_file", key_file);
+  }
+  context->certificate_hash_ = ComputeCertificateHash(SSL_CTX_get0_certificate(handle));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(handle, &chain);
+  context->expiry_time_seconds_ =
+      std::min(GetExpiryTime(SSL_CTX_get0_certificate(handle)), FindFirstExpiryTime(chain));
   if (!ca_file.empty()) {
     if (SSL_CTX_load_verify_file(handle, ca_file.c_str()) != 1) {
       return MakeLoadError("tls_ca_file", ca_file);
@@ -98,11 +101,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& ce
     // The authority may be an intermediate one.
     X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(handle), X509_V_FLAG_PARTIAL_CHAIN);
     SSL_CTX_set_purpose(handle, X509_PURPOSE_SSL_SERVER);
-    if (!certificate_file.empty()) RETURN_IF_ERROR(VerifyOwnCertificate(handle, certificate_file));
-  }
-  if (!peer_host.empty()) {
-    context->peer_host_ = peer_host;
-    SSL_CTX_set_cert_verify_callback(handle, VerifyChainAndHost, &context->peer_host_);
+    ASSIGN_OR_RETURN(context->expiry_time_seconds_, VerifyOwnCertificate(handle, certificate_file));
   }
   return context;
 }

@@ -12,14 +12,11 @@ namespace kintsugi {
 // Immutable TLS settings, shared between threads.
 class TlsContext {
  public:
-  // Loads PEM files. A client may leave the first two empty. If `ca_file` is not empty, the peer
-  // must present a server certificate that it signed, and `certificate_file` must be one too. If
-  // `peer_host` is not empty, the peer's certificate must also name it, and the context must
-  // outlive its sessions.
+  // Loads PEM files. If `ca_file` is not empty, the peer must present a server certificate that it
+  // signed, and `certificate_file` must be one too.
   static Result<std::shared_ptr<const TlsContext>> Load(const std::string& certificate_file,
                                                         const std::string& key_file,
-                                                        const std::string& ca_file,
-                                                        const std::string& peer_host = "");
+                                                        const std::string& ca_file);
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
   ~TlsContext();
@@ -27,6 +24,8 @@ class TlsContext {
   // The certificate's hash for SCRAM's tls-server-end-point channel binding (RFC 5929). Empty if
   // its signature has no digest, for which that binding is undefined.
   const std::string& certificate_hash() const { return certificate_hash_; }
+  // The Unix time at which the first certificate of its chain expires.
+  int64_t expiry_time_seconds() const { return expiry_time_seconds_; }
   ssl_ctx_st* handle() const { return handle_; }
 
  private:
@@ -34,7 +33,7 @@ class TlsContext {
 
   ssl_ctx_st* handle_ = nullptr;
   std::string certificate_hash_;
-  std::string peer_host_;
+  int64_t expiry_time_seconds_ = INT64_MAX;
 };
 
 }  // namespace kintsugi

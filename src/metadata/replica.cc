@@ -7,6 +7,7 @@
 
 #include "common/log.h"
 #include "metadata/observations.h"
+#include "metadata/time_zones.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -308,6 +309,8 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
   const consensus::Raft& raft = log_->raft();
   const bool has_applied = log_->state().index != snapshot_->index || was_restored;
   if (has_applied) {
+    if (log_->state().time_zones != snapshot_->time_zones)
+      InstallTimeZones(*log_->state().time_zones);
     snapshot_ = std::make_shared<const State>(log_->state());
     are_observations_changed_ = false;
     applied_index_metric_.Set(static_cast<int64_t>(snapshot_->index));

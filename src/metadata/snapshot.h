@@ -313,6 +313,7 @@ struct Snapshot {
   RepairSettings repair_settings;
   bool is_expiry_paused = false;
   bool is_rebalancing = false;
+  std::shared_ptr<const rpc::TimeZones> time_zones = std::make_shared<const rpc::TimeZones>();
   rpc::BackupSettings backup_settings;
   rpc::RestoreOrder restore_order;  // Of the shards that are restoring.
 

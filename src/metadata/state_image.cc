@@ -260,6 +260,7 @@ std::string StateMachine::Serialize(const State& state) {
   *output.mutable_catalog() = state.catalog->data();
   *output.mutable_references() = state.references->Export();
   *output.mutable_repair_settings() = state.repair_settings;
+  *output.mutable_time_zones() = *state.time_zones;
   *output.mutable_backup_settings() = state.backup_settings;
   *output.mutable_restore_order() = state.restore_order;
   *output.mutable_history_position() = state.history_position;
@@ -300,6 +301,7 @@ Status StateMachine::Restore(const std::string& image) {
   state_.catalog = std::make_shared<const catalog::Catalog>(input.catalog());
   state_.references = state_.references->Apply(input.references());
   state_.repair_settings = input.repair_settings();
+  state_.time_zones = std::make_shared<const rpc::TimeZones>(input.time_zones());
   state_.backup_settings = input.backup_settings();
   state_.restore_order = input.restore_order();
   state_.history_position = input.history_position();

@@ -19,6 +19,16 @@ catalog::CatalogPtr ReplaceAdminPassword(const catalog::Catalog& catalog,
   return std::make_shared<const catalog::Catalog>(std::move(data));
 }
 
+void ReplaceTimeZones(const rpc::TimeZones& time_zones, State& state) {
+  const uint64_t previous_id = state.time_zones->current().id();
+  state.time_zones = std::make_shared<const rpc::TimeZones>(time_zones);
+  if (previous_id == 0 || previous_id == time_zones.current().id()) return;
+  // Cached plans hold constants that were computed with the previous rules.
+  catalog::CatalogData data = state.catalog->data();
+  data.set_version(data.version() + 1);
+  state.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
+}
+
 bool MayChangeContent(const Command& command) {
   return command.has_schema_change() || command.has_sequence_reset() ||
          command.session_renewal().sets_admin_password() || command.fragment().total_count() != 0;
@@ -141,6 +151,9 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
     case Command::kIsRebalancing:
       state_.is_rebalancing = command.is_rebalancing();
       return {};
+    case Command::kTimeZones:
+      ReplaceTimeZones(command.time_zones(), state_);
+      return {};
     case Command::kBackupSettings:
       return ChangeBackupSettings(command.backup_settings());
     case Command::kRestorePart:
@@ -196,6 +209,12 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
       return ConfirmShards(command.shard_confirmations());
     case Command::BODY_NOT_SET:
       break;
+  }
+  // Skipping it would make this node's metadata differ from that of the others.
+  if (!Command::GetReflection()->GetUnknownFields(command).empty()) {
+    FailCheck(fmt::format("metadata entry {} has a command of a later version; upgrade this node",
+                          state_.index),
+              __FILE__, __LINE__);
   }
   return MakeError(sqlstate::kInternalError, "metadata command has no body");
 }

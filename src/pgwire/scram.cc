@@ -47,16 +47,38 @@ bool AppendMappedCharacter(UChar32 character, icu::UnicodeString& output) {
   return true;
 }
 
+// SASLprep is defined on Unicode 3.2, and ICU knows only the current directions.
+UCharDirection GetUnicode32Direction(UChar32 character) {
+  struct Range {
+    UChar32 first;
+    UChar32 last;
+    UCharDirection direction;
+  };
+  static constexpr Range kChangedRanges[] = {
+      {0x06DD, 0x06DD, U_RIGHT_TO_LEFT},   {0x070F, 0x070F, U_OTHER_NEUTRAL},
+      {0x0CBF, 0x0CBF, U_OTHER_NEUTRAL},   {0x0CC6, 0x0CC6, U_OTHER_NEUTRAL},
+      {0x1734, 0x1734, U_OTHER_NEUTRAL},   {0x17B4, 0x17B5, U_LEFT_TO_RIGHT},
+      {0x1885, 0x1886, U_LEFT_TO_RIGHT},   {0x2132, 0x2132, U_OTHER_NEUTRAL},
+      {0x2800, 0x28FF, U_OTHER_NEUTRAL},   {0x302E, 0x302F, U_OTHER_NEUTRAL},
+      {0x1D6DB, 0x1D6DB, U_LEFT_TO_RIGHT}, {0x1D715, 0x1D715, U_LEFT_TO_RIGHT},
+      {0x1D74F, 0x1D74F, U_LEFT_TO_RIGHT}, {0x1D789, 0x1D789, U_LEFT_TO_RIGHT},
+      {0x1D7C3, 0x1D7C3, U_LEFT_TO_RIGHT}};
+  for (const Range& range : kChangedRanges) {
+    if (character >= range.first && character <= range.last) return range.direction;
+  }
+  return u_charDirection(character);
+}
+
 // RFC 3454, section 6. Requires that `text` is not empty.
 bool HasValidDirections(const icu::UnicodeString& text) {
   const auto is_right_to_left = [&](int32_t index) {
-    const UCharDirection direction = u_charDirection(text.char32At(index));
+    const UCharDirection direction = GetUnicode32Direction(text.char32At(index));
     return direction == U_RIGHT_TO_LEFT || direction == U_RIGHT_TO_LEFT_ARABIC;
   };
   bool has_left_to_right = false;
   bool has_right_to_left = false;
   for (int32_t i = 0; i < text.length(); ++i) {
-    has_left_to_right |= u_charDirection(text.char32At(i)) == U_LEFT_TO_RIGHT;
+    has_left_to_right |= GetUnicode32Direction(text.char32At(i)) == U_LEFT_TO_RIGHT;
     has_right_to_left |= is_right_to_left(i);
   }
   return !has_right_to_left ||

@@ -8,7 +8,7 @@
 
 #include "common/crypto.h"
 #include "common/log.h"
-#include "io/tls.h"
+#include "io/tls_files.h"
 #include "rpc/handshake.pb.h"
 
 namespace kintsugi::rpc {
@@ -171,7 +171,7 @@ class FramedChannel final : public Channel {
   }
 
   void StartConnection(TlsRole role) {
-    if (credentials_.tls) connection_->StartTls(credentials_.tls, role);
+    if (credentials_.tls) connection_->StartTls(credentials_.tls->GetContext(), role);
     StartReading();
     handshake_timer_.Start(kHandshakeTimeoutUs,
                            [this] { Close(MakeFailure("the handshake timed out")); });
@@ -372,8 +372,8 @@ class FramedChannel final : public Channel {
 Result<Credentials> Credentials::FromConfig(const NodeConfig& config) {
   Credentials credentials{config.name, config.cluster_secret, nullptr};
   if (config.node_tls) {
-    ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load(config.tls_certificate_file,
-                                                       config.tls_key_file, config.tls_ca_file));
+    ASSIGN_OR_RETURN(credentials.tls, TlsFiles::Open(config.tls_certificate_file,
+                                                     config.tls_key_file, config.tls_ca_file));
   }
   return credentials;
 }

@@ -13,6 +13,10 @@
 #include "io/event_loop.h"
 #include "rpc/cluster_identity.h"
 
+namespace kintsugi {
+class TlsFiles;
+}
+
 namespace kintsugi::rpc {
 
 // What a connection to a node's port is for.
@@ -28,7 +32,7 @@ struct Credentials {
 
   std::string node_name;
   std::string cluster_secret;
-  std::shared_ptr<const TlsContext> tls;  // Null for plain text.
+  std::shared_ptr<TlsFiles> tls;  // Null for plain text.
   // A node without a cluster id adopts that of a node to which it connects.
   std::shared_ptr<ClusterIdentity> cluster = std::make_shared<ClusterIdentity>();
   // Whether it also adopts that of a node that connects to it. Otherwise it refuses that node.

@@ -44,7 +44,8 @@ class TimeZone {
 // Interprets a value of the TimeZone setting: a zone name in any letter case, a number of hours, or
 // a POSIX offset such as "GMT+2". "" is UTC. Fails with 22023. Fast enough to call per statement.
 // If not null, `canonical_name` receives what SHOW TimeZone prints, which is also a valid `name`.
-Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name = nullptr);
+Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name = nullptr,
+                              uint64_t zone_database_id = 0);
 
 // Functions that need the coordinator's state, called by name: those of RenderHostCall, and the
 // conversions "regclassin" (text to OID) and "regclassout" (OID to text), and likewise for
@@ -64,6 +65,7 @@ struct EvaluationContext {
   int64_t statement_timestamp = 0;    // statement_timestamp()
   int64_t clock_offset_us = 0;        // Of clock_timestamp() from statement_timestamp().
   TimeZone time_zone;
+  uint64_t zone_database_id = 0;  // See zone_database.h.
   // Set it to the statement's seed; random() and gen_random_uuid() advance it. Executions of one
   // statement on different shards need different seeds, or they generate the same UUIDs.
   uint64_t random_state = 0;

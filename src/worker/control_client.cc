@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "metadata/time_zones.h"
 #include "replication/failure_timeout.h"
 
 namespace kintsugi::worker {
@@ -57,6 +58,7 @@ void ControlClient::Connect() {
   registration.set_durable_position(host_.log().GetDurablePosition());
   registration.set_incarnation(host_.cluster().own_incarnation);
   registration.set_reference_version(host_.cluster().reference_version);
+  registration.set_time_zones_id(time_zones_id_);
   registration.set_sqlite_version(sqlite3_libversion());
   if (const auto range = host_.log().GetRange(kHistoryShardId);
       range && history_position_.index() == 0 && has_identity_) {
@@ -165,6 +167,10 @@ void ControlClient::HandleMessage(std::string_view message, std::string_view pay
     announced_primary_.reset();
   }
   if (!is_synchronized_) return;
+  if (update.has_time_zones()) {
+    metadata::InstallTimeZones(update.time_zones());
+    time_zones_id_ = metadata::GetTimeZonesId(update.time_zones());
+  }
   if (!update.coordinators().empty()) UpdateCoordinators(update);
   metadata_index_ = std::max(metadata_index_, update.metadata_index());
   handlers_.on_update(update);

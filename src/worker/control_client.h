@@ -89,6 +89,7 @@ class ControlClient {
   bool is_synchronized_ = false;
   bool is_stopping_ = false;
   uint64_t metadata_index_ = 0;
+  uint64_t time_zones_id_ = 0;
   rpc::HistoryPosition history_position_;
   storage::SyncSequence history_sequence_ = 0;  // Of the log's last record of that position.
   // The record and the index of each position with a new sync_id, until it is reported as durable.

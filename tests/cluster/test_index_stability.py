@@ -36,7 +36,7 @@ def test_an_index_on_a_local_time_survives_an_update_of_the_zone(
     cluster.kill(*cluster.get_node_names())
     shutil.copy("/usr/share/zoneinfo/Asia/Tokyo", zone_file)
     cluster.start()
-    assert cluster.query(query) == [(3,)]
+    assert wait_until(lambda: (rows := cluster.query(query)) != [(11,)] and [rows]) == [[(3,)]]
     assert len(cluster.query("UPDATE scans SET at = at + interval '1 hour' RETURNING id")) == 24
     assert cluster.query(query) == [(2,)]
     assert len(cluster.query("DELETE FROM scans WHERE id < 9 RETURNING id")) == 9

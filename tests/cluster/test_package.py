@@ -5,14 +5,16 @@ import re
 from harness import BINARY, REPOSITORY, run_command, run_kintsugi
 
 
-def test_package_has_a_self_contained_binary_and_valid_configuration(tmp_path):
+def test_package_declares_its_libraries_and_has_valid_configuration(tmp_path):
     run_command(REPOSITORY / "scripts" / "build_package", BINARY.parent, tmp_path)
     [package] = tmp_path.glob("*.deb")
     run_command("dpkg-deb", "--extract", package, tmp_path / "root")
     binary = tmp_path / "root/usr/bin/kintsugi"
     libraries = re.findall(r"NEEDED +(\S+)\.so", run_command("objdump", "-p", binary).stdout)
     assert {name for name in libraries if not name.startswith("ld-linux")} <= {
-        "libc", "libm", "libgcc_s", "libstdc++"}
+        "libc", "libm", "libgcc_s", "libstdc++", "libpq", "libssl", "libcrypto"}
+    dependencies = run_command("dpkg-deb", "--field", package, "Depends").stdout
+    assert "libpq5" in dependencies and "libssl3" in dependencies
     for role in ["coordinator", "worker"]:
         result = run_command(binary, role, "--config", "cluster.toml", "--config", f"{role}.toml",
                              cwd=tmp_path / "root/etc/kintsugi", check=False)

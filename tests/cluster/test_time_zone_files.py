@@ -1,4 +1,4 @@
-"""Nodes follow the time zone files that their machine has now."""
+"""All nodes use the time zone rules that the primary has copied from its machine."""
 
 import os
 import resource
@@ -25,6 +25,51 @@ def install_zone(tmp_path, monkeypatch):
     return install
 
 
+def wait_for_berlin_hour(cluster, hour):
+    """Waits until that is the local hour at noon UTC in winter."""
+    wait_until(lambda: cluster.query_value(
+        "SELECT extract(hour FROM '2026-01-01 12:00Z' AT TIME ZONE 'Europe/Berlin')") == hour)
+
+
+def test_nodes_with_different_files_give_one_answer(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(workers=2, racks=2)
+    cluster.query("CREATE TABLE scans (id int, at timestamptz, zone text)")
+    cluster.query("SELECT create_distributed_table('scans', 'id', shard_count => 4)")
+    cluster.query("INSERT INTO scans SELECT generate_series(1, 20), '2026-01-01 12:00Z', 'Japan'")
+    (tmp_path / "Europe").mkdir()
+    shutil.copy("/usr/share/zoneinfo/Asia/Tokyo", tmp_path / "Europe" / "Berlin")
+    (tmp_path / "tzdata.zi").write_text("# version 2001a\n")
+    monkeypatch.setenv("TZDIR", str(tmp_path))
+    # In the end, the primary has the older files too.
+    for names in (["worker-2", "coordinator-2"], ["coordinator-1", "coordinator-3"]):
+        cluster.kill(*names)
+        cluster.start()
+        wait_until(lambda: cluster.query_value(
+            "SELECT count(DISTINCT node_name) FROM kintsugi.placements "
+            "WHERE is_leader AND shard_id > 1") == 2)
+        for index in range(3):
+            with cluster.connect(index, options="-c TimeZone=Europe/Berlin") as connection:
+                for local_time, hour in [("at AT TIME ZONE 'Europe/Berlin'", 13), ("at", 13),
+                                         ("at AT TIME ZONE zone", 21)]:
+                    assert connection.execute(f"SELECT DISTINCT extract(hour FROM {local_time}) "
+                                              "FROM scans").fetchall() == [(hour,)]
+
+
+def test_a_statement_keeps_its_rules_through_an_update(install_zone, start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1)
+    constant = "SELECT extract(hour FROM '2026-01-01 12:00 Europe/Berlin'::timestamptz)"
+    assert cluster.query_value(constant) == 11
+    with cluster.connect() as connection:
+        rows = connection.cursor().stream(
+            "SELECT extract(hour FROM to_timestamp(i % 2) AT TIME ZONE 'Europe/Berlin'), "
+            "repeat('x', 10000) FROM generate_series(1, 5000) i")
+        assert next(rows)[0] == 1
+        install_zone("Asia/Tokyo")
+        wait_for_berlin_hour(cluster, 21)
+        assert {hour for hour, _ in rows} == {1}
+    assert cluster.query_value(constant) == 3
+
+
 def test_running_nodes_follow_an_update_of_a_zone(install_zone, start_cluster):
     cluster = start_cluster(coordinators=1, workers=2, racks=2)
     with cluster.connect(options="-c TimeZone=Europe/Berlin") as connection:
@@ -38,8 +83,7 @@ def test_running_nodes_follow_an_update_of_a_zone(install_zone, start_cluster):
         connection.execute("INSERT INTO scans SELECT generate_series(1, 20), '2026-01-01 12:00Z'")
         assert get_local_hours() == [(13,)]
         install_zone("Asia/Tokyo")
-        connection.execute("SELECT pg_sleep(0.01)")
-        assert get_local_hours() == [(21,)]
+        assert wait_until(lambda: (hours := get_local_hours()) != [(13,)] and hours) == [(21,)]
         result = connection.pgconn.exec_(b"SELECT max(at) FROM scans")
         assert result.get_value(0, 0) == b"2026-01-01 21:00:00+09"
 
@@ -88,7 +132,7 @@ def test_unique_index_with_duplicates_under_new_rules_admits_no_more(install_zon
         for time_text in ("2026-01-01 22:30Z", "2026-01-02 12:00Z", "2026-02-01 22:30Z"):
             connection.execute(insert, [time_text], prepare=True)
         install_zone("Europe/Helsinki")
-        connection.execute("SELECT pg_sleep(0.01)")
+        wait_for_berlin_hour(cluster, 14)
         with pytest.raises(errors.ObjectNotInPrerequisiteState):
             connection.execute(insert, ["2026-02-02 12:00Z"], prepare=True)
         wait_until(lambda: "keep their former rules" in log_file.read_text())
@@ -112,22 +156,20 @@ def test_checks_and_reads_follow_new_rules_that_old_rows_violate(install_zone, s
         CREATE TABLE visits (at timestamptz CHECK ({day} < '2026-01-02'))""")
     cluster.query(f"INSERT INTO reports {rows}; INSERT INTO visits SELECT min(at) FROM reports")
     install_zone("Europe/Helsinki")
-    cluster.query("SELECT pg_sleep(0.01)")
+    wait_for_berlin_hour(cluster, 14)
     assert cluster.query_value(f"SELECT count(*) FROM reports WHERE {day} = '2026-01-02'") == 2
     with pytest.raises(errors.CheckViolation):
         cluster.query("INSERT INTO visits TABLE visits")
 
 
-def test_shortage_of_descriptors_fails_only_the_lookups_during_it(start_cluster):
+def test_shortage_of_descriptors_fails_no_lookup(start_cluster):
     cluster = start_cluster(coordinators=1, workers=2, racks=2)
     pid = cluster.get_node("coordinator-1")["pid"]
     with cluster.connect() as connection:
         limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
         resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
         try:
-            with pytest.raises(errors.IoError):
-                connection.execute("SET TIME ZONE 'Asia/Tokyo'")
+            connection.execute("SET TIME ZONE 'Asia/Tokyo'")
             connection.execute("SET TIME ZONE 'UTC+3'")
         finally:
             resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
-        connection.execute("SET TIME ZONE 'Asia/Tokyo'")

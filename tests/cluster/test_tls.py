@@ -1,9 +1,11 @@
 """Certificates that nodes and the command-line tools accept, and those that they refuse."""
 
 import re
+import shutil
 import socket
 import ssl
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -44,13 +46,16 @@ def test_server_certificates_of_an_intermediate_authority_work(start_cluster, ce
     def get_error(url):
         return run_kintsugi("status", "--url", url, check=False).stderr
 
-    root = f"sslrootcert={certificates}/intermediate.crt"
+    chain = certificates / "chain.crt"
+    chain.write_text("".join((certificates / f"{name}.crt").read_text()
+                             for name in ("intermediate", "root")))
+    root = f"sslrootcert={chain}"
     other_name_url = url.replace("127.0.0.1", "localhost")
     for accepted_url in (url, f"{url}?sslmode=verify-full&{root}",
                          f"{other_name_url}?sslmode=verify-ca&{root}"):
         assert get_error(accepted_url) == ""
     assert "requires TLS" in get_error(f"{url}?sslmode=disable")
-    assert "mismatch" in get_error(f"{other_name_url}?sslmode=verify-full&{root}")
+    assert "does not match" in get_error(f"{other_name_url}?sslmode=verify-full&{root}")
     assert "verify failed" in get_error(
         f"{url}?sslmode=verify-ca&sslrootcert={certificates}/ed25519.crt")
 
@@ -58,9 +63,49 @@ def test_server_certificates_of_an_intermediate_authority_work(start_cluster, ce
 def test_tls_variables_apply_to_a_url_but_not_to_a_local_cluster(module_cluster, monkeypatch):
     url = module_cluster.url
     monkeypatch.setenv("PGSSLMODE", "require")
-    assert "refusal to use TLS" in run_kintsugi("status", "--url", url, check=False).stderr
+    assert "SSL was required" in run_kintsugi("status", "--url", url, check=False).stderr
     run_kintsugi("status", "--dir", module_cluster.directory)
     run_kintsugi("cluster", "start", "--dir", module_cluster.directory, timeout=30)
+
+
+@pytest.mark.parametrize("parameters, message", [
+    ("sslrootcert=system", "SSL was required"), ("sslrootcert=system&sslmode=prefer", "sslmode"),
+    ("channel_binding=require", "channel binding")])
+def test_tools_refuse_plaintext_where_the_url_forbids_it(module_cluster, parameters, message):
+    result = run_kintsugi("status", "--url", f"{module_cluster.url}?{parameters}", check=False)
+    assert result.returncode == 1 and message in result.stderr
+
+
+def test_nodes_reload_a_renewed_certificate(start_cluster, certificates, tmp_path):
+    def issue_certificate(day_count):
+        run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=node",
+                    "-days", day_count, "-keyout", tmp_path / "node.key", "-CA", "root.crt",
+                    "-out", tmp_path / "node.crt", "-CAkey", "root.key", *LEAF, cwd=certificates)
+
+    def list_remaining_days():
+        metric = "kintsugi_tls_certificate_expiry_timestamp_seconds"
+        return {round((cluster.get_metrics(name)[metric] - time.time()) / 86400)
+                for name in cluster.get_node_names()}
+
+    issue_certificate(1)
+    shutil.copy(certificates / "root.crt", tmp_path)
+    cluster = start_cluster(coordinators=1, workers=1, **get_settings(tmp_path, "node", "root"))
+    log_file = Path(cluster.get_node("coordinator-1")["log_file"])
+    wait_until(lambda: "a TLS certificate expires" in log_file.read_text())
+    (tmp_path / "node.key").write_text("partly written")
+    wait_until(lambda: "cannot reload the TLS files" in log_file.read_text())
+    cluster.connect(channel_binding="require").close()
+    assert list_remaining_days() == {1}
+    issue_certificate(20)
+    wait_until(lambda: list_remaining_days() == {20})
+
+    # Another authority proves that new connections of both kinds use the new files.
+    for source, target in [("crt", "node.crt"), ("key", "node.key"), ("crt", "root.crt")]:
+        shutil.copy(certificates / f"ed25519.{source}", tmp_path / target)
+    wait_until(lambda: list_remaining_days() == {30})
+    cluster.connect(sslmode="verify-ca", sslrootcert=str(tmp_path / "root.crt")).close()
+    cluster.restart("worker-1")
+    wait_until(lambda: cluster.get_metrics("worker-1")["kintsugi_ready"])
 
 
 def test_libpq_logs_in_with_an_ed25519_certificate(start_cluster, certificates):

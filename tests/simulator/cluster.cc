@@ -187,6 +187,8 @@ Cluster::Cluster(Scheduler* scheduler, Verdict* verdict, bool tests_detector)
       client_process_(scheduler, &network_, "client", 1) {
   Random& random = scheduler->random();
   DrawShrunkLimits(random);
+  // A run must not depend on this machine's tzdata.
+  setenv("TZDIR", "/nonexistent", /*replace=*/1);
   // Without heartbeats only the timeouts detect failures, and a run is much cheaper.
   network_.set_has_datagrams(tests_detector || random.DrawPercent(25));
   const NodeConfig config = DrawCommonConfig(random);

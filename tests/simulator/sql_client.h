@@ -8,7 +8,7 @@
 
 #include "io/event_loop.h"
 #include "io/future.h"
-#include "pgwire/scram_client.h"
+#include "simulator/scram_client.h"
 
 namespace kintsugi::simulator {
 

@@ -1,52 +1,40 @@
 #include "cli/client/postgres_connection.h"
 
+#include <absl/container/inlined_vector.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <postgresql/libpq-fe.h>
+#include <re2/re2.h>
 
 #include <array>
 #include <charconv>
 
-#include "io/tls.h"
-#include "pgwire/bytes.h"
-
 namespace kintsugi::cli {
 namespace {
 
-using pgwire::AppendCString;
-using pgwire::AppendInt16;
-using pgwire::AppendInt32;
-using pgwire::ByteReader;
-
-constexpr int32_t kProtocolVersion = 3 << 16;
-constexpr int32_t kTlsRequestCode = 80877103;
-constexpr size_t kHeaderSizeBytes = 5;
 constexpr size_t kCopyChunkSizeBytes = size_t{64} << 10;
 
-enum AuthenticationRequest { kOk = 0, kSasl = 10, kSaslContinue = 11, kSaslFinal = 12 };
-
-// Appends a message whose body `append_body` writes. Start-up messages have type 0.
-template <typename AppendBody>
-void AppendMessage(char type, std::string& output, AppendBody append_body) {
-  if (type != 0) output.push_back(type);
-  const size_t offset = output.size();
-  AppendInt32(0, output);
-  append_body();
-  pgwire::StoreInt32(output.size() - offset, output.data() + offset);
+Status ConvertErrorResult(const PGresult* result) {
+  const char* code = PQresultErrorField(result, PG_DIAG_SQLSTATE);
+  const char* message = PQresultErrorField(result, PG_DIAG_MESSAGE_PRIMARY);
+  const char* detail = PQresultErrorField(result, PG_DIAG_MESSAGE_DETAIL);
+  return Error{.sqlstate = std::string(code != nullptr ? code : sqlstate::kOutcomeUnknown),
+               .message = message != nullptr ? message : PQresultErrorMessage(result),
+               .detail = detail != nullptr ? detail : ""};
 }
 
-Status ParseErrorResponse(std::string_view body) {
-  Error error;
-  ByteReader reader(body);
-  while (const char field = reader.ReadByte()) {
-    const std::string_view value = reader.ReadCString();
-    if (field == 'C') error.sqlstate = value;
-    if (field == 'M') error.message = value;
-    if (field == 'D') error.detail = value;
+bool SendCopyData(PGconn* connection, std::string_view data) {
+  for (size_t offset = 0; offset < data.size(); offset += kCopyChunkSizeBytes) {
+    const std::string_view chunk = data.substr(offset, kCopyChunkSizeBytes);
+    if (PQputCopyData(connection, chunk.data(), static_cast<int>(chunk.size())) != 1) return false;
   }
-  return error;
+  return PQputCopyEnd(connection, nullptr) == 1;
 }
 
-Status MakeProtocolError(std::string_view problem) {
-  return MakeError(sqlstate::kProtocolViolation, "the server sent {}", problem);
+void SetCorked(PGconn* connection, int is_corked) {
+  setsockopt(PQsocket(connection), IPPROTO_TCP, TCP_CORK, &is_corked, sizeof(is_corked));
 }
 
 }  // namespace
@@ -77,197 +65,194 @@ void Response::Clear() {
   cell_ends_.clear();
 }
 
-PostgresConnection::PostgresConnection(EventLoop& loop, DatabaseUrl url)
-    : loop_(loop), url_(std::move(url)), connection_(loop.Connect(url_.address)) {
-  connection_->Start({.on_data = [this](std::string_view input) { return ConsumeInput(input); },
-                      .on_close = [this](Status reason) { Close(reason); }});
-  if (!url_.requests_tls) {
-    SendStartup();
-    return;
+PostgresConnection::PostgresConnection(SystemEventLoop& loop, const DatabaseUrl& url)
+    : loop_(loop), poller_(loop.poller()), close_timer_(loop) {
+  std::vector<const char*> keywords, values;
+  for (const auto& [keyword, value] : url) {
+    keywords.push_back(keyword.c_str());
+    values.push_back(value.c_str());
   }
-  std::string& output = connection_->GetOutputBuffer();
-  AppendMessage(0, output, [&] { AppendInt32(kTlsRequestCode, output); });
-  is_awaiting_tls_reply_ = true;
+  keywords.push_back(nullptr);
+  values.push_back(nullptr);
+  connection_.reset(PQconnectStartParams(keywords.data(), values.data(), /*expand_dbname=*/0),
+                    PQfinish);
+  KINTSUGI_CHECK(connection_ != nullptr);
+  // Only the verbose text has the SQLSTATE of a refused login.
+  PQsetErrorVerbosity(connection_.get(), PQERRORS_VERBOSE);
+  PQsetNoticeProcessor(
+      connection_.get(), [](void*, const char*) {}, nullptr);
+  PQstatus(connection_.get()) == CONNECTION_BAD ? CloseLater() : WatchSocket(EPOLLOUT);
 }
 
-void PostgresConnection::SendStartup() {
-  std::string& output = connection_->GetOutputBuffer();
-  AppendMessage(0, output, [&] {
-    AppendInt32(kProtocolVersion, output);
-    for (const char* text : {"user", url_.user.c_str(), "database", url_.database.c_str(), ""}) {
-      AppendCString(text, output);
-    }
-  });
-}
-
-std::string& PostgresConnection::GetOutputBuffer() {
-  KINTSUGI_CHECK(!is_closed());
-  return is_ready_ ? connection_->GetOutputBuffer() : queued_output_;
-}
-
-void PostgresConnection::Query(std::string_view sql, Handler handler) {
-  std::string& output = GetOutputBuffer();
-  AppendMessage('Q', output, [&] { AppendCString(sql, output); });
-  handlers_.push_back(std::move(handler));
-}
-
-void PostgresConnection::Copy(std::string_view sql, std::string_view data, Handler handler) {
-  Query(sql, std::move(handler));
-  std::string& output = GetOutputBuffer();
-  for (size_t offset = 0; offset < data.size(); offset += kCopyChunkSizeBytes) {
-    AppendMessage('d', output, [&] { output.append(data.substr(offset, kCopyChunkSizeBytes)); });
+void PostgresConnection::WatchSocket(uint32_t events) {
+  const int socket = PQsocket(connection_.get());
+  if (socket < 0) {
+    watched_events_ = 0;
+    return poller_.DiscardEvents(this);
   }
-  AppendMessage('c', output, [] {});
+  const uint32_t previous_events = std::exchange(watched_events_, events);
+  if (events == previous_events) return;
+  if (events == 0) return poller_.Remove(socket, this);
+  previous_events == 0 ? poller_.Add(socket, events, this) : poller_.Modify(socket, events, this);
 }
 
-void PostgresConnection::Prepare(std::string_view name, std::string_view sql, Handler handler) {
-  std::string& output = GetOutputBuffer();
-  AppendMessage('P', output, [&] {
-    AppendCString(name, output);
-    AppendCString(sql, output);
-    AppendInt16(0, output);
-  });
-  AppendMessage('S', output, [] {});
-  handlers_.push_back(std::move(handler));
+void PostgresConnection::Disconnect() {
+  if (is_closed()) return;
+  if (watched_events_ != 0) WatchSocket(0);
+  close_timer_.Cancel();
+  connection_.reset();
 }
 
-void PostgresConnection::Execute(std::string_view name, std::span<const int64_t> parameters,
-                                 Handler handler) {
-  std::string& output = GetOutputBuffer();
-  AppendMessage('B', output, [&] {
-    AppendCString("", output);
-    AppendCString(name, output);
-    AppendInt16(0, output);
-    AppendInt16(parameters.size(), output);
-    for (const int64_t parameter : parameters) {
-      const fmt::format_int text(parameter);
-      AppendInt32(text.size(), output);
-      output.append(text.data(), text.size());
-    }
-    AppendInt16(0, output);
-  });
-  AppendMessage('E', output, [&] {
-    AppendCString("", output);
-    AppendInt32(0, output);
-  });
-  AppendMessage('S', output, [] {});
-  handlers_.push_back(std::move(handler));
+Status PostgresConnection::GetConnectionError() const {
+  static const RE2 refusal_pattern(R"((?:FATAL|ERROR):  ([0-9A-Z]{5}): (.*))");
+  Error error{.sqlstate = std::string(sqlstate::kConnectionFailure)};
+  const std::string text(absl::StripAsciiWhitespace(PQerrorMessage(connection_.get())));
+  if (!RE2::PartialMatch(text, refusal_pattern, &error.sqlstate, &error.message))
+    error.message = text;
+  return error;
+}
+
+// No handler runs inside the call that submits a request.
+void PostgresConnection::CloseLater() {
+  WatchSocket(0);
+  close_timer_.Start(0, [this, reason = GetConnectionError()] { Close(reason); });
 }
 
 void PostgresConnection::Close(const Status& reason) {
-  connection_.reset();
+  Disconnect();
   const Status cause = response_.status.ok() ? reason : response_.status;
   const Status status =
       is_ready_ ? MakeError(sqlstate::kOutcomeUnknown, "connection lost: {}", cause.error().message)
                 : cause;
   while (!handlers_.empty()) {
-    Handler handler = std::move(handlers_.front());
-    handlers_.pop_front();
     response_.Clear();
     response_.status = status;
-    handler(response_);
+    FinishRequest();
   }
 }
 
-size_t PostgresConnection::ConsumeInput(std::string_view input) {
-  if (std::exchange(is_awaiting_tls_reply_, false)) {
-    if (Status status = HandleTlsReply(input[0]); !status.ok()) Close(status);
-    return 1;
+// Deriving the SCRAM key takes 5 ms, which must not delay the loop's other connections.
+void PostgresConnection::StartLoginStep() {
+  WatchSocket(0);  // libpq may replace its socket.
+  auto progress = std::make_shared<int>();
+  loop_.RunInBackground(
+      Lane::kGeneral,
+      [progress, connection = connection_] { *progress = PQconnectPoll(connection.get()); },
+      lifetime_.Guard([this, progress] { FinishLoginStep(*progress); }));
+}
+
+void PostgresConnection::FinishLoginStep(int progress) {
+  if (is_closed()) return;
+  if (progress == PGRES_POLLING_FAILED) return Close(GetConnectionError());
+  if (progress == PGRES_POLLING_READING) return WatchSocket(EPOLLIN);
+  if (progress != PGRES_POLLING_OK) return WatchSocket(EPOLLOUT);
+  is_ready_ = true;
+  FinishSending(PQsetnonblocking(connection_.get(), 1) == 0);
+  for (Sender& send : std::exchange(unsent_requests_, {})) FinishSending(send());
+}
+
+void PostgresConnection::Submit(Sender send, Handler handler) {
+  KINTSUGI_CHECK(!is_closed());
+  handlers_.push_back(std::move(handler));
+  is_ready_ ? FinishSending(send()) : unsent_requests_.push_back(std::move(send));
+}
+
+void PostgresConnection::FinishSending(bool was_accepted) {
+  const int flush_result = was_accepted ? PQflush(connection_.get()) : -1;
+  if (flush_result < 0 || PQstatus(connection_.get()) == CONNECTION_BAD) return CloseLater();
+  WatchSocket(flush_result == 0 ? uint32_t{EPOLLIN} : EPOLLIN | EPOLLOUT);
+}
+
+void PostgresConnection::Query(std::string_view sql, Handler handler) {
+  Submit(
+      [this, sql = std::string(sql)] { return PQsendQuery(connection_.get(), sql.c_str()) == 1; },
+      std::move(handler));
+}
+
+void PostgresConnection::Copy(std::string_view sql, std::string_view data, Handler handler) {
+  copy_data_ = data;
+  Query(sql, std::move(handler));
+}
+
+void PostgresConnection::Prepare(std::string_view name, std::string_view sql, Handler handler) {
+  auto send = [this, name = std::string(name), sql = std::string(sql)] {
+    return PQenterPipelineMode(connection_.get()) == 1 &&
+           PQsendPrepare(connection_.get(), name.c_str(), sql.c_str(), 0, nullptr) == 1 &&
+           PQpipelineSync(connection_.get()) == 1;
+  };
+  Submit(std::move(send), std::move(handler));
+}
+
+void PostgresConnection::Execute(std::string_view name, std::span<const int64_t> parameters,
+                                 Handler handler) {
+  KINTSUGI_CHECK(is_ready_ && !is_closed());
+  absl::InlinedVector<std::array<char, sizeof("-9223372036854775808")>, 4> texts(parameters.size());
+  absl::InlinedVector<const char*, 4> values;
+  for (size_t index = 0; index < parameters.size(); ++index) {
+    *std::to_chars(texts[index].begin(), texts[index].end() - 1, parameters[index]).ptr = '\0';
+    values.push_back(texts[index].data());
   }
-  size_t offset = 0;
-  while (!is_closed() && input.size() - offset >= kHeaderSizeBytes) {
-    const int32_t length = pgwire::LoadInt32(input.data() + offset + 1);
-    if (length < 4) {
-      Close(MakeProtocolError("an invalid message length"));
-      break;
+  handlers_.push_back(std::move(handler));
+  FinishSending(PQsendQueryPrepared(connection_.get(), std::string(name).c_str(),
+                                    static_cast<int>(values.size()), values.data(), nullptr,
+                                    nullptr, /*resultFormat=*/0) == 1 &&
+                PQpipelineSync(connection_.get()) == 1);
+}
+
+void PostgresConnection::HandleEvents(uint32_t events) {
+  if (!is_ready_) return StartLoginStep();
+  if ((events & EPOLLOUT) != 0) FinishSending(true);
+  if (PQconsumeInput(connection_.get()) != 1) return Close(GetConnectionError());
+  // libpq sends each request by itself. Those that the handlers add should share a packet.
+  const bool is_batch = handlers_.size() > 1;
+  if (is_batch) SetCorked(connection_.get(), 1);
+  ReadResults();
+  if (is_batch && !is_closed()) SetCorked(connection_.get(), 0);
+}
+
+void PostgresConnection::ReadResults() {
+  while (!is_closed() && PQisBusy(connection_.get()) == 0 && !handlers_.empty()) {
+    if (PQstatus(connection_.get()) == CONNECTION_BAD) return Close(GetConnectionError());
+    const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQgetResult(connection_.get()),
+                                                               PQclear);
+    if (result != nullptr) {
+      HandleResult(result.get());
+    } else if (PQpipelineStatus(connection_.get()) == PQ_PIPELINE_OFF) {
+      FinishRequest();
     }
-    if (input.size() - offset - 1 < static_cast<size_t>(length)) break;
-    Status status =
-        HandleMessage(input[offset], input.substr(offset + kHeaderSizeBytes, length - 4));
-    if (!status.ok()) Close(status);
-    offset += size_t{1} + length;
   }
-  return offset;
 }
 
-Status PostgresConnection::HandleTlsReply(char reply) {
-  if (reply == 'S') {
-    ASSIGN_OR_RETURN(tls_context_, TlsContext::Load("", "", url_.tls_ca_file, url_.tls_host));
-    connection_->StartTls(tls_context_, TlsRole::kClient);
-  } else if (reply != 'N' || url_.requires_tls) {
-    return MakeProtocolError("a refusal to use TLS");
-  }
-  SendStartup();
-  return {};
-}
-
-Status PostgresConnection::HandleMessage(char type, std::string_view body) {
-  switch (type) {
-    case 'D':
-      return HandleDataRow(body);
-    case 'C':
-      response_.command_tag = ByteReader(body).ReadCString();
-      return {};
-    case 'Z':
-      return HandleReadyForQuery();
-    case 'E':
-      response_.status = ParseErrorResponse(body);
-      return {};
-    case 'R':
-      return HandleAuthentication(body);
+void PostgresConnection::HandleResult(PGresult* result) {
+  switch (PQresultStatus(result)) {
+    case PGRES_PIPELINE_SYNC:
+      return FinishRequest();
+    case PGRES_COPY_IN:
+      return FinishSending(SendCopyData(connection_.get(), std::exchange(copy_data_, {})));
+    case PGRES_COMMAND_OK:
+    case PGRES_TUPLES_OK:
+    case PGRES_EMPTY_QUERY:
+      break;
     default:
-      return {};
+      response_.status = ConvertErrorResult(result);
+      return;
+  }
+  response_.command_tag = PQcmdStatus(result);
+  cells_.resize(PQnfields(result));
+  for (int row = 0; row < PQntuples(result); ++row) {
+    for (int column = 0; std::cmp_less(column, cells_.size()); ++column) {
+      cells_[column] =
+          std::string_view(PQgetvalue(result, row, column), PQgetlength(result, row, column));
+    }
+    response_.AddRow(cells_);
   }
 }
 
-Status PostgresConnection::HandleAuthentication(std::string_view body) {
-  ByteReader reader(body);
-  const int32_t request = reader.ReadInt32();
-  std::string& output = connection_->GetOutputBuffer();
-  if (request == kOk) return {};
-  if (request == kSasl) {
-    std::array<char, 18> random_bytes{};
-    loop_.FillSecureRandom(random_bytes);
-    scram_.emplace(url_.password, std::string_view(random_bytes.data(), random_bytes.size()));
-    const std::string message = scram_->GetFirstMessage();
-    AppendMessage('p', output, [&] {
-      AppendCString("SCRAM-SHA-256", output);
-      AppendInt32(message.size(), output);
-      output.append(message);
-    });
-    return {};
-  }
-  if (request == kSaslContinue && scram_) {
-    ASSIGN_OR_RETURN(const std::string message, scram_->HandleServerFirst(reader.remaining()));
-    AppendMessage('p', output, [&] { output.append(message); });
-    return {};
-  }
-  if (request == kSaslFinal && scram_) return scram_->HandleServerFinal(reader.remaining());
-  return MakeError(sqlstate::kInvalidAuthorization,
-                   "unsupported authentication request {}: expected SCRAM-SHA-256 or trust",
-                   request);
-}
-
-Status PostgresConnection::HandleDataRow(std::string_view body) {
-  ByteReader reader(body);
-  cells_.resize(reader.ReadUint16());
-  for (std::string_view& cell : cells_) cell = reader.ReadBytes(std::max(reader.ReadInt32(), 0));
-  if (!reader.is_complete()) return MakeProtocolError("a malformed DataRow");
-  response_.AddRow(cells_);
-  return {};
-}
-
-Status PostgresConnection::HandleReadyForQuery() {
-  if (!std::exchange(is_ready_, true)) {
-    connection_->Write(std::exchange(queued_output_, {}));
-    return {};
-  }
-  if (handlers_.empty()) return MakeProtocolError("an unexpected ReadyForQuery");
+void PostgresConnection::FinishRequest() {
   Handler handler = std::move(handlers_.front());
   handlers_.pop_front();
   handler(response_);
   response_.Clear();
-  return {};
 }
 
 }  // namespace kintsugi::cli

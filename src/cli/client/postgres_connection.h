@@ -1,14 +1,16 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "cli/client/url.h"
-#include "io/event_loop.h"
-#include "pgwire/scram_client.h"
+#include "io/poller.h"
+#include "io/system_event_loop.h"
+
+struct pg_conn;
+struct pg_result;
 
 namespace kintsugi::cli {
 
@@ -32,23 +34,26 @@ class Response {
   std::vector<size_t> cell_ends_;
 };
 
-// A pipelining client of the PostgreSQL protocol. libpq is not used because Debian's cannot be
-// linked statically.
+// A libpq connection on an event loop. It serves either Query and Copy, one at a time, or Prepare
+// and Execute, which are pipelined.
 //
 // Each request's handler runs once, in order. If the connection fails, the status is 08007 for a
 // request that may have been sent, and otherwise the reason. Handlers must not destroy the object.
-class PostgresConnection {
+class PostgresConnection final : private Poller::Handler {
  public:
   using Handler = Function<void(Response&)>;
 
-  PostgresConnection(EventLoop& loop, DatabaseUrl url);
+  PostgresConnection(SystemEventLoop& loop, const DatabaseUrl& url);
+  PostgresConnection(const PostgresConnection&) = delete;
+  PostgresConnection& operator=(const PostgresConnection&) = delete;
+  ~PostgresConnection() override { Disconnect(); }
 
   // All requests require !is_closed().
   void Query(std::string_view sql, Handler handler);
-  // `sql` is a COPY FROM STDIN.
+  // `sql` is a COPY FROM STDIN. `data` must stay valid until the handler runs.
   void Copy(std::string_view sql, std::string_view data, Handler handler);
   void Prepare(std::string_view name, std::string_view sql, Handler handler);
-  // Runs a prepared statement in its own transaction.
+  // Runs a prepared statement in its own transaction. Requires that its Prepare has ended.
   void Execute(std::string_view name, std::span<const int64_t> parameters, Handler handler);
   // Fails the outstanding requests.
   void Close(const Status& reason);
@@ -57,26 +62,36 @@ class PostgresConnection {
   size_t pending_count() const { return handlers_.size(); }
 
  private:
-  std::string& GetOutputBuffer();
-  void SendStartup();
-  size_t ConsumeInput(std::string_view input);
-  Status HandleTlsReply(char reply);
-  Status HandleMessage(char type, std::string_view body);
-  Status HandleAuthentication(std::string_view body);
-  Status HandleDataRow(std::string_view body);
-  Status HandleReadyForQuery();
+  // Passes a request to libpq, and returns whether it was accepted.
+  using Sender = Function<bool()>;
 
-  EventLoop& loop_;
-  DatabaseUrl url_;
-  std::shared_ptr<const TlsContext> tls_context_;
-  std::unique_ptr<Connection> connection_;
-  std::optional<pgwire::ScramClient> scram_;
-  bool is_awaiting_tls_reply_ = false;
+  void HandleEvents(uint32_t events) override;
+  // Zero stops watching the socket.
+  void WatchSocket(uint32_t events);
+  void Disconnect();
+  void StartLoginStep();
+  // Takes a PostgresPollingStatusType.
+  void FinishLoginStep(int progress);
+  void Submit(Sender send, Handler handler);
+  void FinishSending(bool was_accepted);
+  void CloseLater();
+  Status GetConnectionError() const;
+  void ReadResults();
+  void HandleResult(pg_result* result);
+  void FinishRequest();
+
+  SystemEventLoop& loop_;
+  Poller& poller_;
+  Timer close_timer_;
+  std::shared_ptr<pg_conn> connection_;  // A step of the login uses it on another thread.
+  uint32_t watched_events_ = 0;
   bool is_ready_ = false;
-  std::string queued_output_;
+  std::vector<Sender> unsent_requests_;  // Until the login ends.
   std::deque<Handler> handlers_;
+  std::string_view copy_data_;
   Response response_;
   std::vector<std::string_view> cells_;
+  Lifetime lifetime_;
 };
 
 }  // namespace kintsugi::cli

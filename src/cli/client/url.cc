@@ -1,106 +1,83 @@
 #include "cli/client/url.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
-#include <re2/re2.h>
+#include <openssl/x509.h>
+#include <postgresql/libpq-fe.h>
 
 #include <cstdlib>
-#include <filesystem>
+#include <memory>
 
 namespace kintsugi::cli {
 namespace {
 
-std::string DecodeUrlComponent(const std::string& text) {
-  std::string decoded;
-  for (size_t i = 0; i < text.size(); ++i) {
-    if (text[i] == '%' && i + 2 < text.size() && absl::ascii_isxdigit(text[i + 1]) &&
-        absl::ascii_isxdigit(text[i + 2])) {
-      decoded += absl::HexStringToBytes(text.substr(i + 1, 2));
-      i += 2;
-    } else {
-      decoded += text[i];
-    }
-  }
-  return decoded;
-}
-
-std::string GetEnvironmentValue(const char* name, const std::string& default_value) {
+std::string GetEnvironmentValue(const char* name, const char* default_value) {
   const char* value = std::getenv(name);
   return value != nullptr ? value : default_value;
 }
 
-std::string GetDefaultCaFile() {
-  const std::string home_file = GetEnvironmentValue("HOME", "") + "/.postgresql/root.crt";
-  std::error_code error;
-  return GetEnvironmentValue("PGSSLROOTCERT",
-                             std::filesystem::exists(home_file, error) ? home_file : "");
+Result<DatabaseUrl> ParseParameters(const std::string& text) {
+  char* message = nullptr;
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
+      PQconninfoParse(text.c_str(), &message), PQconninfoFree);
+  const std::unique_ptr<char, decltype(&PQfreemem)> owned_message(message, PQfreemem);
+  if (options == nullptr) {
+    return MakeError(sqlstate::kInvalidParameterValue, "invalid URL: {}",
+                     std::string(absl::StripAsciiWhitespace(message != nullptr ? message : "")));
+  }
+  DatabaseUrl url;
+  for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
+    if (option->val != nullptr) url[option->keyword] = option->val;
+  }
+  return url;
 }
 
-Status ApplyTlsMode(const std::string& mode, std::string ca_file, const std::string& host,
-                    DatabaseUrl& url) {
-  url.requests_tls = mode != "disable";
-  if (mode == "disable" || mode == "allow" || mode == "prefer") return {};
-  if (mode != "require" && mode != "verify-ca" && mode != "verify-full") {
-    return MakeError(sqlstate::kInvalidParameterValue, "invalid sslmode value: \"{}\"", mode);
-  }
-  if (mode != "require" && ca_file.empty()) {
-    return MakeError(sqlstate::kInvalidParameterValue, "sslmode={} needs sslrootcert", mode);
-  }
-  url.requires_tls = true;
-  url.tls_ca_file = std::move(ca_file);
-  if (mode == "verify-full")
-    url.tls_host = host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
-  return {};
+// Before version 16, libpq takes sslrootcert=system for a missing file, and verifies nothing.
+Status ResolveSystemRoots(DatabaseUrl& url) {
+  constexpr int kVersionWithSystemRoots = 160000;
+  const std::string roots =
+      url.contains("sslrootcert") ? url["sslrootcert"] : GetEnvironmentValue("PGSSLROOTCERT", "");
+  if (roots != "system" || PQlibVersion() >= kVersionWithSystemRoots) return {};
+  url["sslrootcert"] =
+      GetEnvironmentValue(X509_get_default_cert_file_env(), X509_get_default_cert_file());
+  url.try_emplace("sslmode", GetEnvironmentValue("PGSSLMODE", "verify-full"));
+  if (url["sslmode"] == "verify-full") return {};
+  return MakeError(sqlstate::kInvalidParameterValue,
+                   "sslrootcert=system needs sslmode=verify-full, not {}", url["sslmode"]);
 }
 
-Status ApplyUrlParameters(const std::string& query, const std::string& host, bool is_complete,
-                          DatabaseUrl& url) {
-  // connect_timeout is for libpq clients that share the URL. Each command has its own timeout.
-  static const RE2 ignored_pattern(R"(connect_timeout=\d+)");
-  std::string mode = is_complete ? "prefer" : GetEnvironmentValue("PGSSLMODE", "prefer");
-  std::string ca_file = is_complete ? "" : GetDefaultCaFile();
-  const std::vector<std::string> parameters = absl::StrSplit(query, '&', absl::SkipEmpty());
-  for (const std::string& parameter : parameters) {
-    const std::string value = DecodeUrlComponent(parameter.substr(parameter.find('=') + 1));
-    if (parameter.starts_with("sslmode=")) {
-      mode = value;
-    } else if (parameter.starts_with("sslrootcert=")) {
-      ca_file = value;
-    } else if (!RE2::FullMatch(parameter, ignored_pattern)) {
-      return MakeError(sqlstate::kInvalidParameterValue, "unsupported URL parameter \"{}\"",
-                       parameter);
+// The commands choose among the servers themselves, with their own timeouts.
+Result<std::vector<DatabaseUrl>> SplitByHost(const DatabaseUrl& url) {
+  std::map<std::string, std::vector<std::string>> lists;
+  for (const char* keyword : {"host", "hostaddr", "port"}) {
+    if (url.contains(keyword)) lists[keyword] = absl::StrSplit(url.at(keyword), ',');
+  }
+  std::vector<DatabaseUrl> urls(
+      std::max({size_t{1}, lists["host"].size(), lists["hostaddr"].size()}), url);
+  for (const auto& [keyword, values] : lists) {
+    if (values.empty() || (keyword == "port" && values.size() == 1)) continue;
+    if (values.size() != urls.size()) {
+      return MakeError(sqlstate::kInvalidParameterValue,
+                       "invalid URL: {} has {} values for {} servers", keyword, values.size(),
+                       urls.size());
     }
+    for (size_t index = 0; index < urls.size(); ++index) urls[index][keyword] = values[index];
   }
-  return ApplyTlsMode(mode, std::move(ca_file), host, url);
+  return urls;
 }
 
 }  // namespace
 
-Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text, bool is_complete) {
-  static const RE2 pattern(R"(postgres(?:ql)?://([^:@/]+)(?::([^@/]*))?@(\[[^\]]+\]|[^:/?]+))"
-                           R"((?::(\d+))?(?:/([^?]*))?(?:\?(.*))?)");
-  std::string user, password, host, port, database, query;
-  if (!RE2::FullMatch(text, pattern, &user, &password, &host, &port, &database, &query)) {
-    return MakeError(sqlstate::kInvalidParameterValue,
-                     "invalid URL: expected postgresql://USER[:PASSWORD]@HOST[:PORT][/DATABASE]");
+Result<std::vector<DatabaseUrl>> ParseDatabaseUrls(const std::string& text, bool is_complete) {
+  ASSIGN_OR_RETURN(DatabaseUrl url, ParseParameters(text));
+  if (is_complete) {
+    url.insert({{"sslmode", "prefer"},
+                {"sslrootcert", "/nonexistent"},
+                {"channel_binding", "prefer"},
+                {"gssencmode", "disable"}});
   }
-  DatabaseUrl url{.address = host + ":" + (port.empty() ? "5432" : port),
-                  .user = DecodeUrlComponent(user),
-                  .password = DecodeUrlComponent(password),
-                  .database = DecodeUrlComponent(database.empty() ? user : database)};
-  if (password.empty()) url.password = GetEnvironmentValue("PGPASSWORD", "");
-  RETURN_IF_ERROR(ApplyUrlParameters(query, host, is_complete, url));
-  return url;
-}
-
-std::vector<std::string> SplitUrlByHost(const std::string& text) {
-  static const RE2 pattern(R"(([^@]*@)([^/?]*)(.*))");
-  std::string prefix, hosts, suffix;
-  if (!RE2::FullMatch(text, pattern, &prefix, &hosts, &suffix)) return {text};
-  std::vector<std::string> urls = absl::StrSplit(hosts, ',');
-  for (std::string& url : urls) url = fmt::format("{}{}{}", prefix, url, suffix);
-  return urls;
+  RETURN_IF_ERROR(ResolveSystemRoots(url));
+  return SplitByHost(url);
 }
 
 std::string EncodeUrlComponent(const std::string& text) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -7,24 +8,13 @@
 
 namespace kintsugi::cli {
 
-struct DatabaseUrl {
-  std::string address;  // "host:port"
-  std::string user;
-  std::string password;
-  std::string database;
-  bool requests_tls = true;
-  bool requires_tls = false;
-  std::string tls_ca_file;  // If empty, the server's certificate is not verified.
-  std::string tls_host;     // If not empty, the certificate must name it.
-};
+// libpq's connection parameters for one server, by keyword.
+using DatabaseUrl = std::map<std::string, std::string>;
 
-// Parses postgresql://USER[:PASSWORD]@HOST[:PORT][/DATABASE][?sslmode=MODE&sslrootcert=FILE]. The
-// modes and defaults are libpq's, with $PGPASSWORD, $PGSSLMODE and $PGSSLROOTCERT.
-// The URL of a local cluster `is_complete`: the user's TLS defaults are for other servers.
-Result<DatabaseUrl> ParseDatabaseUrl(const std::string& text, bool is_complete = false);
-
-// Returns one URL for each host of postgresql://USER@HOST1:PORT,HOST2:PORT/DATABASE.
-std::vector<std::string> SplitUrlByHost(const std::string& text);
+// Parses a libpq connection string, and returns one entry for each of its hosts. The URL of a local
+// cluster `is_complete`: the TLS settings in the user's environment are for other servers.
+Result<std::vector<DatabaseUrl>> ParseDatabaseUrls(const std::string& text,
+                                                   bool is_complete = false);
 
 // Escapes `text` for use as a URL's user, password or database.
 std::string EncodeUrlComponent(const std::string& text);

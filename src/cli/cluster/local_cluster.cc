@@ -379,7 +379,8 @@ Status RemoveCoordinator(const ClusterOptions& options, const std::string& name)
   std::vector<DatabaseUrl> urls;
   for (const ManifestNode& node : cluster.nodes) {
     if (!node.is_coordinator() || node.name == name || !node.IsRunning()) continue;
-    ASSIGN_OR_RETURN(urls.emplace_back(), ParseDatabaseUrl(node.url, /*is_complete=*/true));
+    ASSIGN_OR_RETURN(const auto node_urls, ParseDatabaseUrls(node.url, /*is_complete=*/true));
+    urls.push_back(node_urls.front());
   }
   if (urls.empty())
     return MakeClusterError("cannot remove {}: no other coordinator is running", name);

@@ -5,10 +5,7 @@
 namespace kintsugi::cli {
 
 Result<std::vector<DatabaseUrl>> ClusterLocation::ResolveUrls() const {
-  std::vector<std::string> texts;
-  for (const std::string& url : urls) {
-    for (std::string& text : SplitUrlByHost(url)) texts.push_back(std::move(text));
-  }
+  std::vector<std::string> texts = urls;
   if (texts.empty() && !directory.empty()) {
     ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(directory));
     for (const ManifestNode& node : manifest) {
@@ -17,9 +14,10 @@ Result<std::vector<DatabaseUrl>> ClusterLocation::ResolveUrls() const {
   }
   if (texts.empty())
     return MakeError(sqlstate::kInvalidParameterValue, "--dir or --url is required");
-  std::vector<DatabaseUrl> parsed(texts.size());
-  for (size_t i = 0; i < texts.size(); ++i) {
-    ASSIGN_OR_RETURN(parsed[i], ParseDatabaseUrl(texts[i], /*is_complete=*/urls.empty()));
+  std::vector<DatabaseUrl> parsed;
+  for (const std::string& text : texts) {
+    ASSIGN_OR_RETURN(const auto servers, ParseDatabaseUrls(text, /*is_complete=*/urls.empty()));
+    parsed.insert(parsed.end(), servers.begin(), servers.end());
   }
   return parsed;
 }

@@ -69,9 +69,8 @@ Status WaitUntilListening(const ManifestNode& node, int64_t deadline_us) {
 Status WaitUntilServing(const Manifest& nodes, int64_t deadline_us) {
   for (const ManifestNode& coordinator : nodes) {
     if (!coordinator.is_coordinator()) continue;
-    ASSIGN_OR_RETURN(const DatabaseUrl url,
-                     ParseDatabaseUrl(coordinator.url, /*is_complete=*/true));
-    SqlClient client({url}, kProbeTimeoutUs);
+    ASSIGN_OR_RETURN(const auto urls, ParseDatabaseUrls(coordinator.url, /*is_complete=*/true));
+    SqlClient client(urls, kProbeTimeoutUs);
     Status status;
     auto exited = nodes.end();
     WaitUntil(deadline_us - GetTimeUs(), [&] {

@@ -13,6 +13,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/node/certificate_monitor.h"
 #include "cli/node/huge_pages.h"
 #include "cli/node/memory_holder.h"
 #include "cli/node/memory_limits.h"
@@ -172,21 +173,30 @@ template <typename Node>
 [[noreturn]] void StartAndServe(const NodeConfig& config, EventLoops& loops,
                                 SystemEventLoop& probe_loop, Node& node) {
   if (Status status = node.Start(); !status.ok()) ExitOnFatalError(std::move(status));
+  StartCertificateMonitor(loops[0]->metrics());
   StartProbeThread(probe_loop);
   ServeUntilSignal(config, loops, [&](Callback done) { node.Shutdown(std::move(done)); });
 }
 
-// An open shard has two descriptors, and as many closed shards may keep theirs. Half of the limit
-// is left for connections, the log and snapshots.
-void FitOpenShardCountToDescriptorLimit(NodeConfig& config) {
-  constexpr rlim_t kDescriptorsPerOpenShard = 8;
+void FitToDescriptorLimit(const char* key, int64_t& count, rlim_t divisor) {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  const rlim_t shard_count = std::max<rlim_t>(limit.rlim_cur / kDescriptorsPerOpenShard, 1);
-  if (std::cmp_greater_equal(shard_count, config.max_open_shard_count)) return;
-  LOG_WARNING("lowering max_open_shard_count to fit RLIMIT_NOFILE", "max_open_shard_count",
-              shard_count, "descriptor_limit", limit.rlim_cur);
-  config.max_open_shard_count = static_cast<int64_t>(shard_count);
+  const rlim_t max_count = std::max<rlim_t>(limit.rlim_cur / divisor, 1);
+  if (std::cmp_greater_equal(max_count, count)) return;
+  LOG_WARNING(fmt::format("lowering {} to fit RLIMIT_NOFILE", key), key, max_count,
+              "descriptor_limit", limit.rlim_cur);
+  count = static_cast<int64_t>(max_count);
+}
+
+// Half of the limit is left for connections between nodes, logs and temporary files.
+void FitSettingsToDescriptorLimit(NodeConfig& config) {
+  if (config.role == NodeRole::kWorker) {
+    // An open shard has two descriptors, and as many closed shards may keep theirs.
+    FitToDescriptorLimit("max_open_shard_count", config.max_open_shard_count, 8);
+  } else {
+    // As many other sockets may be logging in.
+    FitToDescriptorLimit("max_connections", config.max_connections, 4);
+  }
 }
 
 }  // namespace
@@ -205,7 +215,7 @@ Status RunNode(NodeConfig config) {
   StartLogThread();
   const absl::Cleanup flush_log = [] { FlushLog(); };
   EnforceMemoryLimits(config);
-  if (config.role == NodeRole::kWorker) FitOpenShardCountToDescriptorLimit(config);
+  FitSettingsToDescriptorLimit(config);
   EnableWorkClock();
   if (config.role == NodeRole::kWorker) StartMemoryHolder();
   UseHugePagesAbove(config.role == NodeRole::kWorker ? config.huge_page_threshold_bytes : 0);

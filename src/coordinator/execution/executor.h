@@ -36,6 +36,7 @@ struct ExecutionSettings {
   int64_t statement_timeout_ms = 0;
   int64_t lock_timeout_ms = 0;
   bool is_repeatable_read = false;  // The session then runs no write.
+  uint64_t zone_database_id = 0;    // Of the current statement.
 };
 
 // The values of currval and lastval.

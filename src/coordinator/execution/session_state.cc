@@ -33,6 +33,7 @@ void SessionState::FillContext(rpc::StatementContext& statement_context) const {
   if (statement_context.time_zone() != settings.time_zone) {
     statement_context.set_time_zone(settings.time_zone);
   }
+  statement_context.set_zone_database_id(settings.zone_database_id);
   statement_context.clear_extra_float_digits();
   if (settings.extra_float_digits <= 0) {
     statement_context.set_extra_float_digits(settings.extra_float_digits);

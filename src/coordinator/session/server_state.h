@@ -7,7 +7,7 @@
 
 #include "coordinator/session/loop_balancer.h"
 #include "coordinator/session/process_table.h"
-#include "io/tls.h"
+#include "io/tls_files.h"
 
 namespace kintsugi::coordinator {
 
@@ -17,7 +17,7 @@ class SessionGroup;
 struct ServerState {
   explicit ServerState(size_t loop_count) : balancer(loop_count) {}
 
-  std::shared_ptr<const TlsContext> tls_context;  // Null without a certificate.
+  std::shared_ptr<TlsFiles> tls_files;  // Null without a certificate.
   std::vector<SessionGroup*> groups;
   LoopBalancer balancer;
   ProcessTable processes;

@@ -2,6 +2,7 @@
 
 #include "coordinator/execution/shard_client.h"
 #include "coordinator/session/authentication.h"
+#include "types/zone_database.h"
 
 namespace kintsugi::coordinator {
 
@@ -36,9 +37,10 @@ void SessionContext::UpdateCatalog() {
 void SessionContext::PrepareForStatement() {
   UpdateCatalog();
   if (applied_settings_version != settings.version()) ApplySettings();
-  // Workers look the name up for each statement, and the zone's file may have been replaced.
+  evaluation.zone_database_id = executor.settings().zone_database_id =
+      types::GetCurrentZoneDatabase();
   if (const std::string& name = executor.settings().time_zone; !name.empty()) {
-    evaluation.time_zone = *types::FindTimeZone(name);
+    evaluation.time_zone = *types::FindTimeZone(name, nullptr, evaluation.zone_database_id);
   }
   evaluation.statement_timestamp = types::ConvertUnixToTimestamp(context.loop().GetWallTimeUs());
   evaluation.transaction_timestamp = executor.is_in_transaction() ? executor.transaction_timestamp()

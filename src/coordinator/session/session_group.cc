@@ -86,8 +86,8 @@ Task<> SessionGroup::RunClient(Client& client, Task<Status> service) {
 }
 
 Task<Status> SessionGroup::ServeClient(Client& client) {
-  CO_ASSIGN_OR_RETURN(const Startup startup,
-                      co_await ReadStartup(client.stream, server_.tls_context));
+  const auto tls_context = server_.tls_files ? server_.tls_files->GetContext() : nullptr;
+  CO_ASSIGN_OR_RETURN(const Startup startup, co_await ReadStartup(client.stream, tls_context));
   if (startup.packet.kind == pgwire::StartupPacket::Kind::kCancelRequest) {
     // The client takes the end of this connection as the sign that the request has been delivered;
     // closing earlier could cancel its next statement.
@@ -103,8 +103,8 @@ Task<Status> SessionGroup::ServeClient(Client& client) {
                     .message = "sorry, too many clients already",
                     .detail = fmt::format("This coordinator's max_connections is {}.", limit)};
   }
-  CO_ASSIGN_OR_RETURN(const Login login, co_await Authenticate(client.stream, context_, startup,
-                                                               server_.tls_context.get()));
+  CO_ASSIGN_OR_RETURN(const Login login,
+                      co_await Authenticate(client.stream, context_, startup, tls_context.get()));
   // A superuser must be able to end other sessions.
   if (!login.role.is_superuser()) CO_RETURN_IF_ERROR(CheckProcessMemory(0));
   client.removal_timer.Cancel();

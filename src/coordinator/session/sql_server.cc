@@ -9,7 +9,9 @@ namespace kintsugi::coordinator {
 namespace {
 
 // Sockets beyond max_connections, for cancel requests and for clients that are being refused.
-constexpr int64_t kSpareSocketCount = 256;
+int64_t CountSpareSockets(int64_t max_connections) {
+  return std::clamp<int64_t>(max_connections, 32, 256);
+}
 
 }  // namespace
 
@@ -38,8 +40,8 @@ SqlServer::~SqlServer() = default;
 Status SqlServer::Start() {
   if (!config_.tls_certificate_file.empty()) {
     // Clients prove their identity with passwords, so no certificate is requested from them.
-    ASSIGN_OR_RETURN(state_->tls_context,
-                     TlsContext::Load(config_.tls_certificate_file, config_.tls_key_file, ""));
+    ASSIGN_OR_RETURN(state_->tls_files,
+                     TlsFiles::Open(config_.tls_certificate_file, config_.tls_key_file, ""));
   }
   auto on_accept = [this](auto connection) { Accept(std::move(connection)); };
   auto listener = groups_.front()->loop().Listen(config_.sql_listen_address, on_accept);
@@ -49,7 +51,8 @@ Status SqlServer::Start() {
 }
 
 void SqlServer::Accept(std::unique_ptr<Connection> connection) {
-  if (state_->socket_count >= config_.max_connections + kSpareSocketCount) {
+  if (state_->socket_count >=
+      config_.max_connections + CountSpareSockets(config_.max_connections)) {
     const Status error =
         MakeError(sqlstate::kTooManyConnections, "sorry, too many clients already");
     pgwire::AppendDiagnostic(pgwire::Severity::kFatal, error.error(),

@@ -123,12 +123,13 @@ Result<std::string> NormalizeOptionalDuration(const Definition& definition,
   return NormalizeDuration(definition, value);
 }
 
-Result<std::string> NormalizeFloatDigits(const Definition& definition, std::string_view value) {
-  int digits = 0;
-  if (!absl::SimpleAtoi(std::string(value), &digits) || digits < -15 || digits > 3) {
+template <int kMinimum, int kMaximum>
+Result<std::string> NormalizeInteger(const Definition& definition, std::string_view value) {
+  int number = 0;
+  if (!absl::SimpleAtoi(std::string(value), &number) || number < kMinimum || number > kMaximum) {
     return MakeInvalidValueError(definition.name, value);
   }
-  return std::to_string(digits);
+  return std::to_string(number);
 }
 
 Result<std::string> NormalizeTimeZone(const Definition&, std::string_view value) {
@@ -206,6 +207,7 @@ constexpr Definition kDefinitions[] = {
     {"client_encoding", "UTF8", NormalizeClientEncoding, true},
     {"client_min_messages", "notice", NormalizeMessageLevel},
     {"DateStyle", "ISO, MDY", NormalizeDateStyle, true},
+    {"default_statistics_target", "100", NormalizeInteger<1, 10000>},
     {"default_table_access_method", "heap", NormalizeFixed},
     {"default_tablespace", "", NormalizeFixed},
     {"default_transaction_deferrable", "off", NormalizeBoolean},
@@ -219,7 +221,7 @@ constexpr Definition kDefinitions[] = {
     {"enable_nestloop", "on", NormalizeBoolean},
     {"enable_seqscan", "on", NormalizeBoolean},
     {"escape_string_warning", "on", NormalizeBoolean},
-    {"extra_float_digits", "1", NormalizeFloatDigits},
+    {"extra_float_digits", "1", NormalizeInteger<-15, 3>},
     {"idle_in_transaction_session_timeout", "0", NormalizeDuration},
     {"idle_session_timeout", "0", NormalizeDuration},
     {"in_hot_standby", "off", nullptr, true},
@@ -255,6 +257,7 @@ constexpr Definition kDefinitions[] = {
     {"transaction_isolation", "read committed", NormalizeIsolation},
     {"transaction_read_only", "off", NormalizeBoolean},
     {"transform_null_equals", "off", NormalizeFixed},
+    {"vacuum_cost_delay", "0", NormalizeDuration},
     {"work_mem", "4MB", NormalizeMemorySize},
     {"xmloption", "content", NormalizeFixed},
 };

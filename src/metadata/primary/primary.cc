@@ -156,6 +156,7 @@ void Primary::Tick() {
   ExpireSessions();
   workers_.Tick();
   confirmer_.Tick();
+  zone_publisher_.Tick();
   SuperviseProgress();
   PlacePlainShard();
   if (!planner_) return;

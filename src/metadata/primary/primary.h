@@ -13,6 +13,7 @@
 #include "metadata/primary/repair_scheduler.h"
 #include "metadata/primary/shard_confirmer.h"
 #include "metadata/primary/worker_directory.h"
+#include "metadata/primary/zone_publisher.h"
 
 namespace kintsugi::metadata {
 
@@ -54,8 +55,11 @@ class Primary {
     return !progress_.IsCoordinatorStalled(coordinator_id);
   }
 
-  // A coordinator must not serve before the workers could show that the state is outdated.
-  bool MayOpenSessions() { return workers_.registrar().HasCheckedHistory(); }
+  // A coordinator must not serve before the workers could show that the state is outdated, nor
+  // without time zone rules.
+  bool MayOpenSessions() {
+    return context_.state().time_zones->has_current() && workers_.registrar().HasCheckedHistory();
+  }
   bool AwaitsFirstWorker() { return workers_.registrar().AwaitsFirstWorker(); }
   const std::set<std::string>& GetAwaitedWorkerNames() {
     return workers_.registrar().awaited_names();
@@ -80,6 +84,7 @@ class Primary {
   ProgressTracker progress_{context_};
   WorkerDirectory workers_;
   ShardConfirmer confirmer_{context_};
+  ZonePublisher zone_publisher_{context_};
   // These three start once the takeover has abandoned the cutovers of earlier terms.
   std::optional<RepairPlanner> planner_;
   std::optional<RepairScheduler> scheduler_;

@@ -86,6 +86,7 @@ void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> l
 
   worker.feed = {};
   worker.updates = {};
+  worker.feed.set_sent_time_zones_id(registration.time_zones_id());
   worker.feed.MarkComplete(state, node, context_.log.raft().term());
   worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
   // Failovers wait while a new primary does this for every worker, so the cache misses overlap.

@@ -2,6 +2,7 @@
 
 #include "metadata/history.h"
 #include "metadata/primary/shard_index.h"
+#include "metadata/time_zones.h"
 #include "rpc/members.h"
 #include "rpc/schema_versions.h"
 
@@ -126,6 +127,10 @@ std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_by
   const rpc::BackupSettings& backup_settings = snapshot.backup_settings;
   if (std::exchange(sent_backup_id_, backup_settings.backup_id()) != backup_settings.backup_id()) {
     *message_.mutable_backup_settings() = backup_settings;
+  }
+  const uint64_t time_zones_id = GetTimeZonesId(*snapshot.time_zones);
+  if (std::exchange(sent_time_zones_id_, time_zones_id) != time_zones_id) {
+    *message_.mutable_time_zones() = *snapshot.time_zones;
   }
   message_.set_stored_position(stored_position);
   *message_.mutable_history_position() = snapshot.history_position;

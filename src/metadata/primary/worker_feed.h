@@ -36,6 +36,7 @@ class WorkerFeed {
   // merges the two, so reference changes are serialized once for all workers.
   std::string TakeMessage(const Snapshot& snapshot, uint64_t repair_bytes_per_second,
                           uint64_t stored_position);
+  void set_sent_time_zones_id(uint64_t id) { sent_time_zones_id_ = id; }
 
  private:
   void AddNode(const Snapshot& snapshot, NodeId id);
@@ -45,6 +46,7 @@ class WorkerFeed {
   std::set<NodeId> sent_node_ids_;
   std::optional<std::string> sent_health_config_;
   uint64_t sent_backup_id_ = 0;
+  uint64_t sent_time_zones_id_ = 0;
   uint64_t sent_join_count_ = 0;
   std::map<ColocationId, uint64_t> sent_schema_versions_;
 };

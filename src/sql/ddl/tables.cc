@@ -49,6 +49,42 @@ Status AddReferencingTables(Editor& editor, bool cascades, std::set<TableId>* ta
   return {};
 }
 
+// Dumps of old PostgreSQL versions and their tools write WITH (oids = false).
+Result<NodeList> RemoveOidsOption(const NodeList& options) {
+  NodeList other_options;
+  for (const pg_query::Node& node : options) {
+    if (node.def_elem().defname() != "oids" || !node.def_elem().defnamespace().empty()) {
+      *other_options.Add() = node;
+      continue;
+    }
+    ASSIGN_OR_RETURN(const bool has_oids, ReadBooleanOption(node.def_elem()));
+    if (has_oids) return MakeUnsupportedError("a table WITH OIDS");
+  }
+  return other_options;
+}
+
+Status CheckVacuumTarget(Editor& editor, const pg_query::VacuumRelation& target) {
+  const pg_query::RangeVar& name = target.relation();
+  const std::vector<std::string> column_names = GetNames(target.va_cols());
+  if (const SystemRelation* relation = editor.context().system_catalog->FindRelation(
+          name.schemaname().empty() ? "pg_catalog" : name.schemaname(), name.relname())) {
+    for (const std::string& column_name : column_names) {
+      if (std::ranges::any_of(relation->columns,
+                              [&](const auto& column) { return column.name == column_name; }))
+        continue;
+      return MakeError(sqlstate::kUndefinedColumn,
+                       "column \"{}\" of relation \"{}\" does not exist", column_name,
+                       name.relname());
+    }
+    return {};
+  }
+  ASSIGN_OR_RETURN(catalog::Table * table, editor.ResolveTable(name));
+  for (const std::string& column_name : column_names) {
+    RETURN_IF_ERROR(ResolveColumn(table, column_name).status());
+  }
+  return {};
+}
+
 }  // namespace
 
 Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement) {
@@ -82,7 +118,8 @@ Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement) {
   }
   if (table->columns().empty()) return MakeUnsupportedError("a table with no columns");
   RETURN_IF_ERROR(AddConstraints(editor, table, std::move(constraints)));
-  return SetTableOptions(editor, table, statement.options());
+  ASSIGN_OR_RETURN(const NodeList options, RemoveOidsOption(statement.options()));
+  return SetTableOptions(editor, table, options);
 }
 
 Status TruncateTables(Editor& editor, const pg_query::TruncateStmt& statement) {
@@ -118,11 +155,7 @@ Status CheckVacuum(Editor& editor, const pg_query::VacuumStmt& statement) {
                      "VACUUM cannot run inside a transaction block");
   }
   for (const pg_query::Node& node : statement.rels()) {
-    ASSIGN_OR_RETURN(catalog::Table * table,
-                     editor.ResolveTable(node.vacuum_relation().relation()));
-    for (const std::string& column_name : GetNames(node.vacuum_relation().va_cols())) {
-      RETURN_IF_ERROR(ResolveColumn(table, column_name).status());
-    }
+    RETURN_IF_ERROR(CheckVacuumTarget(editor, node.vacuum_relation()));
   }
   return {};
 }

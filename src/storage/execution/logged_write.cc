@@ -23,8 +23,9 @@ LoggedWrite TakeLoggedWrite(rpc::Request& request, ExecuteResult& result, bool i
   logged.set_previous_row_id(result.previous_row_id);
   if (logged.statement().is_replay_safe()) {
     // Another placement may not know the zone, and the statement does not use it.
-    if (!logged.statement().context().time_zone().empty()) {
+    if (logged.statement().has_context()) {
       logged.mutable_statement()->mutable_context()->clear_time_zone();
+      logged.mutable_statement()->mutable_context()->clear_zone_database_id();
     }
     logged.mutable_statement()->clear_insert_checks();
   } else {

@@ -113,7 +113,8 @@ bool StatementRun::Activate(ExecuteResult* result) {
   if (!CheckControlStatus(connection_.PrepareHiddenIndexes())) return false;
   const rpc::StatementContext& statement_context = statement_.context();
   if (!std::exchange(is_started_, true) && !statement_context.time_zone().empty()) {
-    Result<types::TimeZone> time_zone = types::FindTimeZone(statement_context.time_zone());
+    Result<types::TimeZone> time_zone = types::FindTimeZone(statement_context.time_zone(), nullptr,
+                                                            statement_context.zone_database_id());
     if (!time_zone.ok()) return Fail(ExecuteOutcome::kUserError, time_zone.status());
     time_zone_ = *time_zone;
   }
@@ -121,6 +122,7 @@ bool StatementRun::Activate(ExecuteResult* result) {
   context.transaction_timestamp = statement_context.transaction_timestamp_us();
   context.statement_timestamp = statement_context.statement_timestamp_us();
   context.time_zone = time_zone_;
+  context.zone_database_id = statement_context.zone_database_id();
   context.random_state = random_state_;
   context.uuid_key = {statement_context.uuid_key_high(), statement_context.uuid_key_low()};
   context.extra_float_digits =

@@ -295,9 +295,10 @@ void RegisterDateTimeFields(Registry& registry) {
       .SetStable();
   registry
       .Add("date_trunc", {kText, kTimestamptz, kText}, kTimestamptz,
-           [](ValueView unit, int64_t value, std::string_view zone) {
+           [](const Call& call, ValueView unit, int64_t value, std::string_view zone) {
              if (!IsFiniteTimestamp(value)) return value;
-             return TruncateTimestamp({unit, kTimestamptz}, value, GetZoneOrAbbreviation(zone));
+             return TruncateTimestamp({unit, kTimestamptz}, value,
+                                      GetZoneOrAbbreviation(zone, call.context->zone_database_id));
            })
       .SetStable();
 }

@@ -94,7 +94,7 @@ int64_t MakeTimestampWithZone(const Call& call, int64_t year, int month, int day
   if (!zone.empty() && !IsAsciiLetter(zone[0])) {
     FailUnsupported("a numeric time zone in make_timestamptz");
   }
-  return GetInstant(local_time, GetZoneOrAbbreviation(zone));
+  return GetInstant(local_time, GetZoneOrAbbreviation(zone, call.context->zone_database_id));
 }
 
 // Years, months, weeks, days, hours, minutes and seconds; trailing ones may be omitted.
@@ -195,9 +195,13 @@ void AddTimestampFunctions(Registry& registry) {
   constexpr Oid kOtherType = kType == kTimestamp ? kTimestamptz : kTimestamp;
   static constexpr auto kConvert =
       kType == kTimestamp ? ConvertLocalToInstant : ConvertInstantToLocal;
-  registry.Add("timezone", {kText, kType}, kOtherType, [](std::string_view zone, int64_t value) {
-    return IsFiniteTimestamp(value) ? kConvert(value, GetZoneOrAbbreviation(zone)) : value;
-  });
+  registry.Add("timezone", {kText, kType}, kOtherType,
+               [](const Call& call, std::string_view zone, int64_t value) {
+                 return IsFiniteTimestamp(value)
+                            ? kConvert(value,
+                                       GetZoneOrAbbreviation(zone, call.context->zone_database_id))
+                            : value;
+               });
   registry.Add("timezone", {kInterval, kType}, kOtherType, [](Interval offset, int64_t value) {
     return IsFiniteTimestamp(value) ? kConvert(value, ConvertIntervalToZone(offset)) : value;
   });

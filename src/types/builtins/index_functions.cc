@@ -98,7 +98,8 @@ bool TakesZoneName(const Function& function) {
 std::optional<std::string> RenderCallWithZoneRules(const Function& function,
                                                    std::string_view zone_name,
                                                    const std::string& timestamp_sql) {
-  const std::string rules = FindZoneOrAbbreviation(zone_name).value_or(TimeZone()).GetRules();
+  const std::string rules =
+      FindZoneOrAbbreviation(zone_name, /*zone_database_id=*/0).value_or(TimeZone()).GetRules();
   if (rules.empty()) return std::nullopt;
   const std::string arguments[] = {RenderLiteral(ValueView::Blob(rules)), timestamp_sql};
   const bool is_local = function.parameter_types[1] == oid::kTimestamp;

@@ -107,8 +107,8 @@ int64_t ParseDateTime(Oid type, std::string_view input, const EvaluationContext&
 
 // Defined in time_zone.cc. Looks up an abbreviation, a zone name or a POSIX offset, as in
 // AT TIME ZONE and timestamp input.
-std::optional<TimeZone> FindZoneOrAbbreviation(std::string_view name);
+std::optional<TimeZone> FindZoneOrAbbreviation(std::string_view name, uint64_t zone_database_id);
 // Throws 22023 if there is none.
-TimeZone GetZoneOrAbbreviation(std::string_view name);
+TimeZone GetZoneOrAbbreviation(std::string_view name, uint64_t zone_database_id);
 
 }  // namespace kintsugi::types

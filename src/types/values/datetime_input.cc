@@ -176,7 +176,8 @@ class DateTimeParser {
   }
 
   void ParseZoneOrCompactTime(std::string_view text) {
-    if (!IsDigit(text[0])) return SetOnce(&zone_, GetZoneOrAbbreviation(text));
+    if (!IsDigit(text[0]))
+      return SetOnce(&zone_, GetZoneOrAbbreviation(text, context_.zone_database_id));
     const size_t offset_start = text.find('-');
     if (offset_start == std::string_view::npos || time_) errors_.FailSyntax();
     ParseUtcOffset(text.substr(offset_start));
@@ -309,7 +310,7 @@ class DateTimeParser {
       if (const int month = FindName(kMonthNames, word)) return ParseMonthName(month);
       if (const int weekday = FindName(kWeekdayNames, word)) return SetOnce(&weekday_, weekday);
     }
-    const std::optional<TimeZone> zone = FindZoneOrAbbreviation(word);
+    const std::optional<TimeZone> zone = FindZoneOrAbbreviation(word, context_.zone_database_id);
     if (!zone) errors_.FailSyntax();
     SetOnce(&zone_, *zone);
   }

@@ -7,7 +7,7 @@
 #include "types/context.h"
 #include "types/values/calendar.h"
 #include "types/values/zone_abbreviations.h"
-#include "types/values/zone_files.h"
+#include "types/zone_database.h"
 
 namespace kintsugi::types {
 namespace {
@@ -72,13 +72,14 @@ std::string TimeZone::GetAbbreviation(int64_t timestamp) const {
   return has_rules_ ? rules_.At(ConvertToTime(timestamp)).zone_abbr : abbreviation_.data();
 }
 
-Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name) {
+Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name,
+                              uint64_t zone_database_id) {
   const std::string key = absl::AsciiStrToLower(std::string(name));
   if (key.empty() || key == "utc" || key == "etc/utc") {
     if (canonical_name != nullptr) *canonical_name = key == "etc/utc" ? "Etc/UTC" : "UTC";
     return TimeZone();
   }
-  const Result<std::optional<NamedZone>> named = FindZoneFile(key);
+  const Result<std::optional<NamedZone>> named = FindNamedZone(key, zone_database_id);
   if (named.ok() && *named) {
     if (canonical_name != nullptr) *canonical_name = (*named)->name;
     return (*named)->zone;
@@ -99,18 +100,18 @@ Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name
                    "invalid value for parameter \"TimeZone\": \"{}\"", name);
 }
 
-std::optional<TimeZone> FindZoneOrAbbreviation(std::string_view name) {
+std::optional<TimeZone> FindZoneOrAbbreviation(std::string_view name, uint64_t zone_database_id) {
   const std::string key = absl::AsciiStrToLower(std::string(name));
   if (const std::optional<int> offset = FindAbbreviationOffset(key)) return TimeZone(*offset);
-  const Result<std::optional<NamedZone>> named = FindZoneFile(key);
+  const Result<std::optional<NamedZone>> named = FindNamedZone(key, zone_database_id);
   if (named.ok() && *named) return (*named)->zone;
   const std::optional<TimeZone> zone = FindPosixZone(key);
   if (!zone) ThrowIfError(named.status());
   return zone;
 }
 
-TimeZone GetZoneOrAbbreviation(std::string_view name) {
-  const std::optional<TimeZone> zone = FindZoneOrAbbreviation(name);
+TimeZone GetZoneOrAbbreviation(std::string_view name, uint64_t zone_database_id) {
+  const std::optional<TimeZone> zone = FindZoneOrAbbreviation(name, zone_database_id);
   if (!zone && name.find_first_of("0123456789") != std::string_view::npos) {
     FailUnsupported(fmt::format("POSIX time zone specification \"{}\"", name));
   }

@@ -7,19 +7,18 @@ namespace {
 
 TEST(UrlTest, DecodesWhatWasEncoded) {
   const std::string password = "p@ss:/ %?";
-  const Result<DatabaseUrl> url = ParseDatabaseUrl(
-      fmt::format("postgres://user:{}@[::1]/db?sslmode=require", EncodeUrlComponent(password)));
-  ASSERT_TRUE(url.ok());
-  EXPECT_EQ(url->password, password);
-  EXPECT_EQ(url->address, "[::1]:5432");
-  EXPECT_EQ(url->database, "db");
-  EXPECT_TRUE(url->requires_tls);
+  const auto urls = ParseDatabaseUrls(
+      fmt::format("postgres://user:{}@[::1]:1,db2:2/db", EncodeUrlComponent(password)));
+  ASSERT_TRUE(urls.ok());
+  const std::vector<DatabaseUrl> expected = {
+      {{"user", "user"}, {"password", password}, {"dbname", "db"}, {"host", "::1"}, {"port", "1"}},
+      {{"user", "user"}, {"password", password}, {"dbname", "db"}, {"host", "db2"}, {"port", "2"}}};
+  EXPECT_EQ(*urls, expected);
 }
 
-TEST(UrlTest, RefusesWhatItCannotHonour) {
-  for (const char* text : {"host=localhost", "postgresql://u@h?sslmode=verify-full",
-                           "postgresql://u@h?sslmode=verify-ca"}) {
-    EXPECT_FALSE(ParseDatabaseUrl(text).ok()) << text;
+TEST(UrlTest, RefusesMalformedText) {
+  for (const char* text : {"localhost", "postgresql://u@h?colour=red", "host=a,b,c port=1,2"}) {
+    EXPECT_FALSE(ParseDatabaseUrls(text).ok()) << text;
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <cstdlib>
 
-#include "io/tls.h"
+#include "io/tls_files.h"
 #include "unit/io/temporary_directory.h"
 
 namespace kintsugi {
@@ -18,9 +18,10 @@ class TestCertificate {
     KINTSUGI_CHECK(std::system(command.c_str()) == 0);
   }
 
-  std::shared_ptr<const TlsContext> Load() const {
+  std::shared_ptr<const TlsContext> Load() const { return Open()->GetContext(); }
+  std::shared_ptr<TlsFiles> Open() const {
     const std::string certificate_file = directory_.path() + "/certificate.pem";
-    return *TlsContext::Load(certificate_file, directory_.path() + "/key.pem", certificate_file);
+    return *TlsFiles::Open(certificate_file, directory_.path() + "/key.pem", certificate_file);
   }
 
  private:

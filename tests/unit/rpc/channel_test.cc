@@ -70,14 +70,14 @@ TEST_F(ChannelTest, DeliversMessagesQueuedBeforeTheHandshake) {
 }
 
 TEST_F(ChannelTest, WorksOverTls) {
-  server_credentials_.tls = client_credentials_.tls = TestCertificate().Load();
+  server_credentials_.tls = client_credentials_.tls = TestCertificate().Open();
   Connect();
   EXPECT_TRUE(RunUntil([&] { return received_.size() == 2; }));
 }
 
 TEST_F(ChannelTest, MovesATlsChannelToTheLoopOfItsService) {
   service_loop_ = SystemEventLoop::Create();
-  server_credentials_.tls = client_credentials_.tls = TestCertificate().Load();
+  server_credentials_.tls = client_credentials_.tls = TestCertificate().Open();
   bool is_service_loop_running = false;
   after_message_ = [&] { EXPECT_TRUE(is_service_loop_running); };
   Connect();

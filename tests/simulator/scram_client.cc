@@ -1,4 +1,4 @@
-#include "pgwire/scram_client.h"
+#include "simulator/scram_client.h"
 
 #include <absl/strings/escaping.h>
 #include <re2/re2.h>

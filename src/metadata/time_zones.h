@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "rpc/time_zones.pb.h"
+#include "types/zone_files.h"
+
+namespace kintsugi::metadata {
+
+// Differs between values that make a node hold different databases. Zero for an empty value.
+uint64_t GetTimeZonesId(const rpc::TimeZones& time_zones);
+
+// Makes this process evaluate statements with `time_zones`.
+void InstallTimeZones(const rpc::TimeZones& time_zones);
+
+// Returns `time_zones` with a machine's `files` as the next database, or as the first. Zones that
+// they lack are kept, because sessions and indexes may use them. Returns nothing if the release is
+// older, or the files were adopted before, so that primaries with different files do not alternate.
+std::optional<rpc::TimeZones> AdoptZoneFiles(const rpc::TimeZones& time_zones,
+                                             types::ZoneFiles files, const std::string& release);
+
+}  // namespace kintsugi::metadata
