@@ -8,11 +8,12 @@ Found by a model that read the manual for unsafe defaults.
 a forgotten line into an outage at the next reboot.
 
 **Fix.** A declaration names the generation that it may start; a plain name means the first. The other voters' logs and the workers' positions show whether that generation
-exists, whatever this disk holds. The file `used_declaration` also retires a declaration that was never needed. Errors give the next valid value. The SQL function follows the same rule.
+exists, whatever this disk holds. The file `used_declarations` also retires a declaration that was never needed. Errors give the next valid value. The SQL function follows the same rule.
 
 A disk that lacked generation 1 used to start a second generation 1, with the same session ids. It now starts generation 2, and skips the ids of both.
 
-**Limit.** A declaration that was never needed still counts once if the disk is rolled back to before its first start.
+**Second fix.** A model that tested this lost a write: a declaration that was never needed counted again on an empty disk. The members now tell each other which process first had each value.
+Keeping that in memory failed the tester's case, in which all voters restart, so each stores it. Ignoring the setting on an empty disk was rejected, because an old disk has the same gap, and the setting is an empty voter's only way out.
 
 **Two other defaults.** All nodes without a `rack` were in one, so a shard's placements could share a real rack, and nodes on real addresses talked in plaintext (C24). Neither value can be guessed,
 so such a node refuses to start. A wildcard or a host name counts as a real address.

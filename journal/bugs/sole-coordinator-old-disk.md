@@ -23,6 +23,7 @@ A disk from before the change of voters still elects itself, and its entries the
 - If it lists none, it is found outdated as before. It then accepts no entries and adds no voters, so the workers' logs survive, and emptying its directory loses nothing.
 
 The cost: the cluster stops while both voting workers are down, and with exactly two workers nothing can replace a dead one's vote. We took that over a hole for two-worker clusters.
+A model that tested this found that a restarted coordinator waited for a removed worker; removed workers now count as declared lost, like coordinators.
 With one worker the proof above stands, and is a limit of the guarantees. Tests: `tests/cluster/test_sole_coordinator.py`, which replaces the two tests of the third fix.
 
 **Cost.** A worker syncs its log once for each change of its shards, their schemas or a reference table, and once after a burst of writes. While a worker is down, a coordinator that starts within a second of an election waits for the rest of it.

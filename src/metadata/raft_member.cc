@@ -34,6 +34,8 @@ RaftMember::RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentia
                   HandleMessage(from, message);
                 },
                 [this](const std::string& peer_name) {
+                  // A recovering peer must learn of used settings before any Raft answer.
+                  SendHeartbeat();
                   if (handlers_.on_connected) handlers_.on_connected(peer_name);
                 },
                 [this](const std::string& peer_name) {
@@ -47,11 +49,13 @@ RaftMember::RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentia
 
 Status RaftMember::Start(FileSystem& file_system) {
   ASSIGN_OR_RETURN(ReplicatedLog::StoredLog stored, ReplicatedLog::LoadFile(config_, file_system));
-  RETURN_IF_ERROR(declarations_.LoadSetting(config_, file_system));
-  return Start(std::move(stored));
+  ASSIGN_OR_RETURN(LossDeclarations declarations,
+                   LossDeclarations::Load(config_, file_system, loop_.GetRandom() | 1));
+  return Start(std::move(stored), std::move(declarations));
 }
 
-Status RaftMember::Start(ReplicatedLog::StoredLog stored) {
+Status RaftMember::Start(ReplicatedLog::StoredLog stored, LossDeclarations declarations) {
+  declarations_ = std::move(declarations);
   if (!network_.cluster().Adopt(stored.cluster_id)) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                      "{} belongs to cluster {:016x}, expected {:016x}",
@@ -145,12 +149,16 @@ void RaftMember::SendHeartbeat() {
   heartbeat.set_is_coordinator(config_.role == NodeRole::kCoordinator);
   heartbeat.set_is_member(log_->raft().last_index() != 0 &&
                           FindMember(log_->raft().configuration(), config_.name) != nullptr);
+  heartbeat.set_awaits_first_worker(awaits_first_worker_);
   // Only a sole voter with an old disk has another leader, which has lost nothing.
   if (!IsSoleVoter(log_->raft().configuration(), config_.name)) {
     *heartbeat.mutable_history_position() = log_->state().history_position;
   }
   for (const LossDeclaration& declaration : declarations_.entries()) {
     if (declaration.node_name() != config_.name) *heartbeat.add_declarations() = declaration;
+  }
+  for (const auto& [name, use] : declarations_.uses()) {
+    *heartbeat.add_setting_uses() = use;
   }
   const catalog::CatalogData& catalog = log_->state().catalog->data();
   *heartbeat.mutable_applied_roles() =
@@ -161,7 +169,13 @@ void RaftMember::SendHeartbeat() {
   // A recovering member's state may be old enough to predate the coordinator's replacement.
   if (log_->raft().role() != Role::kRecovering) {
     log_->state().nodes.Visit([&](const Node& node) {
-      if (node.role == NodeRole::kCoordinator && node.membership == REMOVED) {
+      if (node.membership != REMOVED ||
+          (node.role == NodeRole::kWorker &&
+           FindMember(log_->raft().configuration(), node.name) == nullptr))
+        return;
+      // Its name may have been added again.
+      if (const Node* current = log_->state().FindNode(node.name);
+          current == nullptr || current == &node) {
         LossDeclaration& declaration = *heartbeat.add_declarations();
         declaration.set_node_name(node.name);
         declaration.set_generation(consensus::kAnyGeneration);
@@ -174,18 +188,19 @@ void RaftMember::SendHeartbeat() {
 
 void RaftMember::UpdateLostPeers() {
   if (running_time_us_ < kLostPeerWaitUs) return;
-  std::vector<const Heartbeat*> heartbeats = {&sent_heartbeat_};
-  for (const auto& [name, peer] : heartbeats_) heartbeats.push_back(&peer.heartbeat);
+  std::map<std::string, const Heartbeat*> heartbeats = {{config_.name, &sent_heartbeat_}};
+  for (const auto& [name, peer] : heartbeats_) heartbeats[name] = &peer.heartbeat;
   const RoleDigest* newest_roles = &sent_heartbeat_.applied_roles();
-  for (const Heartbeat* heartbeat : heartbeats) {
+  for (const auto& [name, heartbeat] : heartbeats) {
     for (const RoleDigest* roles : {&heartbeat->applied_roles(), &heartbeat->stored_roles()}) {
       if (roles->catalog_version() > newest_roles->catalog_version()) newest_roles = roles;
     }
   }
   consensus::LostPeers lost_peers;
-  for (const Heartbeat* heartbeat : heartbeats) {
+  for (const auto& [name, heartbeat] : heartbeats) {
     const bool has_newest_roles = heartbeat->applied_roles().digest() == newest_roles->digest();
     for (const LossDeclaration& declaration : heartbeat->declarations()) {
+      if (!declarations_.IsValid(name, declaration)) continue;
       if (has_newest_roles || !declaration.is_from_call()) {
         uint64_t& generation = lost_peers[declaration.node_name()];
         generation = std::max(generation, declaration.generation());
@@ -205,7 +220,8 @@ void RaftMember::StartGenerationIfOutdated() {
     return;
   }
   for (const LossDeclaration& declaration : declarations_.entries()) {
-    if (declaration.generation() > GetKnownGeneration()) {
+    if (declaration.generation() > GetKnownGeneration() &&
+        declarations_.IsValid(config_.name, declaration)) {
       return log_->RequestGeneration(declaration.generation());
     }
   }
@@ -246,6 +262,9 @@ void RaftMember::HandleMessage(const std::string& from, CoordinatorMessage& mess
     if (message.raft().from() == from) log_->Receive(message.raft());
   } else if (message.has_heartbeat()) {
     heartbeats_[from] = {message.heartbeat(), loop_.GetMonotonicTimeUs()};
+    for (const SettingUse& use : message.heartbeat().setting_uses()) declarations_.MergeUse(use);
+    declarations_.SaveIfChanged(loop_);
+    if (log_->raft().role() == Role::kRecovering) UpdateLostPeers();
     if (!log_->raft().IsReadyLeader()) return;
     LostPositionReport report;
     *report.mutable_position() = message.heartbeat().history_position();

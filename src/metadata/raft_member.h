@@ -33,7 +33,7 @@ class RaftMember {
   // For a coordinator.
   Status Start(FileSystem& file_system);
   // Fails if `stored` is the log of another cluster than this node's.
-  Status Start(ReplicatedLog::StoredLog stored);
+  Status Start(ReplicatedLog::StoredLog stored, LossDeclarations declarations);
   // One recovery, here and on the peers, does not wait for that node, unless it sends a message.
   void WaiveMember(const std::string& name) { declarations_.AddCall(name, GetKnownGeneration()); }
   // Undoes one call of WaiveMember.

@@ -40,21 +40,28 @@ void StandbyVoter::StartMember() {
   used_at_us_ = loop_.GetMonotonicTimeUs();
   if (member_ != nullptr || std::exchange(is_loading_, true)) return;
   auto stored = std::make_shared<Result<ReplicatedLog::StoredLog>>(ReplicatedLog::StoredLog());
-  auto load = [stored, config = config_, &file_system = file_system_] {
+  auto declarations = std::make_shared<Result<LossDeclarations>>(LossDeclarations());
+  auto load = [stored, declarations, config = config_, &file_system = file_system_] {
     *stored = ReplicatedLog::LoadFile(config, file_system);
+    *declarations = LossDeclarations::Load(config, file_system, /*process_id=*/0);
+    if (!declarations->ok()) *stored = declarations->status();
   };
-  loop_.RunInBackground(Lane::kGeneral, std::move(load), lifetime_.Guard([this, stored] {
-    is_loading_ = false;
-    member_ = std::make_unique<RaftMember>(loop_, config_, credentials_, RaftMember::Handlers());
-    const Status status = stored->ok() ? member_->Start(*std::move(*stored)) : stored->status();
-    if (!status.ok()) {
-      LOG_ERROR("cannot open the metadata log", "error", status.ToString());
-      return member_.reset();
-    }
-    LOG_INFO("standby voter started");
-    used_at_us_ = loop_.GetMonotonicTimeUs();
-    StopMemberIfUnused();
-  }));
+  loop_.RunInBackground(
+      Lane::kGeneral, std::move(load), lifetime_.Guard([this, stored, declarations] {
+        is_loading_ = false;
+        member_ =
+            std::make_unique<RaftMember>(loop_, config_, credentials_, RaftMember::Handlers());
+        const Status status = stored->ok()
+                                  ? member_->Start(*std::move(*stored), *std::move(*declarations))
+                                  : stored->status();
+        if (!status.ok()) {
+          LOG_ERROR("cannot open the metadata log", "error", status.ToString());
+          return member_.reset();
+        }
+        LOG_INFO("standby voter started");
+        used_at_us_ = loop_.GetMonotonicTimeUs();
+        StopMemberIfUnused();
+      }));
 }
 
 void StandbyVoter::StopMemberIfUnused() {

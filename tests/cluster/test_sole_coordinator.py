@@ -90,3 +90,15 @@ def test_a_disk_that_lists_no_running_worker_leaves_the_voters_logs_intact(start
     get_log_path(cluster, "coordinator-1").unlink()
     cluster.start_node("coordinator-1")
     assert_row_is_kept(cluster)
+
+
+def test_a_restart_does_not_wait_for_a_removed_voter(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2)
+    cluster.query(CREATE_KINDS)
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    cluster.wait_for_redundancy()
+    cluster.kill("worker-2")
+    wait_until(lambda: try_query(cluster, "SELECT kintsugi.remove_worker('worker-2')"))
+    cluster.restart("coordinator-1")
+    assert_row_is_kept(cluster)

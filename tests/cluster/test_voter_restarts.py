@@ -1,5 +1,7 @@
 """A voter stops on SIGTERM and starts again, while another voter is down."""
 
+import shutil
+
 import pytest
 
 from harness import wait_until
@@ -19,3 +21,20 @@ def test_a_cleanly_restarted_voter_waits_for_the_third(start_cluster, name):
     wait_for_refusal(cluster, "has not heard from coordinator-3;", coordinator=name)
     cluster.start_node("coordinator-3", "worker-1")
     assert wait_until(lambda: try_query(cluster, "TABLE kinds")) == [(1,)]
+
+
+def test_an_unneeded_declaration_does_not_count_again_on_an_empty_disk(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    cluster.kill("coordinator-1")
+    cluster.start(lost_coordinator="coordinator-3")
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_ready"]
+               and (cluster.directory / "coordinator-2" / "used_declarations").exists())
+    cluster.kill("coordinator-2")
+    cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.kill("coordinator-1", "coordinator-3")
+    shutil.rmtree(cluster.get_node("coordinator-1")["data_directory"])
+    cluster.start_node("coordinator-1", "coordinator-2", request_timeout_ms=4000)
+    wait_for_refusal(cluster, 'lost_coordinator = "coordinator-3:2"')
+    cluster.start_node("coordinator-3")
+    assert wait_until(lambda: try_query(cluster, "SELECT count(*) FROM kinds")) == [(1,)]
