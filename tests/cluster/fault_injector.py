@@ -151,12 +151,30 @@ class FaultInjector:
     def inject_terminate(self):
         self._restart_nodes("terminate", self._choose_targets(), signal.SIGTERM)
 
-    def inject_pause(self):
-        with self._reserve_processes(self._choose_targets()) as names:
+    def _pause_nodes(self, kind, candidates):
+        with self._reserve_processes(candidates) as names:
             if names:
                 self._cluster.pause(*names)
-                self._hold_fault("pause", *names)
+                self._hold_fault(kind, *names)
                 self._cluster.resume(*names)
+
+    def inject_pause(self):
+        self._pause_nodes("pause", self._choose_targets())
+
+    def _isolate_nodes(self, kind, names):
+        with self._cluster.network.isolate_hosts(*names):
+            self._hold_fault(kind, *names)
+
+    def inject_shard_outage(self):
+        """Kills, pauses or cuts off all active placements of one shard."""
+        names = self._select_names(
+            "SELECT node_name FROM kintsugi.placements WHERE state = 'active' AND shard_id = "
+            "(SELECT shard_id FROM kintsugi.shards "
+            f"ORDER BY md5(shard_id || '{self._generator.random()}') LIMIT 1)")
+        kind, inject = self._generator.choice([
+            ("kill", self._restart_nodes), ("pause", self._pause_nodes),
+            ("partition", self._isolate_nodes)])
+        inject(f"shard_{kind}", names)
 
     def inject_probe(self):
         """Restarts a node so that it kills or pauses itself at one step of a protocol."""
