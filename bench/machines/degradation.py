@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import threading
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -19,6 +20,7 @@ from packet_filter import PacketFilter
 
 BUSY_PROCESSES_PER_CORE = 16
 RESTART_INTERVAL_SECONDS = 3
+QUOTA_PERIOD_SECONDS = 0.02
 BLOCK_CGROUP = Path("/sys/fs/cgroup/blkio/kintsugi-bench")
 
 Condition = Callable[[Machine], AbstractContextManager[None]]
@@ -43,6 +45,31 @@ def pause_nodes(machine: Machine) -> Iterator[None]:
         yield
     finally:
         signal_nodes(nodes, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def limit_cpu(machine: Machine, core_count: float) -> Iterator[None]:
+    """Pauses the nodes whenever they exceed that quota, so they are slow only under load."""
+    is_stopped = threading.Event()
+    # The clocks of clock_getcpuclockid(3).
+    clock_ids = [~pid << 3 | 2 for node in find_nodes(machine.directory) if (pid := node.get_pid())]
+
+    def enforce_quota() -> None:
+        used_seconds = sum(map(time.clock_gettime, clock_ids))
+        while not is_stopped.wait(QUOTA_PERIOD_SECONDS):
+            previous_seconds, used_seconds = used_seconds, sum(map(time.clock_gettime, clock_ids))
+            debt_seconds = (used_seconds - previous_seconds) / core_count - QUOTA_PERIOD_SECONDS
+            if debt_seconds > 0:
+                with pause_nodes(machine):
+                    is_stopped.wait(debt_seconds)
+
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(enforce_quota)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+    result.result()
 
 
 @contextlib.contextmanager

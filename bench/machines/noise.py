@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 
-from degradation import Condition, lose_packets, pause_nodes
+from degradation import Condition, limit_cpu, lose_packets, pause_nodes
 from detection import read_metrics, summarize_requests
 from local_nodes import find_nodes
 from machine import Machine, Report
@@ -121,11 +121,12 @@ def measure_cut(machine: Machine, cut: str, options: dict[str, str]) -> Report:
 
 
 def run_noise(machine: Machine, seed: str = "1", burst_interval: str = "20", loss: str = "0",
-              cut: str = "", **options: str) -> Report:
+              slow_cores: str = "", cut: str = "", **options: str) -> Report:
     """Runs `traffic` with the options, while each worker and coordinator machine has a burst every
     `burst_interval` seconds on average (0: never): a pause of 50 to 500 ms, or 0.2 to 1.5 s with
     10 to 150 ms of delay or 2 to 20% of packet loss. Each also loses `loss` percent of the packets
-    that it receives from other nodes. Nothing fails, so each rebuild is needless. A second run
+    that it receives from other nodes. The last worker machine gets a CPU quota of `slow_cores`.
+    No node fails, so each rebuild counts as needless. A second run
     then cuts `cut` off during the same noise, until the restore or for 60 s. It needs root."""
     options = {"reference_writes": "0", "schema_change_interval": "0", **options}
     with contextlib.ExitStack() as conditions:
@@ -134,6 +135,8 @@ def run_noise(machine: Machine, seed: str = "1", burst_interval: str = "20", los
         if float(loss) and machine.host not in machine.client_hosts:
             conditions.enter_context(
                 lose_packets(machine, float(loss), ("input",), spares_clients=True))
+        if slow_cores and machine.host == machine.worker_hosts[-1]:
+            conditions.enter_context(limit_cpu(machine, float(slow_cores)))
         report = measure_without_fault(machine, options)
         if cut:
             report["cut"] = measure_cut(machine, cut, options)

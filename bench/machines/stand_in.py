@@ -62,7 +62,7 @@ def create_network(hosts: list[str]) -> None:
 
 def run_turn(arguments: argparse.Namespace, directory: Path) -> int:
     """Returns the exit code of the first machine that fails, or 0."""
-    hosts = [f"10.77.0.{index + 1}" for index in range(1 + COORDINATOR_COUNT + arguments.machines)]
+    hosts = [f"10.81.0.{index + 1}" for index in range(1 + COORDINATOR_COUNT + arguments.machines)]
     create_network(hosts)
     binary = arguments.binaries[arguments.turn % len(arguments.binaries)]
     output_directory = arguments.output_directory / f"turn-{arguments.turn + 1}"

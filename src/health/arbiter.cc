@@ -19,16 +19,23 @@ constexpr double kBudgetPerTransientCost = 4;
 
 // Durations in failure timeouts.
 constexpr int64_t kMaxSilence = 4;
+constexpr double kMaxRackSilence = 0.5;
 constexpr int64_t kMaxPeerTimeout = kMaxSilence + 1;
 constexpr double kVerdictDelay = 1.0 / 3;
+constexpr double kSlownessDetectionTime = 1.0 / 5;  // Observers need at least this long.
 constexpr int64_t kMaxTransientEpisode = 10;
 // A worker is chronically slow after this long as a deactivated suspect, or as an active one.
 constexpr int64_t kMaxPostponement = 100;
 constexpr int64_t kMaxSuspicion = 1000;
+// A worker that answers, and is inactive for this long, is about to have its placements rebuilt.
+constexpr int64_t kMinLastingSlowness = 6;
+constexpr int64_t kMaxPauseOfSlowWorker = 2;
 // Peers may act on a verdict after it has ended.
 constexpr int64_t kMaxRemovalDelay = 1;
 
 constexpr double kPlacementsPerRequest = 2;
+// So that repairs and drains find other targets.
+constexpr size_t kWorkersPerQuarantine = 10;
 
 }  // namespace
 
@@ -46,25 +53,33 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
       std::min(now_us - std::exchange(now_us_, now_us), kMaxUpdateIntervalUs);
   Conditions conditions =
       ring_.FindAgreedConditions(reports, [this](NodeId id) { return HasSymptom(id); });
-  const std::set<NodeId> silent_rack_ids = ring_.FindSilentRackWorkers(conditions);
-  std::erase_if(conditions, [&](const auto& entry) {
-    return entry.second.symptom == SHORT_SILENCE && !silent_rack_ids.contains(entry.first) &&
-           !HasSymptom(entry.first);
-  });
+  std::map<NodeId, RackSilence> rack_silences = ring_.FindSilentRackWorkers(conditions);
   if (KINTSUGI_SAFETY_RULE("limit_suspects")) IgnoreGeneralFaults(conditions);
   EndEpisodes(conditions);
+  for (const auto& [id, condition] : conditions) {
+    History& history = histories_[id];
+    const bool is_rack_lost =
+        rack_silences[id] ==
+        (ring_.has_one_machine() ? RackSilence::kOneMachine : RackSilence::kSeveralMachines);
+    history.episode.is_tentative =
+        condition.symptom == SHORT_SILENCE && !is_rack_lost && MayBeTentative(history);
+  }
   ExtendEpisodes(conditions, elapsed_us);
   UpdateBudget();
   for (const auto& [id, condition] : conditions) {
     Episode& episode = histories_[id].episode;
+    if (episode.is_tentative) {
+      episode.started_at_us = now_us;
+      continue;
+    }
     episode.is_deactivated =
-        episode.is_deactivated || ShouldDeactivate(id, condition, silent_rack_ids.contains(id));
+        episode.is_deactivated || ShouldDeactivate(id, condition, rack_silences[id]);
     episode.is_confirmed |=
         episode.is_deactivated &&
         (std::min(episode.silence_us, now_us - episode.started_at_us) >= failure_timeout_us_ ||
-         (silent_rack_ids.contains(id) && !ring_.has_one_machine()) || !IsRecent(episode));
+         rack_silences[id] == RackSilence::kSeveralMachines || !IsRecent(episode));
   }
-  UpdateVerdicts();
+  UpdateVerdicts(elapsed_us);
 }
 
 void Arbiter::RecordLostPlacement(NodeId node_id, int64_t now_us) {
@@ -94,7 +109,13 @@ int64_t Arbiter::ComputePrimaryTimeoutUs() const {
 
 bool Arbiter::HasSymptom(NodeId node_id) const {
   const auto found = histories_.find(node_id);
-  return found != histories_.end() && found->second.episode.symptom != HEALTHY;
+  return found != histories_.end() && found->second.episode.IsSuspicious();
+}
+
+bool Arbiter::MayBeTentative(const History& history) const {
+  return history.episode.symptom == HEALTHY
+             ? history.recent_cost_us.GetValue(now_us_) < ComputeMinBudgetUs()
+             : history.episode.is_tentative;
 }
 
 bool Arbiter::IsRecent(const Episode& episode) const {
@@ -106,7 +127,7 @@ void Arbiter::IgnoreGeneralFaults(Conditions& conditions) const {
   std::set<NodeId> reported_ids;
   std::set<NodeId> silent_ids;
   for (const auto& [id, condition] : conditions) {
-    reported_ids.insert(id);
+    if (condition.symptom != SHORT_SILENCE) reported_ids.insert(id);
     if (condition.IsSilent()) silent_ids.insert(id);
   }
   const bool is_slowness_general = ring_.IsGeneralFault(reported_ids);
@@ -121,7 +142,9 @@ void Arbiter::EndEpisodes(const Conditions& conditions) {
   for (auto& [id, history] : histories_) {
     if (history.episode.symptom == HEALTHY || conditions.contains(id)) continue;
     const Episode episode = std::exchange(history.episode, {});
-    if (IsRecent(episode)) {
+    if (!IsRecent(episode)) {
+      history.peak_transient_cost_us = {};  // Its earlier episodes were signs of this failure.
+    } else if (!episode.is_tentative) {
       history.peak_transient_cost_us.RecordPeak(
           std::min(episode.cost_us, kMaxBudget * failure_timeout_us_), now_us_);
     }
@@ -177,8 +200,11 @@ void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elaps
   Episode& episode = history.episode;
   if (std::exchange(episode.symptom, condition.symptom) == HEALTHY) {
     episode.started_at_us = now_us_;
-    elapsed_us = 0;
+    elapsed_us = condition.IsSilent()
+                     ? 0
+                     : static_cast<int64_t>(kSlownessDetectionTime * failure_timeout_us_);
   }
+  episode.has_stalled |= condition.symptom == STALL;
   double cost_us = 0;
   if (condition.IsSilent()) {
     // A silence costs from its start, which precedes its first report.
@@ -201,14 +227,16 @@ void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elaps
 }
 
 bool Arbiter::ShouldDeactivate(NodeId node_id, const Condition& condition,
-                               bool is_rack_silent) const {
+                               RackSilence rack_silence) const {
   if (!KINTSUGI_SAFETY_RULE("deactivate_by_cost")) return true;
-  if (is_rack_silent && !ring_.has_one_machine()) return true;
+  if (rack_silence == RackSilence::kSeveralMachines) return true;
+  const bool is_rack_silent = rack_silence == RackSilence::kOneMachine;
   const History& history = histories_.at(node_id);
   const bool is_over_budget =
       history.recent_cost_us.GetValue(now_us_) >=
           (is_rack_silent ? ComputeMinBudgetUs() : budget_us_) ||
-      history.episode.silence_us >= kMaxSilence * failure_timeout_us_ ||
+      history.episode.silence_us >=
+          (is_rack_silent ? kMaxRackSilence : kMaxSilence) * failure_timeout_us_ ||
       history.episode.slow_time_us >= kMaxTransientEpisode * failure_timeout_us_;
   return is_over_budget && (condition.IsSilent() || !IsOtherRackUnderRepair(node_id));
 }
@@ -222,15 +250,29 @@ bool Arbiter::IsOtherRackUnderRepair(NodeId node_id) const {
          });
 }
 
-void Arbiter::UpdateVerdicts() {
+void Arbiter::UpdateVerdicts(int64_t elapsed_us) {
   suspects_.clear();
+  size_t quarantined_count = 0;
   for (auto& [id, history] : histories_) {
     const Episode& episode = history.episode;
-    const bool is_healthy = episode.symptom == HEALTHY;
+    const bool is_healthy = !episode.IsSuspicious();
     if (episode.is_deactivated) history.backoff.RecordDeactivation(now_us_);
     history.backoff.Update(is_healthy, now_us_);
+    if (history.backoff.is_postponed() &&
+        episode.silence_us < kMaxPauseOfSlowWorker * failure_timeout_us_)
+      history.inactive_slow_time_us += elapsed_us;
     if (is_healthy && !history.backoff.is_postponed()) {
-      history.is_chronic = false;
+      const bool was_drained = std::exchange(history.is_chronic, false) &&
+                               !history.backoff.WasActivatedAfter(now_us_ - 1);
+      if (std::exchange(history.inactive_slow_time_us, 0) >=
+              kMinLastingSlowness * failure_timeout_us_ ||
+          was_drained) {
+        history.quarantine.Start(now_us_);
+      }
+      if (history.quarantine.IsActive(now_us_) &&
+          ++quarantined_count <= ring_.size() / kWorkersPerQuarantine) {
+        suspects_[id] = {};
+      }
       continue;
     }
     history.is_chronic |=
@@ -238,6 +280,7 @@ void Arbiter::UpdateVerdicts() {
         (history.backoff.GetPostponedTimeUs(now_us_) >= kMaxPostponement * failure_timeout_us_ ||
          now_us_ - episode.started_at_us >= kMaxSuspicion * failure_timeout_us_);
     suspects_[id] = {.is_recent = !is_healthy && IsRecent(episode),
+                     .has_stalled = episode.has_stalled,
                      .is_deactivated = episode.is_deactivated,
                      .is_confirmed = episode.is_confirmed,
                      .is_activation_postponed = history.backoff.is_postponed(),

@@ -7,6 +7,7 @@
 #include "health/activation_backoff.h"
 #include "health/decaying_value.h"
 #include "health/observer_ring.h"
+#include "health/quarantine.h"
 #include "health/verdict.h"
 
 namespace kintsugi::health {
@@ -49,6 +50,8 @@ class Arbiter {
  private:
   // The time for which a worker has had any symptom without a break.
   struct Episode {
+    bool IsSuspicious() const { return symptom != HEALTHY && !is_tentative; }
+
     Symptom symptom = HEALTHY;  // The latest.
     int64_t started_at_us = 0;
     double cost_us = 0;
@@ -56,6 +59,9 @@ class Arbiter {
     // Of the current silence, or zero.
     int64_t silence_us = 0;
     double silence_cost_us = 0;
+    // One machine's short silence only adds to its cost, unless it has just had costly ones.
+    bool is_tentative = false;
+    bool has_stalled = false;
     bool is_deactivated = false;
     bool is_confirmed = false;
   };
@@ -64,10 +70,13 @@ class Arbiter {
     DecayingValue<2'000'000> recent_cost_us;  // Episodes in close succession add up.
     DecayingValue<120'000'000> peak_transient_cost_us;
     ActivationBackoff backoff;
+    int64_t inactive_slow_time_us = 0;  // Of the current postponement, without long silences.
+    Quarantine quarantine;
     bool is_chronic = false;
   };
 
   bool HasSymptom(NodeId node_id) const;
+  bool MayBeTentative(const History& history) const;
   bool IsRecent(const Episode& episode) const;
   // Drops the workers that are not suspected yet, if too many have the same kind of symptom.
   void IgnoreGeneralFaults(Conditions& conditions) const;
@@ -76,10 +85,10 @@ class Arbiter {
   void ExtendEpisodes(const Conditions& conditions, int64_t elapsed_us);
   void ExtendEpisode(History& history, Condition condition, int64_t elapsed_us,
                      double request_share, bool exhausts_sessions) const;
-  bool ShouldDeactivate(NodeId node_id, const Condition& condition, bool is_rack_silent) const;
+  bool ShouldDeactivate(NodeId node_id, const Condition& condition, RackSilence rack_silence) const;
   // The survivors are then overloaded, and removing the slowest would add to their load.
   bool IsOtherRackUnderRepair(NodeId node_id) const;
-  void UpdateVerdicts();
+  void UpdateVerdicts(int64_t elapsed_us);
   double ComputeRequestShare(size_t worker_count) const;
   double ComputeMinBudgetUs() const;
 

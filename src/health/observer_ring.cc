@@ -117,19 +117,20 @@ Condition ObserverRing::FindAgreedCondition(const Member& subject, const Reports
                                                    : Condition();
 }
 
-std::set<NodeId> ObserverRing::FindSilentRackWorkers(const Conditions& conditions) const {
+std::map<NodeId, RackSilence> ObserverRing::FindSilentRackWorkers(
+    const Conditions& conditions) const {
   std::map<std::string, std::vector<NodeId>> silent_ids_by_rack;
   for (const auto& [node_id, condition] : conditions) {
     const Worker& worker = members_.at(node_id).worker;
     if (worker.is_up && condition.IsSilent()) silent_ids_by_rack[worker.rack].push_back(node_id);
   }
-  std::set<NodeId> result;
+  std::map<NodeId, RackSilence> result;
   for (const auto& [rack, node_ids] : silent_ids_by_rack) {
     std::set<std::string_view> hosts;
     for (const NodeId node_id : node_ids) hosts.insert(members_.at(node_id).worker.host);
-    if ((has_one_machine_ ? node_ids.size() : hosts.size()) > 1 &&
-        2 * node_ids.size() > up_counts_by_rack_.at(rack)) {
-      result.insert(node_ids.begin(), node_ids.end());
+    if (node_ids.size() < 2 || 2 * node_ids.size() <= up_counts_by_rack_.at(rack)) continue;
+    for (const NodeId node_id : node_ids) {
+      result[node_id] = hosts.size() > 1 ? RackSilence::kSeveralMachines : RackSilence::kOneMachine;
     }
   }
   return result;

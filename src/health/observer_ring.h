@@ -17,6 +17,8 @@ namespace kintsugi::health {
 using Reports = std::map<NodeId, Datagram>;
 using Conditions = std::map<NodeId, Condition>;
 
+enum class RackSilence { kNone, kOneMachine, kSeveralMachines };
+
 inline std::string_view GetMachineName(std::string_view address) {
   return address.starts_with("127.") ? "localhost" : address.substr(0, address.rfind(':'));
 }
@@ -48,9 +50,8 @@ class ObserverRing {
   // Returns the workers that most of their healthy observers in other racks report, and at least
   // two observers in all. An observer for which `has_symptom` holds can only second a report.
   Conditions FindAgreedConditions(const Reports& reports, WorkerPredicate has_symptom) const;
-  // Returns the silent workers of the racks in which they are most. They must be on several
-  // machines, unless the cluster has only one.
-  std::set<NodeId> FindSilentRackWorkers(const Conditions& conditions) const;
+  // Returns the silent workers of the racks in which they are most, and at least two.
+  std::map<NodeId, RackSilence> FindSilentRackWorkers(const Conditions& conditions) const;
   // Whether `node_ids` are more than one rack and a tenth of the workers.
   bool IsGeneralFault(const std::set<NodeId>& node_ids) const;
   bool HasDownWorkerOutside(const std::string& rack) const {

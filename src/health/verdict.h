@@ -11,7 +11,8 @@ namespace kintsugi::health {
 struct Verdict {
   bool operator==(const Verdict&) const = default;
 
-  bool is_recent = false;  // Its symptoms began so recently that they may well end by themselves.
+  bool is_recent = false;    // Its symptoms began so recently that they may well end by themselves.
+  bool has_stalled = false;  // One of its current symptoms was STALL.
   // Waiting costs too much, so its peers remove it from the shards without an open transaction.
   bool is_deactivated = false;
   bool is_confirmed = false;  // They remove it from the other shards too.

@@ -19,8 +19,8 @@ ACCOUNT_COUNT = 200
 
 
 @pytest.fixture(name="cluster")
-def start_routed_cluster():
-    with run_routed_cluster() as cluster:
+def start_routed_cluster(request):
+    with run_routed_cluster(**getattr(request, "param", {})) as cluster:
         create_accounts(cluster, account_count=ACCOUNT_COUNT, shard_count=24)
         cluster.wait_for_redundancy()
         wait_for_heartbeats(cluster)
@@ -51,6 +51,7 @@ def test_packet_loss_on_all_links_removes_no_worker_and_no_primary(cluster):
         assert_never_holds(has_acted_on_loss, 10)
 
 
+@pytest.mark.parametrize("cluster", [{"repair_grace_ms": 60000}], indirect=True)
 def test_a_slow_worker_follows_the_log_and_rejoins_without_a_copy(cluster):
     links = list_links(["worker-1"], cluster.get_node_names(), is_one_way=True)
 
@@ -69,3 +70,11 @@ def test_a_slow_worker_follows_the_log_and_rejoins_without_a_copy(cluster):
         writer.wait_for_successes()
     assert count_active_placements(cluster, "worker-1") > 0
     cluster.assert_placements_match()
+
+
+def test_small_shards_do_not_wait_for_a_worker_that_stays_slow(cluster):
+    links = list_links(["worker-1"], cluster.get_node_names(), is_one_way=True)
+    with cluster.network.apply_conditions(links, LinkConditions(delay_ms=120)):
+        wait_until(lambda: count_active_placements(cluster, "worker-1") == 0)
+        cluster.wait_for_redundancy()
+        assert not any("stays slow" in Path(node["log_file"]).read_text() for node in cluster.nodes)

@@ -85,7 +85,7 @@ std::vector<NodeId> Balancer::ListUsableWorkers() {
   std::vector<NodeId> ids = context_.GetPolicy().worker_ids();
   std::erase_if(ids, [&](NodeId id) {
     const Node& node = *context_.state().FindNode(id);
-    return !node.is_up || node.is_stopping;
+    return !node.is_up || node.is_stopping || context_.suspects.contains(id);
   });
   return ids;
 }
@@ -390,6 +390,13 @@ void Balancer::ShedLoad() {
   }
 }
 
+bool Balancer::HasUnbalancedSuspect() {
+  const int64_t mean_count = ComputeMeanPlacementCount();
+  return std::ranges::any_of(context_.suspects, [&](const auto& entry) {
+    return entry.second.is_recent && std::abs(loads_[entry.first].placement_count - mean_count) > 1;
+  });
+}
+
 void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   const int64_t now_us = context_.GetTimeUs();
   if (are_repairs_pending) repairing_at_us_ = now_us;
@@ -426,8 +433,7 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
     ticket_ = context_.Propose(std::move(command));
   } else if (!state.is_rebalancing) {
     if (context_.config.balance_leaders) BalanceLeaders();
-  } else if (!BalancePlacements(are_moves_pending) &&
-             !health::HasRecentSuspect(context_.suspects)) {
+  } else if (!BalancePlacements(are_moves_pending) && !HasUnbalancedSuspect()) {
     LOG_INFO("rebalance finished");
     // The targets of moves are all followers.
     if (context_.config.balance_leaders) BalanceLeaders();

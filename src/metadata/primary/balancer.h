@@ -38,6 +38,8 @@ class Balancer {
   bool BalancePlacements(bool are_moves_pending);
   void BalanceLeaders();
   void ShedLoad();
+  // A rebalance waits for a recent suspect, which can probably take placements again in a moment.
+  bool HasUnbalancedSuspect();
   void RecordAbsentWorkers();
   bool HasUnreportedDisplacement(NodeId node_id) const;
   // Forgets the absent workers that are back and have reported their displaced placements, and

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "metadata/primary/rebuild_delay.h"
 #include "metadata/primary/repair_scheduler.h"
 
 namespace kintsugi::metadata {
@@ -15,8 +16,6 @@ constexpr int kMaxRetryDoublings = 5;
 constexpr int kMaxTargetFailureCount = 2;
 // A placement that returns within this time has so little to replay that it skips the queue.
 constexpr int64_t kMaxRejoinAbsenceUs = 2 * kMicrosecondsPerSecond;
-constexpr uint64_t kCopyBytesPerMicrosecond = 222;
-constexpr int64_t kCopyTimePerGrace = 16;
 // Free disk space changes without a change of the state.
 constexpr int64_t kUnparkIntervalUs = 5 * kMicrosecondsPerSecond;
 
@@ -115,24 +114,18 @@ void RepairPlanner::RecordFailure(const Repair& repair) {
                      (kFirstRetryDelayUs << std::min(need.failure_count++, kMaxRetryDoublings));
 }
 
-bool RepairPlanner::MayFollowLog(NodeId id) const {
-  return !context_.NeedsReplacement(id) &&
-         (context_.config.repair_mode == RepairMode::kOnline || !context_.suspects.contains(id));
-}
-
-// A copy that a return cancels is wasted, and a short wait adds little to a long one.
-int64_t RepairPlanner::ComputeGraceUs(ShardId id) const {
-  const int64_t min_grace_us = context_.config.repair_grace_ms * kMicrosecondsPerMillisecond;
-  const auto copy_time_us =
-      static_cast<int64_t>(context_.state().GetShardSize(id) / kCopyBytesPerMicrosecond);
-  return min_grace_us == 0 ? 0 : std::max(min_grace_us, copy_time_us / kCopyTimePerGrace);
+bool RepairPlanner::MayFollowLog(NodeId id, ShardId shard_id, const Need& need) const {
+  if (context_.NeedsReplacement(id)) return false;
+  return !context_.GetVerdict(id).is_activation_postponed ||
+         (context_.config.repair_mode == RepairMode::kOnline &&
+          context_.GetTimeUs() - need.degraded_at_us < ComputeMaxFollowTimeUs(context_, shard_id));
 }
 
 NodeId RepairPlanner::FindReturnedPlacement(const Shard& shard, const Need& need) {
   for (NodeId id : shard.former_node_ids) {
     bool has_failed =
         id == need.failed_target_id && need.target_failure_count >= kMaxTargetFailureCount;
-    if (id != 0 && id != need.evicted_id && !has_failed && MayFollowLog(id) &&
+    if (id != 0 && id != need.evicted_id && !has_failed && MayFollowLog(id, shard.id, need) &&
         context_.GetHeardTimeUs(id) > need.degraded_at_us &&
         context_.GetPolicy().CanShareShard(context_.state(), id, shard.leader().node_id) &&
         context_.GetPolicy().CanTakeBack(context_.state(), id, shard.id)) {
@@ -168,7 +161,7 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
     if (lost_id != need.evicted_id) {
       lost_at_us = std::min(lost_at_us, context_.GetHeardTimeUs(lost_id));
     }
-    const int64_t grace_end_us = lost_at_us + ComputeGraceUs(shard.id);
+    const int64_t grace_end_us = lost_at_us + ComputeGraceUs(context_, shard.id);
     if (now_us < grace_end_us) {
       awaiting_shard_ids_[lost_id].insert(shard.id);
       return Schedule(shard.id, need, std::min(grace_end_us, now_us + kGracePollIntervalUs));

@@ -49,8 +49,7 @@ class RepairPlanner {
   void RecordFailure(const Repair& repair);
   void Schedule(ShardId id, Need& need, int64_t due_at_us);
   void Plan(const Shard& shard, Need& need);
-  bool MayFollowLog(NodeId id) const;
-  int64_t ComputeGraceUs(ShardId id) const;
+  bool MayFollowLog(NodeId id, ShardId shard_id, const Need& need) const;
   NodeId FindReturnedPlacement(const Shard& shard, const Need& need);
   void CancelCopiesFor(NodeId returned_id);
   void Unpark();

@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "metadata/primary/rebuild_delay.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -359,7 +360,9 @@ bool RepairScheduler::HasTargetStayedSlow(RepairId id, Task& task) {
   }
   const auto& former_ids = context_.state().FindShard(repair->shard_id)->former_node_ids;
   return std::ranges::count(former_ids, task.target_id) == 0 ||
-         context_.NeedsReplacement(task.target_id);
+         context_.NeedsReplacement(task.target_id) ||
+         task.suspected_check_count * kCheckIntervalUs >
+             ComputeMaxFollowTimeUs(context_, repair->shard_id);
 }
 
 void RepairScheduler::Tick() {

@@ -37,8 +37,8 @@ void SuspicionTracker::LogChanges(const health::Suspects& previous) const {
       KINTSUGI_PROBE("health.worker_deactivated");
       LOG_WARNING("deactivating a worker's placements", "worker", name, "symptom", symptom);
     }
-    if (!verdict.is_deactivated && (known.is_deactivated || verdict.is_activation_postponed !=
-                                                                known.is_activation_postponed)) {
+    if (verdict.is_activation_postponed && !verdict.is_deactivated &&
+        (known.is_deactivated || !known.is_activation_postponed)) {
       LOG_INFO("postponing the activation of a worker's placements", "worker", name);
     }
     if (verdict.is_confirmed && !known.is_confirmed) {
@@ -61,7 +61,7 @@ rpc::HealthConfig SuspicionTracker::MakeHealthConfig(NodeId worker_id) const {
     observer.set_address(node.address);
   }
   for (const auto& [id, verdict] : context_.suspects) {
-    if (id == worker_id) config.set_is_suspected(true);
+    if (id == worker_id) config.set_is_suspected(verdict.has_stalled);
     if (verdict.is_activation_postponed) config.add_postponed_node_ids(id);
     if (verdict.is_deactivated) config.add_deactivated_node_ids(id);
     if (verdict.is_confirmed) config.add_confirmed_node_ids(id);

@@ -152,6 +152,16 @@ TEST_F(ArbiterTest, StopsWaitingOnceTheRequestsFillTheClientsSessions) {
   EXPECT_NEAR(MeasureDeactivationMs(1), 340, 10);
 }
 
+TEST_F(ArbiterTest, CountsAShortSilenceThatFollowsACostlyOne) {
+  arbiter_.set_client_load({.session_count = 192, .statements_per_second = 80'000});
+  for (const bool expected : {false, true}) {
+    ReportWorker(1, SHORT_SILENCE, 30);
+    EXPECT_EQ(GetVerdict(RunFor(40), 1).is_deactivated, expected);
+    reports_.clear();
+    RunFor(20);
+  }
+}
+
 TEST_F(ArbiterTest, BlamesExhaustedSessionsOnTheMostDelayedWorker) {
   CreateWorkers(100, 10, 100);
   ReportWorker(1, STALL, 15);
@@ -205,6 +215,26 @@ TEST_F(ArbiterTest, BacksOffAfterRemovalsWithoutAVerdict) {
     arbiter_.RecordLostPlacement(1, now_us_);
     EXPECT_NEAR(MeasureBackoffMs(1), expected_ms, 1);
   }
+}
+
+TEST_F(ArbiterTest, QuarantinesAWorkerThatWasSlowForLongButNotOneThatWasSilent) {
+  CreateWorkers(20, 10, 20);
+  PauseWorker(1, 10'000);
+  EXPECT_THAT(RunFor(1), IsEmpty());
+  for (const int64_t expected_ms : {300'000, 600'000}) {
+    FailLinks(1);
+    RunFor(5000);
+    MeasureBackoffMs(1);
+    EXPECT_EQ(RunFor(expected_ms - 10), (Suspects{{1, Verdict()}}));
+    EXPECT_THAT(RunFor(20), IsEmpty());
+  }
+}
+
+TEST_F(ArbiterTest, WaitsOnlyBrieflyForASilentRackOnOneMachine) {
+  CreateWorkers(40, 20, 20);
+  for (const NodeId id : {2, 3}) PauseWorker(id, 1000);
+  for (const NodeId id : {1, 21}) ReportWorker(id, SILENCE);
+  EXPECT_EQ(MeasureDeactivationMs(1), 150);
 }
 
 TEST_F(ArbiterTest, GivesUpADeactivatedWorkerThatStaysSlow) {
