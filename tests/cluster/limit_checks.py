@@ -5,9 +5,11 @@ import contextlib
 MIB = 1 << 20
 
 
-def start_pair(start_cluster, **settings):
-    """Starts one coordinator and two workers. The timeout prevents false failovers."""
-    return start_cluster(coordinators=1, workers=2, racks=2, balance_leaders=False,
+def start_pair(start_cluster, coordinators=1, **settings):
+    """Starts two workers. The timeout prevents false failovers.
+
+    They vote beside one coordinator, so a test whose faults overlap needs three."""
+    return start_cluster(coordinators=coordinators, workers=2, racks=2, balance_leaders=False,
                          failure_timeout_ms=3000, **settings)
 
 

@@ -292,7 +292,7 @@ def create_group(cluster, definitions):
 
 
 def test_shard_restore_names_the_tables_that_depend_on_lost_writes(start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    cluster = start_cluster(workers=4, racks=4, balance_leaders=False)
     create_rates(cluster)
     cluster.query("ALTER TABLE rates ADD UNIQUE (value)")
     create_group(cluster, {"parcels": "note text", "weights": "weight int", "sizes": "size int",
@@ -318,7 +318,7 @@ def test_shard_restore_names_the_tables_that_depend_on_lost_writes(start_cluster
 
 
 def test_shard_restore_reports_a_schema_change_that_fails_on_its_rows(start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False,
+    cluster = start_cluster(workers=4, racks=4, balance_leaders=False,
                             request_timeout_ms=8000)
     create_group(cluster, {"parcels": "note text", "labels": "code text"})
     call = lose_shard_after_backup(cluster, tmp_path, [
@@ -385,7 +385,7 @@ def test_hung_directory_does_not_block_a_backup_to_another(start_cluster, tmp_pa
 
 
 def test_shard_restore_names_the_removed_sources_of_lost_rows(start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    cluster = start_cluster(workers=4, racks=4, balance_leaders=False)
     create_group(cluster, {"parcels": "note text"})
     for name in ["dropped", "truncated", "narrowed", "unchanged"]:
         cluster.query(f"CREATE TABLE {name} (id int, note text); INSERT INTO {name} VALUES (2)")
@@ -632,7 +632,7 @@ def test_accepted_loss_names_the_tables_whose_constraints_are_not_checked(start_
 
 
 def test_shard_that_is_newer_than_the_backup_is_not_reported_as_damage(start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    cluster = start_cluster(workers=4, racks=4, balance_leaders=False)
     call = lose_shard_after_backup(cluster, tmp_path, [
         "CREATE TABLE parcels (id int)",
         "SELECT create_distributed_table('parcels', 'id', shard_count => 1)"])

@@ -216,7 +216,7 @@ def test_a_snapshot_ends_before_its_log_fills_the_disk(start_cluster, restart_on
 
 
 def test_an_inactive_placement_keeps_its_entries_without_pinning_the_log(start_cluster):
-    cluster = start_pair(start_cluster, log_retention_bytes=MIB)
+    cluster = start_pair(start_cluster, coordinators=3, log_retention_bytes=MIB)
     for table in ("idle_items", "items"):
         cluster.query(f"CREATE TABLE {table} (id int PRIMARY KEY, content text)")
         cluster.query(f"SELECT create_distributed_table('{table}', 'id', shard_count => 1, "
@@ -241,7 +241,7 @@ def test_an_inactive_placement_keeps_its_entries_without_pinning_the_log(start_c
 
 
 def test_a_repair_is_abandoned_before_its_log_fills_the_disk(start_cluster, restart_on_volume):
-    cluster = start_cluster(coordinators=1, workers=3, racks=3, failure_timeout_ms=3000,
+    cluster = start_cluster(workers=3, racks=3, failure_timeout_ms=3000,
                             balance_leaders=False, min_free_disk_bytes=4 * MIB,
                             repair_bytes_per_second=10_000)
     names = cluster.get_node_names("worker")
@@ -261,7 +261,7 @@ def test_a_repair_is_abandoned_before_its_log_fills_the_disk(start_cluster, rest
 
 
 def test_accepting_a_loss_keeps_the_log_if_its_checkpoint_fails(start_cluster, restart_on_volume):
-    cluster = start_pair(start_cluster)
+    cluster = start_pair(start_cluster, coordinators=3)
     create_table(cluster, "items", shard_count=1)
     insert_rows(cluster, 1, 3000)
     shard_id = cluster.query_value("SELECT get_shard_id_for_distribution_column('items', 1)")
@@ -289,7 +289,7 @@ def list_active_workers(cluster):
 
 
 def test_a_returning_worker_gets_no_shard_that_has_outgrown_it(start_cluster, restart_on_volume):
-    cluster = start_cluster(coordinators=1, workers=3, racks=3, min_free_disk_bytes=8 * MIB,
+    cluster = start_cluster(workers=3, racks=3, min_free_disk_bytes=8 * MIB,
                             repair_grace_ms=200)
     create_table(cluster, "items", shard_count=1)
     name = list_active_workers(cluster)[1]
@@ -305,7 +305,7 @@ def test_a_returning_worker_gets_no_shard_that_has_outgrown_it(start_cluster, re
 
 def test_a_worker_below_its_reserve_rejoins_a_shard_that_has_not_grown(start_cluster,
                                                                        restart_on_volume):
-    cluster = start_pair(start_cluster, min_free_disk_bytes=32 * MIB)
+    cluster = start_pair(start_cluster, coordinators=3, min_free_disk_bytes=32 * MIB)
     create_table(cluster, "items", shard_count=1)
     insert_rows(cluster, 1, 6000)
     leader, follower = list_active_workers(cluster)

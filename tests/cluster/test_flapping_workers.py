@@ -8,7 +8,7 @@ from test_placement_choice import count_active_placements
 
 @pytest.mark.parametrize("is_long_pause", [True, False])
 def test_a_flapping_worker_follows_the_log_and_is_activated_late(start_cluster, is_long_pause):
-    cluster = start_cluster(coordinators=1, workers=3, racks=3, repair_grace_ms=8000)
+    cluster = start_cluster(workers=3, racks=3, repair_grace_ms=8000)
     cluster.query("CREATE TABLE items (k int); "
                   "SELECT create_distributed_table('items', 'k', shard_count => 6)")
 
@@ -22,7 +22,7 @@ def test_a_flapping_worker_follows_the_log_and_is_activated_late(start_cluster, 
         cluster.pause("worker-1")
         cluster.query("INSERT INTO items SELECT generate_series(1, 200)")
         if is_long_pause:
-            wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_workers_down"])
+            wait_until(lambda: cluster.query("SELECT FROM kintsugi.nodes WHERE NOT is_up"))
         cluster.resume("worker-1")
         cluster.wait_for_redundancy()
 

@@ -5,8 +5,9 @@ from test_shard_files import create_shard
 
 
 def test_repair_outlasts_lookups_that_exceed_the_handshake_timeout(start_cluster):
-    cluster = start_cluster(coordinators=1, workers=3)
-    directories = [restart_with_slow_calls(cluster, "coordinator-1")] + [
+    cluster = start_cluster(workers=3)
+    directories = [restart_with_slow_calls(cluster, name)
+                   for name in cluster.get_node_names("coordinator")] + [
         restart_with_slow_calls(cluster, name, advertise_address=get_listen_address(
             cluster, name).replace(":", ".test:")) for name in cluster.get_node_names("worker")]
     cluster.wait_for_redundancy()

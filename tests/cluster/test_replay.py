@@ -18,7 +18,7 @@ from single_shard import Repeater, create_one_shard, read_from_each_placement
 @pytest.fixture
 def pair(start_cluster):
     """A cluster of two workers. No placement may become faulty, even if repair hides that."""
-    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    cluster = start_cluster(workers=2, racks=2)
     yield cluster
     for log_file in cluster.directory.glob("logs/*.log"):
         assert "placement is faulty" not in log_file.read_text()

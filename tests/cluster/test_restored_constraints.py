@@ -7,7 +7,7 @@ from test_backup_coverage import create_group, create_rates, lose_shard_after_ba
 
 
 def test_shard_restore_serves_no_violating_row_without_the_confirmation(start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=4, racks=4, balance_leaders=False)
+    cluster = start_cluster(workers=4, racks=4, balance_leaders=False)
     create_rates(cluster)
     cluster.query("ALTER TABLE rates ADD UNIQUE (value); INSERT INTO rates VALUES (2)")
     create_group(cluster, {"parcels": "rate int REFERENCES rates (value), weight int DEFAULT 1"})

@@ -165,9 +165,12 @@ def test_the_last_follower_receives_an_image_on_a_slow_link(start_cluster):
         for _ in range(5):
             with cluster.connect(primary) as connection:
                 write_under_advisory_lock(connection)
-        cluster.kill(other)
         rates[primary] = BYTES_PER_SECOND
         cluster.start_node(lagging)
+        # A restarted voter needs an answer from both others. The image takes 25 s.
+        wait_until(lambda: (metrics := cluster.get_metrics(lagging))["kintsugi_raft_term"]
+                   and not metrics["kintsugi_raft_is_recovering"])
+        cluster.kill(other)
         wait_until(lambda: try_query(cluster, "SELECT pg_try_advisory_lock(2)"),
                    description="a majority")
         assert cluster.query_value("SELECT count(*) FROM notes") == 5 * (ROW_COUNT + 1)

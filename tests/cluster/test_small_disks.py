@@ -27,7 +27,8 @@ def measure_log(cluster, name):
 
 def test_entries_that_are_too_large_to_relocate_do_not_pin_the_log(
         start_cluster, restart_on_volume):  # noqa: F811
-    cluster = start_pair(start_cluster, log_retention_bytes=MIB, min_free_disk_bytes=2 * MIB)
+    cluster = start_pair(start_cluster, coordinators=3,
+                         log_retention_bytes=MIB, min_free_disk_bytes=2 * MIB)
     cluster.query("CREATE TABLE blobs (content bytea)")
     (shard_id, name), (_, leader) = cluster.query(
         "SELECT shard_id, node_name FROM kintsugi.placements ORDER BY is_leader")
@@ -118,7 +119,8 @@ def test_a_worker_outlives_a_disk_that_another_program_fills(start_cluster, is_l
 @mark_open_bug("follower-with-small-disk")
 def test_a_write_to_many_shards_fits_their_follower_or_is_refused(
         start_cluster, restart_on_volume):  # noqa: F811
-    cluster = start_pair(start_cluster, min_free_disk_bytes=8 * MIB, cache_size_bytes=8 * MIB)
+    cluster = start_pair(start_cluster, coordinators=3,
+                         min_free_disk_bytes=8 * MIB, cache_size_bytes=8 * MIB)
     create_table(cluster, "items", shard_count=32)
     cluster.kill("worker-1")
     wait_until(lambda: not cluster.query("SELECT FROM kintsugi.placements "
