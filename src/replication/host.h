@@ -80,6 +80,7 @@ struct ClusterView {
   virtual Incarnation GetIncarnation(NodeId node_id) const = 0;
   // Whether the primary has marked the node down.
   virtual bool IsNodeDown(NodeId /*node_id*/) const { return false; }
+  virtual bool IsNodeDraining(NodeId /*node_id*/) const { return false; }
   // See rpc::HealthConfig.postponed_node_ids.
   virtual bool IsActivationPostponed(NodeId /*node_id*/) const { return false; }
   // The changes that have arrived. Valid until the next update.

@@ -18,6 +18,9 @@ constexpr int64_t kUrgentTimeoutUs =
 constexpr int64_t kShutdownMarginUs = 3 * kMicrosecondsPerSecond;
 constexpr int64_t kFirstRetryDelayUs = kMicrosecondsPerSecond;
 constexpr int kMaxRetryDoublings = 3;
+// A required handover has starved once it has taken both of these.
+constexpr int kStarvationAttemptCount = 3;
+constexpr int64_t kStarvationTimeoutUs = 10 * kMicrosecondsPerSecond;
 // Replaying this many takes about a millisecond.
 constexpr uint64_t kMaxBacklogEntryCount = 64;
 // Each round replays what was logged during the last one, so the backlog shrinks to its minimum.
@@ -28,23 +31,15 @@ constexpr int kMaxReplayRoundCount = 4;
 Handover::Output Handover::Step(const Input& input) {
   KINTSUGI_CHECK(stage_ != Stage::kFinal);
   Output output;
-  if (stage_ == Stage::kMeasuring &&
-      input.now_us - stage_start_time_us_ > kMaxTransactionDurationUs) {
+  // A required handover starts again only after the marked work has ended, which proves an overlap.
+  const bool is_postponed =
+      input.is_required
+          ? stage_ == Stage::kReplaying && input.has_long_reads && !is_starved_ && !input.is_urgent
+          : stage_ == Stage::kMeasuring;
+  if (is_postponed && input.now_us - stage_start_time_us_ > kMaxTransactionDurationUs) {
     stage_ = Stage::kIdle;
   }
-  bool has_marked_transactions = input.has_marked_transactions;
-  if (stage_ == Stage::kIdle && (input.now_us >= retry_time_us_ || input.is_urgent)) {
-    SetStage(Stage::kMeasuring, input.now_us);
-    output.marks_transactions = true;
-    has_marked_transactions = input.has_open_transactions;
-  }
-  if (stage_ == Stage::kMeasuring && (!has_marked_transactions || input.is_urgent)) {
-    hold_timeout_us_ =
-        std::min(kMinHoldTimeoutUs + 2 * (input.now_us - stage_start_time_us_), kMaxHoldTimeoutUs);
-    SetStage(Stage::kReplaying, input.now_us);
-    replay_round_count_ = 0;
-    RequestReplay(input, output);
-  }
+  if (stage_ <= Stage::kMeasuring) Measure(input, output);
   if (stage_ == Stage::kReplaying) AwaitReplay(input, output);
   if (stage_ == Stage::kHolding) HoldTransactions(input, output);
   return output;
@@ -53,6 +48,30 @@ Handover::Output Handover::Step(const Input& input) {
 void Handover::SetStage(Stage stage, int64_t now_us) {
   stage_ = stage;
   stage_start_time_us_ = now_us;
+}
+
+void Handover::Measure(const Input& input, Output& output) {
+  bool has_marked_work =
+      input.has_marked_transactions || (input.is_required && input.has_marked_reads);
+  if (stage_ == Stage::kIdle) {
+    if (input.now_us < retry_time_us_ && !input.is_urgent) return;
+    SetStage(Stage::kMeasuring, input.now_us);
+    if (input.is_required && attempt_count_++ == 0) first_attempt_time_us_ = input.now_us;
+    output.marks_transactions = true;
+    has_marked_work = input.has_open_transactions || (input.is_required && input.has_long_reads);
+  }
+  if (has_marked_work && !input.is_urgent) return;
+  const int64_t duration_us = input.now_us - stage_start_time_us_;
+  is_starved_ = input.is_required && attempt_count_ >= kStarvationAttemptCount &&
+                input.now_us - first_attempt_time_us_ >= kStarvationTimeoutUs;
+  if (duration_us > kMaxTransactionDurationUs && !is_starved_ && !input.is_urgent) {
+    stage_ = Stage::kIdle;
+    return;
+  }
+  hold_timeout_us_ = std::min(kMinHoldTimeoutUs + 2 * duration_us, kMaxHoldTimeoutUs);
+  SetStage(Stage::kReplaying, input.now_us);
+  replay_round_count_ = 0;
+  RequestReplay(input, output);
 }
 
 void Handover::RequestReplay(const Input& input, Output& output) {
@@ -69,7 +88,7 @@ void Handover::AwaitReplay(const Input& input, Output& output) {
   const int64_t timeout_us =
       std::max(kUrgentTimeoutUs, input.shutdown_timeout_us - kShutdownMarginUs);
   const bool is_overdue = input.is_urgent && input.now_us - stage_start_time_us_ >= timeout_us;
-  const bool awaits_reads = input.has_long_reads && !input.is_urgent;
+  const bool awaits_reads = input.has_long_reads && !input.is_urgent && !is_starved_;
   if (is_overdue || (has_replayed && is_backlog_minimal && !awaits_reads)) {
     SetStage(Stage::kHolding, input.now_us);
   } else if (has_replayed) {
@@ -82,12 +101,14 @@ void Handover::HoldTransactions(const Input& input, Output& output) {
   const int64_t held_us = input.now_us - stage_start_time_us_;
   const bool is_overdue = held_us >= timeout_us;
   const bool is_quiescent = !input.has_open_transactions && !input.has_long_reads;
-  if (input.is_connection_idle && (is_quiescent || (is_overdue && input.is_urgent))) {
+  const bool may_abort = input.is_urgent || is_starved_;
+  if (input.is_connection_idle && (is_quiescent || (is_overdue && may_abort))) {
     stage_ = Stage::kFinal;
     output.finalizes_log = output.requests_replay = true;
     output.admission = Admission::kNone;
   } else if (is_overdue && !input.is_urgent) {
     KINTSUGI_PROBE("leader.handover_timeout");
+    is_starved_ = false;
     stage_ = Stage::kIdle;
     retry_time_us_ = input.now_us + (kFirstRetryDelayUs << failure_count_);
     failure_count_ = std::min(failure_count_ + 1, kMaxRetryDoublings);

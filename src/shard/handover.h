@@ -15,6 +15,9 @@ namespace kintsugi::shard {
 // 3. Hold new transactions for up to twice the measured time, until none is open.
 //
 // An urgent handover skips step 1, and ends after a timeout instead of starting again.
+// A required one that has starved for a while lets the work that is open end once more, and then
+// also ends after step 3. So it aborts only work that overlaps other work, and never one long
+// transaction or read.
 class Handover {
  public:
   // Which transactions may begin on the shard.
@@ -28,16 +31,18 @@ class Handover {
   struct Input {
     int64_t now_us = 0;
     bool is_urgent = false;
+    bool is_required = false;
     int64_t shutdown_timeout_us = 0;  // The time that an urgent handover has in all.
     Lsn last_lsn = 0;
     Lsn follower_applied_lsn = 0;
     bool has_open_transactions = false;
     bool has_marked_transactions = false;  // Open ones.
+    bool has_marked_reads = false;
     bool has_long_reads = false;
     bool is_connection_idle = true;
   };
   struct Output {
-    bool marks_transactions = false;  // Mark those that are open now.
+    bool marks_transactions = false;  // Mark the transactions and reads that are open now.
     bool requests_replay = false;     // Up to `last_lsn`.
     bool finalizes_log = false;       // Step() is not called again.
     Admission admission = Admission::kAll;
@@ -50,6 +55,7 @@ class Handover {
   enum class Stage { kIdle, kMeasuring, kReplaying, kHolding, kFinal };
 
   void SetStage(Stage stage, int64_t now_us);
+  void Measure(const Input& input, Output& output);
   void RequestReplay(const Input& input, Output& output);
   void AwaitReplay(const Input& input, Output& output);
   void HoldTransactions(const Input& input, Output& output);
@@ -61,6 +67,9 @@ class Handover {
   int replay_round_count_ = 0;
   int failure_count_ = 0;
   int64_t retry_time_us_ = 0;
+  int attempt_count_ = 0;
+  int64_t first_attempt_time_us_ = 0;
+  bool is_starved_ = false;
 };
 
 }  // namespace kintsugi::shard

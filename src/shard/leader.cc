@@ -73,15 +73,20 @@ void Leader::Drain(bool is_urgent) {
   const Handover::Output output = handover_.Step(
       {.now_us = host_.GetRunningTimeUs(),
        .is_urgent = is_urgent,
+       .is_required = host_.cluster().IsNodeDraining(host_.cluster().own_node_id),
        .shutdown_timeout_us = host_.config().shutdown_timeout_ms * kMicrosecondsPerMillisecond,
        .last_lsn = store_.last_lsn(),
        .follower_applied_lsn = follower->applied_lsn,
        .has_open_transactions = participant_.HasOpenTransactions(),
        .has_marked_transactions = participant_.HasMarkedTransactions(),
+       .has_marked_reads = reader_.HasMarkedSnapshotReads() || verifier_ || has_older_snapshot,
        .has_long_reads =
            reader_.GetSnapshotReadCount() != 0 || verifier_ || (has_older_snapshot && !is_urgent),
        .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
-  if (output.marks_transactions) participant_.MarkTransactions();
+  if (output.marks_transactions) {
+    participant_.MarkTransactions();
+    reader_.MarkSnapshotReads();
+  }
   if (output.requests_replay) replicator_.AwaitReplay();
   participant_.SetAdmission(output.admission);
   context_.is_log_final = output.finalizes_log;

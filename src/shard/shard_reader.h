@@ -18,6 +18,8 @@ class ShardReader {
 
   SnapshotReads& snapshot_reads() { return snapshot_reads_; }
   size_t GetSnapshotReadCount() const { return snapshot_reads_.size(); }
+  void MarkSnapshotReads() { snapshot_reads_.MarkAll(); }
+  bool HasMarkedSnapshotReads() const { return snapshot_reads_.HasMarked(); }
 
   Step RunRead(const RequestPointer& request);
   // Runs a read on the frozen commit, or blocks it if it needs the state.

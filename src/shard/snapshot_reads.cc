@@ -226,4 +226,13 @@ void SnapshotReads::SendPart(Read& read) {
   host_.SchedulePoll(store_.shard_id());
 }
 
+void SnapshotReads::MarkAll() {
+  marked_keys_.clear();
+  for (const auto& [key, read] : reads_) marked_keys_.push_back(key);
+}
+
+bool SnapshotReads::HasMarked() const {
+  return std::ranges::any_of(marked_keys_, [this](const Key& key) { return reads_.contains(key); });
+}
+
 }  // namespace kintsugi::shard

@@ -20,6 +20,8 @@ class SnapshotReads {
   ~SnapshotReads() { KINTSUGI_CHECK(reads_.empty()); }
 
   size_t size() const { return reads_.size(); }
+  void MarkAll();
+  bool HasMarked() const;
 
   // `commit` keeps the log entries of `view`, and may be null if it has none.
   void Start(RequestPointer request, PrivateView::Definition view, PinnedCommitPointer commit);
@@ -42,6 +44,7 @@ class SnapshotReads {
   ShardStore& store_;
   Replicator& replicator_;
   std::map<Key, std::shared_ptr<Read>> reads_;
+  std::vector<Key> marked_keys_;
   Lifetime lifetime_;
 };
 

@@ -33,6 +33,10 @@ class ClusterMetadata : public replication::ClusterView {
     return postponed_node_ids_.contains(node_id);
   }
   bool IsNodeDown(NodeId node_id) const override { return down_node_ids_.contains(node_id); }
+  bool IsNodeDraining(NodeId node_id) const override {
+    const rpc::NodeState* node = FindNode(node_id);
+    return node != nullptr && node->is_draining();
+  }
   Incarnation GetIncarnation(NodeId node_id) const override;
   rpc::SchemaChanges GetSchemaHistory(ColocationId colocation_id) const override;
 

@@ -1,5 +1,6 @@
 """Workers that return get their placements and leaderships back, and drains fail no request."""
 
+import contextlib
 import random
 import shutil
 import threading
@@ -7,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from accounts import INITIAL_BALANCE, add_to_balance, create_accounts
@@ -113,3 +115,36 @@ def test_a_drain_finishes_under_overlapping_transactions(start_cluster, keys_per
     assert cluster.query_value(f"SELECT sum(balance - {INITIAL_BALANCE}) FROM accounts") == (
         sum(commit_counts) * keys_per_transaction)
     cluster.assert_placements_match()
+
+
+def test_a_drain_finishes_under_overlapping_long_transactions(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=3)
+    cluster.query("CREATE TABLE notes (id int PRIMARY KEY); "
+                  "SELECT create_distributed_table('notes', 'id', shard_count => 1)")
+    leader = cluster.query_value(
+        "SELECT node_name FROM kintsugi.placements WHERE is_leader AND shard_id = 2")
+    should_stop = threading.Event()
+    committed_ids = []
+
+    def run_client(index):
+        with cluster.connect() as connection:
+            time.sleep(index)
+            for note_id in range(index, 1000, 3):
+                with contextlib.suppress(psycopg.errors.SerializationFailure):
+                    with connection.transaction():
+                        connection.execute("INSERT INTO notes VALUES (%s)", [note_id])
+                        should_stop.wait(3)
+                    committed_ids.append((note_id,))
+                if should_stop.is_set():
+                    return
+
+    with ThreadPoolExecutor(3) as pool:
+        clients = [pool.submit(run_client, index) for index in range(3)]
+        try:
+            wait_until(lambda: committed_ids)
+            cluster.query("SELECT kintsugi.drain_worker(%s, wait => false)", [leader])
+            wait_until(lambda: count_roles(cluster, leader) == (0, 0), timeout=60)
+        finally:
+            should_stop.set()
+    assert [client.exception() for client in clients] == [None] * 3
+    assert sorted(cluster.query("TABLE notes")) == sorted(committed_ids)

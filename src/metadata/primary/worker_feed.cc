@@ -47,6 +47,7 @@ void WorkerFeed::AddNode(const Snapshot& snapshot, NodeId id) {
   state.set_address(node.address);
   state.set_incarnation(node.incarnation);
   state.set_is_up(node.is_up);
+  state.set_is_draining(node.membership == DRAINING);
 }
 
 void WorkerFeed::RefreshNode(const Snapshot& snapshot, NodeId id) {

@@ -65,6 +65,31 @@ TEST_F(HandoverTest, HoldsNobodyBehindALongTransactionOrRead) {
   }
 }
 
+TEST_F(HandoverTest, RequiredHandoverEndsBesideOverlappingLongWork) {
+  for (const bool is_read : {false, true}) {
+    handover_ = {};
+    input_ = {.is_required = true, .has_open_transactions = !is_read, .has_long_reads = is_read};
+    int64_t held_ms = 0;
+    for (int64_t time_ms = 0, mark_time_ms = 0;; time_ms += 10) {
+      ASSERT_LT(time_ms, 15'000) << is_read;
+      (is_read ? input_.has_marked_reads : input_.has_marked_transactions) =
+          time_ms < mark_time_ms + 3000;
+      const Handover::Output output = StepAt(time_ms);
+      if (output.finalizes_log) break;
+      if (output.marks_transactions) mark_time_ms = time_ms;
+      if (output.admission != Admission::kAll) held_ms += 10;
+    }
+    EXPECT_LE(held_ms, 1500);
+  }
+}
+
+TEST_F(HandoverTest, RequiredHandoverWaitsForOneLongTransaction) {
+  input_.is_required = input_.has_open_transactions = true;
+  for (int64_t time_ms = 0; time_ms < 600'000; time_ms += 100) {
+    ASSERT_EQ(StepAt(time_ms).admission, Admission::kAll);
+  }
+}
+
 TEST_F(HandoverTest, UrgentHandoverEndsAfterItsTimeoutsOnceTheConnectionIsIdle) {
   input_ = {.is_urgent = true,
             .last_lsn = 1000,
