@@ -68,7 +68,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                 .on_voter_awaited = [this] { standby_voter_.RequestMember(); }}),
       shard_client_(*this, credentials_, control_),
       health_(*this, probe_loop, control_, peers_, placements_),
-      scrubber_(*this, placements_),
+      scrubber_(*this, file_system, placements_),
       checksum_backfill_(*this, directory_, placements_),
       standby_voter_(copy_loop, config, file_system, credentials_),
       server_(loop, credentials_),

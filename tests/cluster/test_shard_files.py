@@ -268,3 +268,22 @@ def test_a_followers_old_disk_is_detected_right_after_a_write(start_cluster, tmp
     shutil.copytree(tmp_path / "old_disk", directories[1])
     cluster.start_node(leader, follower)
     wait_for_unavailability(cluster, shard_id, "old or empty disk")
+
+
+def test_the_scrub_resumes_after_a_restart(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, scrub_interval_ms=200,
+                            scrub_bytes_per_second=256 << 10)
+    shard_id, worker = create_shard(cluster, row_count=2 * ROW_COUNT)
+    path = wait_for_file(cluster, worker, shard_id)
+    position_path = path.parents[1] / "scrub"
+
+    def read_offset():
+        fields = position_path.read_text().split() if position_path.exists() else [0] * 4
+        return int(fields[2]) if int(fields[1]) == shard_id else 0
+
+    wait_until(read_offset)
+    cluster.kill(worker)
+    remaining_bytes = path.stat().st_size - read_offset()
+    cluster.start_node(worker, scrub_interval_ms=3_600_000, scrub_bytes_per_second=64 << 20)
+    wait_until(
+        lambda: cluster.get_metrics(worker)["kintsugi_scrubbed_bytes_total"] == remaining_bytes)
