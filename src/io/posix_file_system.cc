@@ -19,8 +19,10 @@
 #include <shared_mutex>
 
 #include "io/file_descriptor.h"
+#include "io/file_reclaimer.h"
 #include "io/file_system.h"
 #include "io/read_monitor.h"
+#include "io/reopen_file.h"
 
 namespace kintsugi {
 namespace {
@@ -69,6 +71,11 @@ class ResidencyProbe {
  public:
   ~ResidencyProbe() { Unmap(); }
 
+  void Unmap() {
+    if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
+    mapping_ = {};
+  }
+
   uint64_t FindUncachedBlocks(int descriptor, uint64_t offset, int block_count) {
     // The mappings are larger than the files, and would take the address space that caches need.
     static const bool is_supported =
@@ -106,10 +113,6 @@ class ResidencyProbe {
     mapping_ = {static_cast<char*>(address), size_bytes};
   }
 
-  void Unmap() {
-    if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
-  }
-
   std::shared_mutex mutex_;
   std::span<char> mapping_;
 };
@@ -118,6 +121,10 @@ class PosixFile final : public File {
  public:
   PosixFile(std::string path, FileDescriptor descriptor)
       : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
+  ~PosixFile() override {
+    residency_probe_.Unmap();
+    CloseAndReclaim(std::move(descriptor_));
+  }
 
   Result<size_t> Read(uint64_t offset, std::span<char> buffer) override {
     size_t total = 0;
@@ -133,7 +140,8 @@ class PosixFile final : public File {
 
   Result<size_t> ReadUncached(uint64_t offset, std::span<char> buffer) override {
     KINTSUGI_CHECK(offset % kDirectIoAlignment == 0 && buffer.size() % kDirectIoAlignment == 0);
-    if (const FileDescriptor direct = Reopen(O_RDONLY | O_DIRECT); direct.is_open()) {
+    if (const FileDescriptor direct = ReopenFile(descriptor_, O_RDONLY | O_DIRECT);
+        direct.is_open()) {
       std::unique_ptr<AlignedBlock[]> blocks;
       if (reinterpret_cast<uintptr_t>(buffer.data()) % kDirectIoAlignment != 0) {
         blocks = std::make_unique_for_overwrite<AlignedBlock[]>(buffer.size() / kDirectIoAlignment);
@@ -191,7 +199,8 @@ class PosixFile final : public File {
   }
 
   Status WriteUncached(uint64_t offset, std::string_view data) override {
-    if (const FileDescriptor direct = Reopen(O_WRONLY | O_DIRECT); direct.is_open()) {
+    if (const FileDescriptor direct = ReopenFile(descriptor_, O_WRONLY | O_DIRECT);
+        direct.is_open()) {
       const MonitoredWrite write;
       const ssize_t size =
           TEMP_FAILURE_RETRY(pwrite(direct.get(), data.data(), data.size(), offset));
@@ -252,12 +261,6 @@ class PosixFile final : public File {
   }
 
  private:
-  // Opens the same inode, which `path_` may no longer name. The result is closed after a failure.
-  FileDescriptor Reopen(int flags) const {
-    const std::string link = fmt::format("/proc/self/fd/{}", descriptor_.get());
-    return FileDescriptor(open(link.c_str(), flags | O_CLOEXEC));
-  }
-
   std::string path_;
   FileDescriptor descriptor_;
   ResidencyProbe residency_probe_;
@@ -306,11 +309,17 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Status Rename(const std::string& from, const std::string& to) override {
-    return rename(from.c_str(), to.c_str()) == 0 ? Status() : MakeFileError("rename", from);
+    FileDescriptor replaced = OpenForReclamation(to);
+    if (rename(from.c_str(), to.c_str()) != 0) return MakeFileError("rename", from);
+    CloseAndReclaim(std::move(replaced));
+    return {};
   }
 
   Status Remove(const std::string& path) override {
-    return remove(path.c_str()) == 0 || errno == ENOENT ? Status() : MakeFileError("remove", path);
+    FileDescriptor removed = OpenForReclamation(path);
+    if (remove(path.c_str()) != 0 && errno != ENOENT) return MakeFileError("remove", path);
+    CloseAndReclaim(std::move(removed));
+    return {};
   }
 
   Status CreateDirectories(const std::string& path) override {

@@ -1,8 +1,12 @@
 #include "io/file_system.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <filesystem>
+
+#include "io/file_descriptor.h"
 #include "unit/io/temporary_directory.h"
 
 namespace kintsugi {
@@ -21,6 +25,33 @@ class FileSystemTest : public testing::Test {
   FileSystem& file_system_ = GetPosixFileSystem();
   TemporaryDirectory directory_;
 };
+
+TEST_F(FileSystemTest, FreesARemovedFileInStepsOnceNothingRefersToIt) {
+  constexpr uint64_t kSizeBytes = 100 << 20;
+  const auto create_file = [this](const std::string& name) {
+    std::unique_ptr<File> file = *file_system_.Open(GetPath(name), OpenMode::kCreate);
+    EXPECT_TRUE(file->Allocate(kSizeBytes).ok());
+    return file;
+  };
+  const DiskSpace space = *file_system_.GetDiskSpace(directory_.path());
+  if (space.free_bytes < space.total_bytes / 8) GTEST_SKIP() << "a full disk is freed at once";
+  const std::unique_ptr<File> open_file = create_file("open");
+  create_file("linked");
+  create_file("unused");
+  ASSERT_EQ(link(GetPath("linked").c_str(), GetPath("link").c_str()), 0);
+  // O_PATH does not open the file.
+  const FileDescriptor unused(open(GetPath("unused").c_str(), O_PATH));
+  for (const char* name : {"open", "linked", "unused"}) {
+    ASSERT_TRUE(file_system_.Remove(GetPath(name)).ok());
+  }
+  const std::string unused_path = fmt::format("/proc/self/fd/{}", unused.get());
+  for (int count = 0; count < 60'000 && std::filesystem::file_size(unused_path) != 0; ++count) {
+    usleep(1000);
+  }
+  EXPECT_EQ(std::filesystem::file_size(unused_path), 0);
+  EXPECT_EQ(*open_file->GetSize(), kSizeBytes);
+  EXPECT_EQ(std::filesystem::file_size(GetPath("link")), kSizeBytes);
+}
 
 TEST_F(FileSystemTest, ReadsZerosInHolesAndStopsAtTheEnd) {
   std::unique_ptr<File> file = *file_system_.Open(GetPath("file"), OpenMode::kCreate);
