@@ -18,6 +18,8 @@ namespace {
 constexpr uint64_t kFetchBytes = 256 << 10;
 // Bounds the dirty data that a sync of the statement log may have to wait for.
 constexpr uint64_t kImageSyncIntervalBytes = 4 << 20;
+// Direct writes can wait only in the device's cache.
+constexpr uint64_t kDirectImageSyncIntervalBytes = 16 << 20;
 
 // Returns the sum of the hashes of the rows of `sql`.
 Result<uint64_t> HashRows(Database& database, const std::string& sql, uint64_t seed,
@@ -229,7 +231,10 @@ Status ImageWriter::Append(std::string_view pages, bool should_cache) {
   }
   RETURN_IF_ERROR(checksums_.Store(size_bytes_ / kPageSize + 1, pages));
   size_bytes_ += pages.size();
-  if (size_bytes_ - synced_bytes_ < kImageSyncIntervalBytes) return {};
+  if (size_bytes_ - synced_bytes_ <
+      (should_cache ? kImageSyncIntervalBytes : kDirectImageSyncIntervalBytes)) {
+    return {};
+  }
   synced_bytes_ = size_bytes_;
   return file_->Sync();
 }
