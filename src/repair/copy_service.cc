@@ -18,6 +18,7 @@ CopyService::CopyService(replication::Host& host, EventLoop& copy_loop, Resource
 
 LoopBound<ImageSender> CopyService::CreateSender(const rpc::NodeState& target,
                                                  ImageSender::Options options) {
+  options.adapts_compression = host_.config().repair_compression == RepairCompression::kAuto;
   auto connect = [this, target](rpc::Channel::Handlers handlers) {
     return rpc::Channel::Connect(copy_loop_, credentials_, target.address(), target.node_name(),
                                  rpc::Service::kCopy, std::move(handlers));

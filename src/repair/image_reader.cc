@@ -18,7 +18,7 @@ Status ImageReader::Block::Read(const storage::ShardSnapshot& image, uint64_t of
   for (size_t start = 0; start < bytes.size(); start += chunk_size_bytes) {
     const auto chunk = std::string_view(bytes.data(), bytes.size()).substr(start, chunk_size_bytes);
     chunks.push_back({compresses ? compressed_chunks.emplace_back(CompressChunk(chunk)) : chunk,
-                      chunk.size(), was_cached});
+                      chunk.size(), was_cached, compresses});
   }
   return {};
 }

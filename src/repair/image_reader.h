@@ -25,6 +25,7 @@ class ImageReader {
     std::string_view payload;
     uint64_t size_bytes = 0;  // Before compression.
     bool was_cached = false;  // By the operating system.
+    bool is_compressed = false;
   };
 
   ImageReader(const Pacer& pacer, ResourceScheduler& resources, Options options);
@@ -32,6 +33,8 @@ class ImageReader {
   // Null until the next chunk is ready. The result is valid until PopChunk().
   const Chunk* PeekChunk() const;
   void PopChunk();
+  // For the blocks that are read from now on.
+  void set_compresses(bool compresses) { options_.compresses = compresses; }
 
  private:
   struct Block {

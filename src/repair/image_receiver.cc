@@ -58,6 +58,7 @@ void ImageReceiver::SendReply(rpc::CopyRequest::Kind kind, const Status& status,
   if (!link_) return;
   reply.set_kind(kind);
   reply.set_received_bytes(received_bytes_);
+  reply.set_wait_time_us(wait_time_us_);
   if (!status.ok()) reply.set_error(status.ToString());
   link_->channel->Send(reply);
   if (status.ok()) link_->channel->ResumeReading();
@@ -72,6 +73,7 @@ void ImageReceiver::HandleMessage(std::string_view message, std::string_view pay
   if (request_.kind() == rpc::CopyRequest::RESUME) return TransferLink();
   if (install_reply_) return Reply({}, *install_reply_);
   if (request_.kind() == rpc::CopyRequest::CHUNK) {
+    chunk_time_us_ = pacer_.loop().GetMonotonicTimeUs();
     if (const Status status = BufferChunk(payload); !status.ok()) return Reply(status);
   }
   is_request_waiting_ = true;
@@ -154,7 +156,10 @@ void ImageReceiver::Advance() {
   if (must_wait || !std::exchange(is_request_waiting_, false)) return;
   if (is_chunk) {
     return pacer_.Acquire(Direction::kReceive, /*rank=*/0, request_.size_bytes(),
-                          lifetime_.Guard([this] { Reply({}); }));
+                          lifetime_.Guard([this] {
+                            wait_time_us_ += pacer_.loop().GetMonotonicTimeUs() - chunk_time_us_;
+                            Reply({});
+                          }));
   }
   handlers_.on_request(request_, std::move(*image_));
 }

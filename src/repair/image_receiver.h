@@ -88,6 +88,8 @@ class ImageReceiver {
   std::optional<rpc::CopyReply> install_reply_;
   Image image_ = std::make_shared<std::unique_ptr<storage::ImageWriter>>();
   uint64_t received_bytes_ = 0;
+  int64_t chunk_time_us_ = 0;  // When the last one arrived.
+  int64_t wait_time_us_ = 0;   // See rpc::CopyReply.
   // One buffer fills while the other is written.
   std::shared_ptr<Buffer> filling_buffer_ = std::make_shared<Buffer>();
   std::shared_ptr<Buffer> writing_buffer_ = std::make_shared<Buffer>();

@@ -58,6 +58,7 @@ void ImageSender::HandleConnectionLoss(const std::string& reason) {
   }
   lifetime_.Reset();
   window_ = {};
+  compression_policy_ = {};
   unanswered_count_ = 0;
   reader_.reset();
   is_chunk_scheduled_ = false;
@@ -84,7 +85,10 @@ void ImageSender::HandleReply(std::string_view message) {
   }
   ++progress_.reply_count;
   if (reply.kind() != rpc::CopyRequest::CHUNK) return options_.on_reply(std::move(reply));
-  window_.RecordAcknowledgment(loop_.GetMonotonicTimeUs());
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  window_.RecordAcknowledgment(now_us);
+  compression_policy_.RecordAcknowledgment(now_us, reply.received_bytes(), reply.wait_time_us());
+  if (reader_) reader_->set_compresses(ShouldCompress());
   ScheduleChunk();
 }
 
@@ -96,7 +100,12 @@ void ImageSender::ResumeAt(uint64_t offset) {
   };
   reader_ = std::make_unique<ImageReader>(
       pacer_, resources_,
-      ImageReader::Options{image_, offset, options_.compresses, options_.work_class, on_block});
+      ImageReader::Options{image_, offset, ShouldCompress(), options_.work_class, on_block});
+}
+
+bool ImageSender::ShouldCompress() const {
+  return options_.compresses &&
+         (!options_.adapts_compression || compression_policy_.should_compress());
 }
 
 void ImageSender::RestartStallTimer() {
@@ -106,10 +115,10 @@ void ImageSender::RestartStallTimer() {
 }
 
 void ImageSender::ScheduleChunk() {
-  if (!reader_ || reader_->PeekChunk() == nullptr || is_chunk_scheduled_ ||
-      channel_->GetPendingOutputSize() != 0 || window_.IsFull()) {
-    return;
-  }
+  if (!reader_ || reader_->PeekChunk() == nullptr || is_chunk_scheduled_) return;
+  const bool is_blocked = channel_->GetPendingOutputSize() != 0 || window_.IsFull();
+  compression_policy_.SetBlocked(loop_.GetMonotonicTimeUs(), is_blocked);
+  if (is_blocked) return;
   is_chunk_scheduled_ = true;
   // The oldest copy goes first, so that copies finish in turn and their catch-ups do not coincide.
   pacer_.Acquire(Direction::kSend, /*rank=*/options_.repair_id, reader_->PeekChunk()->size_bytes,
@@ -117,11 +126,11 @@ void ImageSender::ScheduleChunk() {
 }
 
 void ImageSender::SendChunk() {
-  const auto [payload, size_bytes, was_cached] = *reader_->PeekChunk();
+  const auto [payload, size_bytes, was_cached, is_compressed] = *reader_->PeekChunk();
   rpc::CopyRequest request;
   request.set_offset(progress_.sent_bytes);
   request.set_size_bytes(size_bytes);
-  request.set_is_compressed(options_.compresses);
+  request.set_is_compressed(is_compressed);
   // If the source has no memory for the image, it would displace the target's hot pages too.
   request.set_should_cache(was_cached &&
                            progress_.new_entry_count * kCachedBytesPerEntry > progress_.sent_bytes);

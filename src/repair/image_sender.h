@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/ids.h"
+#include "repair/compression_policy.h"
 #include "repair/image_reader.h"
 #include "repair/send_window.h"
 #include "replication/shard_state.h"
@@ -30,6 +31,7 @@ class ImageSender {
     RepairId repair_id = 0;
     ShardId shard_id = 0;
     bool compresses = false;
+    bool adapts_compression = false;  // Then a CompressionPolicy must agree too.
     WorkClass work_class = WorkClass::kRepair;
     std::shared_ptr<Progress> progress;
     Function<void(rpc::CopyReply)> on_reply;  // To OPEN and INSTALL.
@@ -49,6 +51,7 @@ class ImageSender {
   void HandleConnectionLoss(const std::string& reason);
   void HandleReply(std::string_view message);
   void ResumeAt(uint64_t offset);
+  bool ShouldCompress() const;
   void RestartStallTimer();
   void ScheduleChunk();
   void SendChunk();
@@ -72,6 +75,7 @@ class ImageSender {
   // These last for one connection.
   std::unique_ptr<rpc::Channel> channel_;
   SendWindow window_;
+  CompressionPolicy compression_policy_;
   uint64_t unanswered_count_ = 0;
   std::unique_ptr<ImageReader> reader_;  // While chunks remain.
   bool is_chunk_scheduled_ = false;

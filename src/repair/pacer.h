@@ -21,6 +21,7 @@ class Pacer {
  public:
   explicit Pacer(EventLoop& loop) : loop_(loop), send_(loop), receive_(loop) {}
 
+  EventLoop& loop() const { return loop_; }
   // For each direction. Zero means no limit. Thread-safe.
   void SetLimit(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // Returns a chunk size at which the limit is smooth: a multiple of the page size.
