@@ -24,7 +24,10 @@ constexpr double kMinOperationRate = 100;
 constexpr double kInitialOperationRate = 3000;
 constexpr double kMinByteRate = 32 << 20;
 constexpr double kInitialByteRate = 200 << 20;
-constexpr double kMinThreadCount = 0.7;
+// A loop's delay alone lowers the limit to the first, since it does not prove that clients suffer.
+constexpr double kMinDelayedThreadCount = 0.7;
+constexpr double kMinThreadCount = 0.05;
+constexpr double kMinRepairThreadCount = 0.25;
 constexpr double kInitialThreadCount = 1;
 
 // A queue's latency doubles when other work takes half of its spare capacity.
@@ -45,12 +48,20 @@ constexpr double kDiskHoldFactor = 1.0002;
 // A target relative to the delay without background work would load the busiest machines most.
 constexpr double kTargetLoopDelayUs = 3000;
 constexpr double kThreadGain = 0.1;
+// Background work may take half of the sessions that are idle without it, plus this share. Clients
+// that never pause leave none idle, and no throttling would change that.
+constexpr double kOccupancyMargin = 0.03;
+// The excess at which the error is -1.
+constexpr double kOccupancyErrorUnit = 0.08;
+constexpr int64_t kThreadShortageHoldUs = 1'000'000;
 // A limit that is far above the achieved rate would allow a burst when the bottleneck goes away.
 constexpr double kMaxHeadroomFactor = 2;
 
 // The weights of one window in a baseline, without and with background work.
 constexpr double kBaselineWeight = 0.02;
 constexpr double kLoadedBaselineWeight = 0.0001;
+constexpr double kOccupancyWeight = 0.05;
+constexpr double kLoadedOccupancyWeight = 0.002;
 
 }  // namespace
 
@@ -84,7 +95,9 @@ int64_t ResourceBudget::TryAdmit(int64_t now_us, WorkClass work_class, DiskCost 
     };
     if (cost.operation_count != 0) wait_for(operations_);
     if (cost.size_bytes != 0) wait_for(bytes_);
-    wait_for(thread_seconds_);
+    if (work_class != WorkClass::kLong || now_us < thread_shortage_end_time_us_) {
+      wait_for(thread_seconds_);
+    }
     delay_us = std::min({delay_us, guaranteed_times_us_[index] - now_us, kMaxRetryDelayUs});
   }
   if (delay_us > 0) return delay_us;
@@ -124,12 +137,14 @@ void ResourceBudget::Consume(int64_t now_us, WorkClass work_class, DiskCost cost
   thread_seconds_.Consume(now_us, thread_seconds);
   window_.has_background_io |= cost.operation_count != 0;
   const double share = GetMinShare(work_class);
-  const double interval_us =
-      std::max(
-          {operations_.GetDurationUs(static_cast<double>(cost.operation_count)),
-           bytes_.GetDurationUs(static_cast<double>(cost.size_bytes)),
-           std::min(thread_seconds_.GetDurationUs(thread_seconds), 1e6 / kMinSlicesPerSecond)}) /
-      share;
+  double thread_interval_us =
+      std::min(thread_seconds_.GetDurationUs(thread_seconds), 1e6 / kMinSlicesPerSecond) / share;
+  if (work_class == WorkClass::kRepair) {
+    thread_interval_us = std::min(thread_interval_us, 1e6 * thread_seconds / kMinRepairThreadCount);
+  }
+  const double interval_us = std::max(
+      {operations_.GetDurationUs(static_cast<double>(cost.operation_count)) / share,
+       bytes_.GetDurationUs(static_cast<double>(cost.size_bytes)) / share, thread_interval_us});
   int64_t& time_us = guaranteed_times_us_[static_cast<size_t>(work_class)];
   // What a class gets beyond its minimum share is not held against it for long.
   time_us = std::min<int64_t>(std::max(time_us, now_us) + std::llround(interval_us),
@@ -148,6 +163,12 @@ void ResourceBudget::RecordForegroundIo(int64_t now_us, DiskCost cost, int64_t l
   if (now_us >= idle_time_us_) return;
   ConsumeDisk(now_us, cost);
   window_.io_latency.Record(latency_us);
+}
+
+void ResourceBudget::RecordSessionOccupancy(double occupancy) {
+  const std::lock_guard lock(mutex_);
+  window_.occupancy_sum += occupancy;
+  ++window_.occupancy_count;
 }
 
 void ResourceBudget::RecordSample(int64_t now_us, int64_t loop_delay_us, DiskCost device_cost) {
@@ -171,7 +192,7 @@ void ResourceBudget::RecordSample(int64_t now_us, int64_t loop_delay_us, DiskCos
   AdjustDiskLimits(now_us, window);
   AdjustThreadLimit(now_us, window);
   const double weight =
-      thread_seconds_.rate() < kMinThreadCount / 2 ? kBaselineWeight : kLoadedBaselineWeight;
+      thread_seconds_.rate() < kMinDelayedThreadCount / 2 ? kBaselineWeight : kLoadedBaselineWeight;
   if (window.io_latency.count == 0) return;
   baseline_io_latency_us_ += (window.io_latency.GetMeanUs() - baseline_io_latency_us_) * weight;
 }
@@ -206,10 +227,26 @@ void ResourceBudget::AdjustDiskLimits(int64_t now_us, const Window& window) {
                    std::max(is_at_quota ? 0 : busiest.limit(), busiest.rate()));
 }
 
+double ResourceBudget::ComputeOccupancyError(const Window& window, bool has_background_work) {
+  if (window.occupancy_count == 0) return 1;
+  const double occupancy = window.occupancy_sum / static_cast<double>(window.occupancy_count);
+  baseline_occupancy_ += (occupancy - baseline_occupancy_) *
+                         (has_background_work ? kLoadedOccupancyWeight : kOccupancyWeight);
+  return ((1 + baseline_occupancy_) / 2 + kOccupancyMargin - occupancy) / kOccupancyErrorUnit;
+}
+
 void ResourceBudget::AdjustThreadLimit(int64_t now_us, const Window& window) {
   const bool is_limiting = thread_seconds_.EndWindow(now_us - window.start_time_us);
   const double limit = thread_seconds_.limit();
-  const double error = std::max(1 - window.loop_delay.GetMeanUs() / kTargetLoopDelayUs, -2.0);
+  const double delay_error = 1 - window.loop_delay.GetMeanUs() / kTargetLoopDelayUs;
+  const double occupancy_error =
+      ComputeOccupancyError(window, is_limiting || thread_seconds_.rate() > kMinRepairThreadCount);
+  // The second term stops the decrease at kMinDelayedThreadCount.
+  const double error = std::clamp(
+      std::min(occupancy_error,
+               std::max(delay_error, (kMinDelayedThreadCount / limit - 1) / kThreadGain)),
+      -2.0, 1.0);
+  if (error < 0 || is_limiting) thread_shortage_end_time_us_ = now_us + kThreadShortageHoldUs;
   if (error > 0 && !is_limiting && limit >= kInitialThreadCount) {
     const double max_limit =
         std::max(kInitialThreadCount, kMaxHeadroomFactor * thread_seconds_.rate());

@@ -16,8 +16,9 @@ inline constexpr size_t kWorkClassCount = 4;
 // work consumes it, and a slice waits while a limit that it needs is exceeded. A higher class
 // tolerates a larger excess, so it goes first, on whichever event loop it waits. A limit rises
 // while work waits for it, and falls when the foreground is delayed: the disk's by the latency of
-// foreground I/O, and the threads' by the queueing delay of the main event loop. Without foreground
-// work nothing waits. See journal/resource-scheduler.md.
+// foreground I/O, and the threads' by the queueing delay of the main event loop or by requests
+// whose latency fills the clients' pools. Without foreground work nothing waits. See
+// journal/resource-scheduler.md.
 class ResourceBudget {
  public:
   struct Limits {
@@ -38,6 +39,9 @@ class ResourceBudget {
   void SetCheckpointUrgency(double urgency);
 
   void RecordForegroundIo(int64_t now_us, DiskCost cost, int64_t latency_us);
+  // Reports the share of a coordinator's sessions that wait for workers. By Little's law, that is
+  // the mean latency as a share of the one beyond which requests queue at the clients.
+  void RecordSessionOccupancy(double occupancy);
   // Call it about every 10 ms while there is foreground work. `loop_delay_us` is the time for which
   // an event waited for the main loop. `device_cost` is all I/O since the last call, if known.
   void RecordSample(int64_t now_us, int64_t loop_delay_us, DiskCost device_cost);
@@ -61,6 +65,8 @@ class ResourceBudget {
     Delay io_latency;
     Delay loop_delay;
     bool has_background_io = false;
+    double occupancy_sum = 0;
+    int64_t occupancy_count = 0;
   };
   struct DiskLimit : RateLimit {
     using RateLimit::RateLimit;
@@ -74,6 +80,8 @@ class ResourceBudget {
   void Consume(int64_t now_us, WorkClass work_class, DiskCost cost, int64_t thread_time_us);
   void ConsumeDisk(int64_t now_us, DiskCost cost);
   void AdjustDiskLimits(int64_t now_us, const Window& window);
+  // Returns a value up to 1 that is negative if the sessions are too busy.
+  double ComputeOccupancyError(const Window& window, bool has_background_work);
   void AdjustThreadLimit(int64_t now_us, const Window& window);
 
   const bool repair_yields_;
@@ -93,6 +101,9 @@ class ResourceBudget {
   Window window_;
   int64_t disk_stall_us_ = 0;
   double baseline_io_latency_us_ = 0;
+  double baseline_occupancy_ = 0;
+  // Until then, long statements wait for the threads' limit too.
+  int64_t thread_shortage_end_time_us_ = 0;
 };
 
 }  // namespace kintsugi

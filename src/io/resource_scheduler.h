@@ -32,8 +32,10 @@ class ResourceScheduler {
  public:
   virtual ~ResourceScheduler() = default;
 
-  // Calls `start` when a slice with the estimated `cost` may run.
+  // Calls `start` when a slice with the estimated `cost` may run. Report its duration
+  // with RecordSlice().
   virtual void Admit(WorkClass work_class, DiskCost cost, Callback start) = 0;
+  virtual void RecordSlice(WorkClass work_class, int64_t duration_us) = 0;
   // Admit(), and then EventLoop::RunInBackground() at a low CPU priority.
   virtual void RunSlice(WorkClass work_class, DiskCost cost, Callback work, Callback done) = 0;
   // Accounts for a slice's I/O beyond its estimate, which delays later slices. Thread-safe.

@@ -13,6 +13,10 @@ void SliceQueue::Admit(WorkClass work_class, DiskCost cost, Callback start) {
   }));
 }
 
+void SliceQueue::RecordSlice(WorkClass work_class, int64_t duration_us) {
+  budget_.RecordSlice(loop_.GetMonotonicTimeUs(), work_class, duration_us);
+}
+
 // The time includes waits for a core and for the disk, so a busy machine gets fewer slices.
 void SliceQueue::RunSlice(WorkClass work_class, DiskCost cost, Callback work, Callback done) {
   auto duration_us = std::make_shared<int64_t>();
@@ -22,7 +26,7 @@ void SliceQueue::RunSlice(WorkClass work_class, DiskCost cost, Callback work, Ca
     *duration_us = loop.GetMonotonicTimeUs() - start_time_us;
   };
   auto finish = lifetime_.Guard([this, work_class, duration_us, done = std::move(done)]() mutable {
-    budget_.RecordSlice(loop_.GetMonotonicTimeUs(), work_class, *duration_us);
+    RecordSlice(work_class, *duration_us);
     done();
   });
   Admit(work_class, cost,

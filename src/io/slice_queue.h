@@ -14,6 +14,7 @@ class SliceQueue final : public ResourceScheduler {
       : loop_(loop), budget_(budget), timer_(loop) {}
 
   void Admit(WorkClass work_class, DiskCost cost, Callback start) override;
+  void RecordSlice(WorkClass work_class, int64_t duration_us) override;
   void RunSlice(WorkClass work_class, DiskCost cost, Callback work, Callback done) override;
   void Charge(WorkClass work_class, DiskCost cost) override;
   void RecordForegroundIo(DiskCost cost, int64_t latency_us) override;

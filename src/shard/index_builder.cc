@@ -206,6 +206,7 @@ void IndexBuilder::RunSlice(StepMaker make_steps) {
   if (context_.scheduler.Acquire(nullptr, /*is_long=*/false) == nullptr) return;
   build_->is_waiting = true;
   build_->is_admitted = false;
+  const int64_t start_time_us = host_.loop().GetMonotonicTimeUs();
   auto entry = std::make_shared<rpc::LogEntry>();
   auto status = std::make_shared<Status>();
   auto work = [build = build_, make_steps, entry](storage::Database& database) -> Status {
@@ -217,7 +218,10 @@ void IndexBuilder::RunSlice(StepMaker make_steps) {
     return {};
   };
   store_.RunInBackground([work, status](storage::Database& database) { *status = work(database); },
-                         lifetime_.Guard([this, build = build_, entry, status] {
+                         lifetime_.Guard([this, build = build_, entry, status, start_time_us] {
+                           host_.resources().RecordSlice(
+                               WorkClass::kMaintenance,
+                               host_.loop().GetMonotonicTimeUs() - start_time_us);
                            if (!build->has_table) {
                              if (build == build_) FinishBuild(*status);
                              return;

@@ -17,11 +17,12 @@ constexpr int kMaxSilentCheckCount = 10;
 }  // namespace
 
 DataService::DataService(replication::Host& host, Scheduler& scheduler, PlacementTable& placements,
-                         PeerNetwork& peers)
+                         PeerNetwork& peers, LoadMonitor& load_monitor)
     : host_(host),
       scheduler_(scheduler),
       placements_(placements),
       peers_(peers),
+      load_monitor_(load_monitor),
       request_count_(host.loop().metrics().AddCounter("kintsugi_worker_requests_total",
                                                       "Requests that this worker received.")) {}
 
@@ -85,6 +86,7 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
   host_.log().SuggestSyncInterval(send_interval_us);
   ScheduleClientCheck();
   host_.loop().SuggestBatchInterval(received_batch_.batch_interval_us());
+  load_monitor_.NoteBusySessions(received_batch_.busy_session_percent());
   host_.loop().SuggestBusyPolling(received_batch_.is_latency_bound());
   host_.fencing_tokens().MergeFrom(received_batch_);
   const LogicalTime sender_clock = LogicalTime::FromMessage(received_batch_.clock());

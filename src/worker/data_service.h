@@ -7,6 +7,7 @@
 
 #include "replication/host.h"
 #include "rpc/channel.h"
+#include "worker/load_monitor.h"
 #include "worker/peer_network.h"
 #include "worker/placement_table.h"
 
@@ -18,7 +19,7 @@ namespace kintsugi::worker {
 class DataService : public replication::ClientTransport {
  public:
   DataService(replication::Host& host, Scheduler& scheduler, PlacementTable& placements,
-              PeerNetwork& peers);
+              PeerNetwork& peers, LoadMonitor& load_monitor);
 
   void Accept(std::unique_ptr<rpc::Channel> channel);
   void Flush();
@@ -70,6 +71,7 @@ class DataService : public replication::ClientTransport {
   Scheduler& scheduler_;
   PlacementTable& placements_;
   PeerNetwork& peers_;
+  LoadMonitor& load_monitor_;
   Metric& request_count_;
 
   std::map<replication::ConnectionId, Client> clients_;

@@ -33,6 +33,9 @@ LoadMonitor::LoadMonitor(EventLoop& loop, FileSystem& file_system, std::string d
       thread_limit_percent_(loop.metrics().AddGauge(
           "kintsugi_scheduler_thread_percent",
           "Time that background work may run under traffic, in percent of one thread.")),
+      busy_session_percent_(
+          loop.metrics().AddGauge("kintsugi_scheduler_busy_session_percent",
+                                  "Share of the coordinators' sessions that wait for workers.")),
       timer_(loop) {}
 
 void LoadMonitor::NoteActivity(uint64_t activity_count) {
@@ -71,6 +74,11 @@ void LoadMonitor::TakeSample(int64_t due_time_us) {
   if (previous.operation_count != 0 && disk_counters_.operation_count > previous.operation_count) {
     device_cost = {disk_counters_.operation_count - previous.operation_count,
                    disk_counters_.size_bytes - previous.size_bytes};
+  }
+  if (batch_count_ != 0) {
+    const uint64_t percent = std::exchange(busy_percent_sum_, 0) / std::exchange(batch_count_, 0);
+    busy_session_percent_.Set(static_cast<int64_t>(percent));
+    budget_.RecordSessionOccupancy(static_cast<double>(percent) / 100);
   }
   budget_.RecordSample(now_us, delay_us, device_cost);
 

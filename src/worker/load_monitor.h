@@ -15,6 +15,11 @@ class LoadMonitor {
 
   // `activity_count` is the number of requests and log syncs so far.
   void NoteActivity(uint64_t activity_count);
+  // See rpc::RequestBatch::busy_session_percent.
+  void NoteBusySessions(uint32_t percent) {
+    busy_percent_sum_ += percent;
+    ++batch_count_;
+  }
   // Returns the mean queueing delay since the last call, or 0 without foreground work. A disk that
   // stalls at its quota counts too, because it leaves the loop idle.
   int64_t TakeMeanDelayUs();
@@ -31,9 +36,12 @@ class LoadMonitor {
   Metric& operation_limit_;
   Metric& byte_limit_;
   Metric& thread_limit_percent_;
+  Metric& busy_session_percent_;
 
   uint64_t activity_count_ = 0;
   int64_t activity_time_us_ = 0;
+  uint64_t busy_percent_sum_ = 0;  // Of the batches since the last sample.
+  uint64_t batch_count_ = 0;
   uint64_t sample_count_ = 0;
   uint64_t reported_sample_count_ = 0;
   int64_t unreported_delay_us_ = 0;

@@ -61,7 +61,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
           [this] { return clients_.GetRequestCount(); }),
       peers_(*this, scheduler_, credentials_, cluster_, placements_,
              directory_->pool()->disk_budget()),
-      clients_(*this, scheduler_, placements_, peers_),
+      clients_(*this, scheduler_, placements_, peers_, load_monitor_),
       control_(*this, scheduler_, credentials_,
                {.on_update = [this](const auto& update) { ApplyUpdate(update); },
                 .on_refusal = [this](const Status& status) { Fail(status); },

@@ -50,6 +50,10 @@ class ResourceBudgetTest : public testing::Test {
     budget_.RecordForegroundIo(now_us_, {1, 0}, has_stalled ? kStallUs : 200);
     if (now_us_ % (10 * kStepUs) != 0) return;
     const double delay_us = 500 + recent_thread_count_ * loop_delay_per_thread_us_;
+    if (idle_occupancy_ != 0) {
+      budget_.RecordSessionOccupancy(
+          std::min(idle_occupancy_ + recent_thread_count_ * occupancy_per_thread_, 0.95));
+    }
     budget_.RecordSample(now_us_, static_cast<int64_t>(delay_us),
                          {0, std::exchange(unsampled_bytes_, 0)});
   }
@@ -59,6 +63,8 @@ class ResourceBudgetTest : public testing::Test {
   double quota_mib_per_second_ = 1e6;
   double unreported_mib_per_second_ = 0;
   double loop_delay_per_thread_us_ = 0;
+  double idle_occupancy_ = 0;
+  double occupancy_per_thread_ = 0;
   int64_t slice_duration_us_ = 1000;
 
   int64_t now_us_ = 1'000'000;
@@ -122,6 +128,25 @@ TEST_F(ResourceBudgetTest, RepairContinuesUnderLastingOverload) {
   loop_delay_per_thread_us_ = 1e6;
   RunLoad(10, {kRepair});
   EXPECT_NEAR(RunLoad(10, {kRepair})[kRepair], 140, 5);
+}
+
+TEST_F(ResourceBudgetTest, LeavesHalfOfTheIdleSessionsIdle) {
+  slice_duration_us_ = 5000;
+  idle_occupancy_ = 0.4;
+  occupancy_per_thread_ = 1;
+  for (const WorkClass work_class : {kRepair, kLong, kMaintenance}) {
+    RunLoad(10, {});
+    RunLoad(1, {work_class});
+    EXPECT_NEAR(RunLoad(2, {work_class})[work_class], 70, 15);
+  }
+}
+
+TEST_F(ResourceBudgetTest, ClientsThatNeverPauseDoNotSlowRepair) {
+  slice_duration_us_ = 2000;
+  idle_occupancy_ = 0.95;
+  RunLoad(10, {});
+  RunLoad(2, {kRepair});
+  EXPECT_GT(RunLoad(1, {kRepair})[kRepair], 950);
 }
 
 TEST_F(ResourceBudgetTest, CheckpointsAccelerateWithTheirUrgency) {
