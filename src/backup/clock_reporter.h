@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "io/task.h"
 #include "replication/host.h"
@@ -24,12 +25,14 @@ class ClockReporter {
     int64_t lag_us = 0;
   };
 
-  void SampleOffset();
+  void TakeSample();
   Task<> RunSampling();
 
   replication::Host& host_;
   // Newest first. Each is in three reports, because a coordinator's points may skip one.
   std::array<Extremes, 3> recent_extremes_;
+  // A lower bound of the primary's wall clock minus this worker's monotonic clock.
+  std::optional<int64_t> primary_offset_us_;
   uint64_t first_reported_index_ = 0;
   TaskScope tasks_;
 };

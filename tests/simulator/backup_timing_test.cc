@@ -169,6 +169,18 @@ TEST_F(BackupTimingTest, LeadThatEndsBetweenTwoReportsIsReported) {
   }
 }
 
+TEST_F(BackupTimingTest, LagBetweenTwoUpdatesOfThePrimaryIsReported) {
+  for (int round = 0; round < 5; ++round) {
+    const int64_t time_us = GetTimeUs();
+    for (const int64_t shift_us : {-kSecondUs, kSecondUs}) {
+      for (Machine* worker : cluster_.workers()) worker->process().ShiftWallClock(shift_us);
+      scheduler_.RunFor(30 * kMillisecondUs);
+    }
+    scheduler_.RunFor(12'100 * kMillisecondUs);
+    EXPECT_LT(*FindRestoredTimeUs(time_us), time_us) << round;
+  }
+}
+
 TEST_F(BackupTimingTest, LeadOfWorkersThatCrashAtOnceIsReported) {
   const int64_t time_us = WriteWithClockLead(300 * kMillisecondUs);
   StopWorkersFor(kSecondUs);
