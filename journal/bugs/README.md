@@ -186,6 +186,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H42: repair and long work delay other shards (open)](repair-delays-other-shards.md)
 - [H43: unexplained observations (open)](unexplained-observations.md)
 - [H44: a cutover held writes for over 2 s](cutover-waits-for-large-entries.md)
+- [H46: `drain_worker` never ended beside overlapping transactions](overlapping-transactions-starve-drain.md)
 
 ## Found later, in 0.4.0 or in the fixes
 

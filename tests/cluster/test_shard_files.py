@@ -17,7 +17,7 @@ FAST_SCRUB = {"scrub_interval_ms": 200, "scrub_bytes_per_second": 64 << 20}
 
 
 def start_pair(start_cluster, **settings):
-    return start_cluster(**{"coordinators": 1, "workers": 2, "racks": 2, "balance_leaders": False,
+    return start_cluster(**{"coordinators": 3, "workers": 2, "racks": 2, "balance_leaders": False,
                             "failure_timeout_ms": 3000, "scrub_bytes_per_second": 0, **settings})
 
 

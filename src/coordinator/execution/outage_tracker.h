@@ -32,6 +32,7 @@ class OutageTracker {
       : loop_(loop), cluster_(cluster), send_ping_(std::move(send_ping)), probe_timer_(loop) {}
 
   void AdjustSessionCount(int delta) { session_count_ += delta; }
+  int session_count() const { return session_count_; }
   void OnClusterChanged();
   // The worker has answered nothing since `start_time_us`. It is pinged until RecordAnswer().
   void RecordSilence(NodeId node_id, int64_t start_time_us);

@@ -80,8 +80,6 @@ class ShardClient {
   void AdvanceClock(LogicalTime time) { clock_ = std::max(clock_, time); }
   int64_t commit_time_us() const { return commit_time_us_; }
   void AdvanceCommitTime(int64_t time_us) { commit_time_us_ = std::max(commit_time_us_, time_us); }
-  // Of the SQL sessions on this loop.
-  void set_session_count(size_t count) { session_count_ = count; }
   // The highest that a worker has reported during this session.
   uint64_t worker_reference_version() const { return worker_reference_version_; }
   void SendPing(NodeId node_id);
@@ -168,7 +166,6 @@ class ShardClient {
   uint64_t next_sequence_ = 0;
   rpc::FencingTokens fencing_tokens_;
   LogicalTime clock_;
-  size_t session_count_ = 0;
   int64_t commit_time_us_ = 0;  // The highest that a worker has sent.
   uint64_t worker_reference_version_ = 0;
 

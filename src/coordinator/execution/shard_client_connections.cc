@@ -185,8 +185,8 @@ void ShardClient::SendBatch(WorkerConnection& connection) {
   connection.control_fields().set_send_interval_us(send_interval_policy_.interval_us());
   // A few clients that never pause are no sign of load.
   constexpr size_t kMinPoolSize = 32;
-  connection.control_fields().set_busy_session_percent(
-      std::min<size_t>(100 * ungrouped_call_count_ / std::max(session_count_, kMinPoolSize), 100));
+  connection.control_fields().set_busy_session_percent(std::min<size_t>(
+      100 * ungrouped_call_count_ / std::max<size_t>(outages_.session_count(), kMinPoolSize), 100));
   connection.control_fields().set_is_latency_bound(loop_.IsLatencyBound());
   clock_.CopyTo(connection.control_fields().mutable_clock());
   connection.control_fields().mutable_clock()->set_commit_time_us(commit_time_us_);

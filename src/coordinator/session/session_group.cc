@@ -62,7 +62,6 @@ SessionGroup::Client& SessionGroup::InsertClient(std::unique_ptr<Connection> con
                                                              [this, id] { RemoveClient(id, {}); }));
   client.identity = identity;
   client_count_.Add();
-  context_.shard_client().set_session_count(clients_.size());
   return client;
 }
 
@@ -210,7 +209,6 @@ void SessionGroup::RemoveClient(int32_t process_id, Status reason) {
 void SessionGroup::EraseClient(int32_t process_id) {
   client_count_.Add(-1);
   clients_.erase(process_id);
-  context_.shard_client().set_session_count(clients_.size());
   if (clients_.empty() && on_shutdown_ != nullptr) std::exchange(on_shutdown_, nullptr)();
 }
 
