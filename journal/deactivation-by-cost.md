@@ -39,8 +39,24 @@ since the catch-up now ends before the worker has recovered. Such a target never
 |---|---|---|---|---|---|
 | 0.5.0, 15 s | 101 | 5.7% | 1 | 0.30 s | 0.127 s, 10.8 s |
 | 2ff688e0, 40 s | 0 | 0 | 0 | 0.59 s | 0.031 s, 2.9 s |
+| b97a62e3, 600 s; the cut includes the primary | 0 | 0.0026% | 0 | 8.0 s | 0.149 s, 3.4 s |
 
-The rules of that commit were measured only together.
+The rules of 2ff688e0 were measured only together. The long run had one needless deactivation, when both machines of a rack were silent at once.
+The disruption includes the clients of coordinators that have a burst.
+
+### Six workers at 65% load
+
+`compare.py --parcels 500000 --seconds 8 slow-worker pause-rack-and-primary` on a quiet 32-core machine, at about 87,000 operations/s, alternating. Disruption in seconds:
+
+| | 0.5.0 | 5834fa45 |
+|---|---|---|
+| a silent rack with the primary | 0 / 0.70 / 0 | 0 / 0 / 0 |
+| a worker is stopped for 80 of each 100 ms | 0 / 0.07 / 0.01 | **0.44 / 6.96 / 0.21** |
+| for 20 of each 25 ms | 6.9 / 6.9 / 7.0 | **0.51** / 0.08 / **0.93** |
+
+The second row is a regression. A pause just below `SILENCE` cost nothing in the model, so the worker was removed only in its third. In the run with 6.96 s
+it was removed as early as in the first, and the host withheld 93 CPU seconds; that is the likely cause, but not established. In the last run, the first worker's first pause
+had raised the budget of the second. So 4ac5e273 adds short silences up, charges the time that observers need to find slowness, and forgets the pauses of a worker that then stays slow.
 
 ### The target shape on one machine
 
@@ -57,7 +73,7 @@ The machine saturates at 27,700 operations/s, so these runs are in overload, and
 The likely cause of the last two rows is that every pause fills the sessions there, which spends the largest budget of that commit, 0.3 s, in 100 ms.
 A larger cap for all would let one machine's single pause raise the price of the next slow worker. So the cap is 2.4 s only once two racks have paused.
 
-Only separate machines can answer two questions: whether their real noise stays within the budget, and what the loss of a rack with the primary costs at the target rate.
+Only [separate machines](detector-on-separate-machines.md) can answer two questions: whether their real noise stays within the budget, and what the loss of a rack with the primary costs at the target rate.
 
 ## Wrong guesses
 

@@ -35,3 +35,29 @@ one was slow throughout: 89% busy where the others were 31 to 41% busy, mostly i
 deactivation of b97a62e was on that machine, in a cycle of about 40 s. Its workers were deactivated, their shards stayed on one placement
 for 25 to 30 s, the placements were replaced, and the relieved machine looked healthy and was filled again. A later
 `rebalance()` had not ended after two minutes.
+
+## A local reproduction, and the fix
+
+The `noise` step can now give one machine a CPU quota, so that it is slow only under load:
+
+```
+bench/machines/stand_in.py --racks 20 --shards 2000 noise,rate=1000,duration=50,burst_interval=0,slow_cores=0.1,cut=rack-1+primary
+```
+
+| wrong rule | now |
+|---|---|
+| A placement followed the log for 30 s to save a copy of milliseconds. | It follows for `repair_grace_ms`, or four times its copy time. |
+| An empty worker without symptoms counted as healthy. | One that was slow for long gets no placement for 5 minutes, doubling. A longer activation backoff would have rebuilt large shards after 3 s of slowness, so this is a second timer. |
+| A silent rack on one machine waited until the sessions were full, or had cost 0.05 s. | It waits for at most 150 ms. So each longer pause of such a rack deactivates it. |
+| Every suspect synced its log 200 times a second, to show whether its disk had recovered. | Only after a `STALL`. |
+
+One run each on a busy machine. The four changes were measured only together. The slow machine holds 200 placements.
+
+| | rebuilds | time on one placement | cut: disruption |
+|---|---|---|---|
+| b97a62e3 | 200 | 5.6% | 0.105 s |
+| the fix, with no silence counted as slowness | 813 | 0.49% | 0.014 s |
+| 4ac5e273, which counts pauses of up to 600 ms | 200 | 0.47% | 0.017 s |
+
+Still open: a leader asks a repair target for its position every 20 ms, also while its activation is postponed. With 6,400 placements on one machine, that is
+up to 320,000 appends a second, which may have kept it slow. It was not measured. A slow worker's placements are also still deactivated before their replacements exist.
