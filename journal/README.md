@@ -28,7 +28,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [index-builds.md](index-builds.md) | Index builds beside traffic |
 | [isolating-long-work.md](isolating-long-work.md) | Keeping long work away from short statements |
 | [joins-and-offsets.md](joins-and-offsets.md) | Joins without an index, and large offsets |
-| [key-locks.md](key-locks.md) | Transactions lock distribution keys, not shards |
+| [key-locks.md](key-locks.md) | Locks on distribution keys, which large writes still take |
 | [leader-balance.md](leader-balance.md) | Leaders by measured load |
 | [load_generator.md](load_generator.md) | Load generator |
 | [many-coordinators.md](many-coordinators.md) | 400 workers over direct connections |
@@ -54,6 +54,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [replication.md](replication.md) | Replication: execute first, log after, commit rarely |
 | [resource-limits.md](resource-limits.md) | Limits on memory and disk space |
 | [resource-scheduler.md](resource-scheduler.md) | One scheduler for background work |
+| [row-locks.md](row-locks.md) | Row locks, derived from a statement's write set |
 | [schema-changes.md](schema-changes.md) | Schema changes |
 | [send-pacing.md](send-pacing.md) | Fewer packets between nodes |
 | [separate-machines.md](separate-machines.md) | Separate machines |

@@ -445,6 +445,7 @@ bool Leader::CanJoinBatch(const PendingRequest& request) const {
   if (!rpc::IsReadOrWrite(message)) return false;
   if (message.has_transaction() || message.statement().sql().empty()) return false;
   if (request.is_long || request.HasLargeInput()) return false;
+  if (participant_.NeedsRowLocks(request, /*transaction=*/nullptr)) return false;
   const uint64_t schema_version = store_.state().schema_version();
   if (schema_version == 0 || message.schema_version() != schema_version) return false;
   return message.has_read() || !queues_.batch() || !queues_.batch()->Supersedes(request);

@@ -1,5 +1,7 @@
 #include "shard/lock_waits.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <functional>
 #include <tuple>
@@ -54,11 +56,12 @@ rpc::BlockerReport MakeReport(const std::vector<Transaction*>& blockers) {
 }  // namespace
 
 LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* transaction) {
+  if (transactions_.transactions().empty()) return Verdict::kGranted;
   std::vector<Transaction*> blockers =
       request.IsFence() ? FindFenceBlockers(request)
-                        : transactions_.FindBlockers(transaction, request.key_hashes());
-  const bool must_yield = has_shard_waiter_ && transaction != nullptr &&
-                          transaction->key_hashes.empty() && !transaction->locks_shard;
+                        : transactions_.FindBlockers(transaction, request.GetLocks());
+  const bool must_yield =
+      has_shard_waiter_ && transaction != nullptr && transaction->lock_tags.empty();
   const Reservation* reservation =
       transaction != nullptr ? FindReservation(request, *transaction) : nullptr;
   const bool is_reserved = reservation != nullptr;
@@ -78,8 +81,9 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   }
   if (HasTimedOut(request, waited_us)) return Verdict::kTimedOut;
 
-  if (request.key_hashes().empty() && !request.IsFence()) has_shard_waiter_ = true;
-  if (request.key_hashes().size() != 1 && !request.IsFence()) {
+  const bool is_exclusive = !request.LocksRows() && !request.IsFence();
+  if (is_exclusive && request.key_hashes().empty()) has_shard_waiter_ = true;
+  if (is_exclusive || request.locks_several_rows) {
     UpdateReservation(request, blockers, now_us);
   }
   if (IsReportDue(request, now_us)) SendReport(request, MakeReport(blockers), now_us);
@@ -103,18 +107,23 @@ void LockWaits::SendReport(PendingRequest& request, rpc::BlockerReport report, i
 void LockWaits::AbortIdleBlockers(const PendingRequest& request,
                                   std::vector<Transaction*>& blockers) {
   // NOWAIT and expiry have the shortest timeout.
-  const bool is_waiter =
+  const bool may_wait =
       request.request.write().lock_timeout_ms() != 1 && !request.request.write().is_lock_attempt();
-  std::erase_if(blockers, [this, is_waiter](Transaction* blocker) {
+  std::erase_if(blockers, [&](Transaction* blocker) {
+    // A conflict of row locks is the application's. Any other may stall unrelated transactions.
+    const bool aborts_idle_client =
+        may_wait && (!request.LocksRows() || blocker->has_exclusive_locks);
     int64_t last_time_us = blocker->last_active_time_us;
-    if (!is_waiter) last_time_us = std::max(last_time_us, blocker->last_idle_notice_time_us);
+    if (!aborts_idle_client)
+      last_time_us = std::max(last_time_us, blocker->last_idle_notice_time_us);
     if (blocker->is_prepared || host_.GetRunningTimeUs() - last_time_us < kIdleHolderTimeoutUs) {
       return false;
     }
     KINTSUGI_PROBE("transaction.idle_holder_aborted");
     transactions_.Abort(*blocker,
-                        is_waiter ? "it was idle for 5 s while another request waited for its locks"
-                                  : "its coordinator was silent for 5 s");
+                        aborts_idle_client
+                            ? "it was idle for 5 s while another request waited for its locks"
+                            : "its coordinator was silent for 5 s");
     return true;
   });
 }
@@ -137,19 +146,20 @@ void LockWaits::UpdateReservation(PendingRequest& request,
   if (now_us >= request.reservation_end_us) return;
   KINTSUGI_PROBE("transaction.locks_reserved");
   Reservation& reservation = reservations_.emplace_back();
-  reservation.key_hashes.insert(request.key_hashes().begin(), request.key_hashes().end());
+  for (const ShardLock& lock : request.GetLocks()) reservation.locks[lock.tag] |= lock.modes;
   for (const Transaction* blocker : blockers) reservation.blocker_keys.push_back(blocker->key());
   reservation.report = MakeReport(blockers);
   reservation.report.set_is_yielding(true);
 }
 
-const LockWaits::Reservation* LockWaits::FindReservation(const PendingRequest& request,
+const LockWaits::Reservation* LockWaits::FindReservation(PendingRequest& request,
                                                          const Transaction& transaction) const {
   if (request.is_awaited) return nullptr;
   for (const Reservation& reservation : reservations_) {
-    const auto is_reserved = [&](uint64_t hash) { return reservation.key_hashes.contains(hash); };
-    if ((reservation.key_hashes.empty() || request.key_hashes().empty() ||
-         std::ranges::any_of(request.key_hashes(), is_reserved)) &&
+    const auto is_reserved = [&](ShardLock lock) {
+      return storage::HasConflict(reservation.locks, lock);
+    };
+    if (std::ranges::any_of(request.GetLocks(), is_reserved) &&
         std::ranges::count(reservation.blocker_keys, transaction.key()) == 0) {
       return &reservation;
     }
@@ -162,11 +172,12 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
   if (queue.empty()) return false;
   const absl::flat_hash_set<uint64_t> running_keys(running.key_hashes().begin(),
                                                    running.key_hashes().end());
-  const auto has_conflict = [&](const PendingRequest& request) {
+  const auto has_conflict = [&](PendingRequest& request) {
     const auto transaction = transactions_.Find(request.request.transaction());
-    if (!transactions_.FindBlockers(transaction.get(), request.key_hashes()).empty()) return true;
-    // The locks of a write outside a transaction are not in the table.
-    if (running.request.has_transaction()) return false;
+    if (!transactions_.FindBlockers(transaction.get(), request.GetLocks()).empty()) return true;
+    // The table lacks the locks of a write outside a transaction, and the rows that one may yet
+    // lock.
+    if (running.request.has_transaction() && !running.lock_collector) return false;
     return running_keys.empty() || request.key_hashes().empty() ||
            std::ranges::any_of(request.key_hashes(),
                                [&](uint64_t key_hash) { return running_keys.contains(key_hash); });
@@ -188,7 +199,7 @@ void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& re
   const rpc::TransactionId& initiator =
       IsYounger(target->id, probe.initiator()) ? target->id : probe.initiator();
   const std::vector<Transaction*> blockers =
-      transactions_.FindBlockers(target.get(), request.key_hashes());
+      transactions_.FindBlockers(target.get(), request.GetLocks());
   // Passing each initiator's probe to several blockers more than once could multiply it without
   // end.
   const TransactionKey key = MakeTransactionKey(initiator);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <deque>
 #include <vector>
 
@@ -18,9 +16,9 @@ namespace kintsugi::shard {
 // also reported to the waiter's coordinator, for the cycles that pass through locks of the
 // metadata.
 //
-// A request for several keys or the shard takes them all at once, so overlapping transactions could
-// pass it forever. It waits in rounds, each until its blockers of that time have ended. If others
-// block it by then, it reserves its locks against later transactions, for twice that round's
+// A request for keys, the shard or several rows takes them all at once, so overlapping transactions
+// could pass it forever. It waits in rounds, each until its blockers of that time have ended. If
+// others block it by then, it reserves its locks against later transactions, for twice that round's
 // duration, and from the second time on for at least 5 s. Probes do not follow a wait for a
 // reservation, so it is bounded, and ends as soon as another request waits for the yielding
 // transaction, or the coordinators find it in a cycle.
@@ -48,7 +46,7 @@ class LockWaits {
 
  private:
   struct Reservation {
-    absl::flat_hash_set<uint64_t> key_hashes;  // Empty for the whole shard.
+    storage::LockMap locks;
     std::vector<TransactionKey> blocker_keys;
     rpc::BlockerReport report;  // For the requests that yield.
   };
@@ -58,8 +56,7 @@ class LockWaits {
   void UpdateReservation(PendingRequest& request, const std::vector<Transaction*>& blockers,
                          int64_t now_us);
   // Returns null if the request need not yield.
-  const Reservation* FindReservation(const PendingRequest& request,
-                                     const Transaction& transaction) const;
+  const Reservation* FindReservation(PendingRequest& request, const Transaction& transaction) const;
   std::vector<Transaction*> FindFenceBlockers(PendingRequest& request) const;
   // Sets the target of `probe` to each blocker in turn.
   void SendProbes(rpc::DeadlockProbe probe, const std::vector<Transaction*>& blockers);

@@ -9,6 +9,7 @@
 #include "replication/host.h"
 #include "replication/snapshot_registry.h"
 #include "shard/transaction_table.h"
+#include "storage/execution/lock_collector.h"
 
 namespace kintsugi::shard {
 
@@ -16,6 +17,26 @@ namespace kintsugi::shard {
 struct PendingRequest {
   std::span<const uint64_t> key_hashes() const {
     return {request.key_hashes().data(), static_cast<size_t>(request.key_hashes_size())};
+  }
+
+  // See rpc::Write::lock_rules_version.
+  bool LocksRows() const { return request.write().lock_rules_version() != 0; }
+  void RequireExclusiveLocks() {
+    request.mutable_write()->clear_lock_rules_version();
+    if (request.write().has_row_key()) request.clear_key_hashes();
+    locks.clear();
+  }
+  LockModes GetKeyLockMode() const {
+    return LocksRows() ? lock_mode::kAccess : lock_mode::kExclusive;
+  }
+  // The keys on whose rows its outcome may depend.
+  std::span<const uint64_t> GetReadKeys() const {
+    return request.write().has_row_key() ? std::span<const uint64_t>() : key_hashes();
+  }
+  // Those of its keys, and the row locks that its last execution needed.
+  std::span<const ShardLock> GetLocks() {
+    if (locks.empty()) locks = MakeKeyLocks(key_hashes(), GetKeyLockMode());
+    return locks;
   }
 
   bool IsPlainRead() const { return request.has_read() && !request.has_transaction(); }
@@ -93,6 +114,11 @@ struct PendingRequest {
   uint64_t arrival_event_number = 0;  // See TransactionTable::DrawEventNumber().
   // Those of its snapshot. Null means the latest.
   std::shared_ptr<const storage::ReferenceSnapshot> references;
+
+  std::vector<ShardLock> locks;  // See GetLocks().
+  bool locks_several_rows = false;
+  bool is_waiting_for_locks = false;
+  std::unique_ptr<storage::LockCollector> lock_collector;  // Of the current execution, or null.
 
   bool is_long = false;          // It exceeded the event loop's work budget.
   bool needs_migration = false;  // It may not run on an older schema.

@@ -12,6 +12,14 @@ constexpr uint64_t kMaxResultBytes = 256 << 20;
 constexpr int64_t kTimeSlicePerWriteUs = 20;
 constexpr int64_t kMaxTimeSliceUs = 15 * kMicrosecondsPerMillisecond;
 
+// Returns the resident for a write outside a transaction. It has ended, so the scheduler undoes the
+// write unless KeepResident() follows at once.
+std::shared_ptr<Transaction> MakeUndoScope() {
+  auto scope = std::make_shared<Transaction>();
+  scope->has_ended = true;
+  return scope;
+}
+
 }  // namespace
 
 ShardExecutor::ShardExecutor(LeaderContext& context, SchemaUpgrader& schema_upgrader,
@@ -43,17 +51,30 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
   }
   if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
   if (message.has_write()) {
-    if (store_.state().HasUnsafePreparedTransaction()) return Step::kBlocked;
-    if (const auto step = participant_.AcquireLocks(*request, transaction.get())) return *step;
-    if (message.statement().sql().empty()) return FinishStatement(*request, transaction.get(), {});
-  }
-  if (message.has_snapshot()) {
-    const std::optional<Step> step = message.has_write()
-                                         ? snapshot_resolver_.ResolveReferences(*request)
-                                         : reader_.RunUnlessLatest(request, transaction.get());
-    if (step) return *step;
+    if (const auto step = AdmitWrite(*request, transaction.get())) return *step;
+  } else if (message.has_snapshot()) {
+    if (const auto step = reader_.RunUnlessLatest(request, transaction.get())) return *step;
   }
   return Execute(request, transaction);
+}
+
+std::optional<Step> ShardExecutor::AdmitWrite(PendingRequest& request, Transaction* transaction) {
+  const rpc::Request& message = request.request;
+  if (store_.state().HasUnsafePreparedTransaction()) return Step::kBlocked;
+  if (request.LocksRows() && message.write().lock_rules_version() != message.schema_version()) {
+    KINTSUGI_PROBE("row_locks.stale_rules");
+    request.RequireExclusiveLocks();
+  }
+  if (participant_.NeedsRowLocks(request, transaction)) {
+    if (const auto step = participant_.AwaitLocks(request, transaction)) return step;
+    if (KINTSUGI_SAFETY_RULE("writes_wait_for_decided")) {
+      if (const auto step = snapshot_resolver_.AwaitDecidedCommits(request)) return step;
+    }
+  } else if (const auto step = participant_.AcquireLocks(request, transaction)) {
+    return step;
+  }
+  if (message.statement().sql().empty()) return FinishStatement(request, transaction, {});
+  return message.has_snapshot() ? snapshot_resolver_.ResolveWrite(request) : std::nullopt;
 }
 
 bool ShardExecutor::MustYieldToResident(const Transaction* transaction) const {
@@ -77,8 +98,12 @@ Step ShardExecutor::Execute(const RequestPointer& request,
     return reader_.RunOnReplayedLog(request, transaction.get());
   }
   if (MustYieldToResident(transaction.get())) return Step::kBlocked;
-  storage::Database* database = scheduler_.Acquire(transaction, is_long);
+  const bool needs_row_locks = participant_.NeedsRowLocks(*request, transaction.get());
+  storage::Database* database =
+      scheduler_.Acquire(needs_row_locks && !transaction ? MakeUndoScope() : transaction, is_long);
   if (database == nullptr) return Step::kStalled;
+  request->lock_collector =
+      needs_row_locks ? participant_.MakeLockCollector(*request, transaction.get()) : nullptr;
   if (transaction) transaction->last_statement_time_us = host_.loop().GetMonotonicTimeUs();
   if (transaction && transaction->is_long && transaction->time_slice_end_us == 0) {
     transaction->time_slice_end_us =
@@ -91,6 +116,7 @@ Step ShardExecutor::Execute(const RequestPointer& request,
       .records_reference_rows = !KINTSUGI_SAFETY_RULE("resolve_unsafe_writes"),
       .is_logged = is_write,
       .defers_constraints = transaction != nullptr,
+      .lock_collector = request->lock_collector.get(),
       .last_row_id = &store_.GetRowIdCounter(),
       .is_read_only = !is_write,
       .max_result_bytes = kMaxResultBytes,
@@ -131,7 +157,9 @@ Step ShardExecutor::Execute(const RequestPointer& request,
           scheduler_.Revert();
           return queues_.writes().push_front(finished);
         }
-        FinishStatement(*finished, transaction.get(), std::move(*result));
+        if (FinishStatement(*finished, transaction.get(), std::move(*result)) != Step::kDone) {
+          queues_.writes().push_front(finished);
+        }
       }),
       ConnectionOwner::kLongStatement, request->GetJobGroupId());
   return Step::kDone;
@@ -163,8 +191,38 @@ void ShardExecutor::RepeatWithUndo(const RequestPointer& request, Transaction& t
   queues_.writes().push_front(request);
 }
 
+std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction* transaction,
+                                            const storage::ExecuteResult& result) {
+  const std::unique_ptr<storage::LockCollector> collector = std::move(request.lock_collector);
+  if (transaction != nullptr && transaction->has_ended) return std::nullopt;
+  // An error in the data may not occur once the blockers have ended.
+  if (!result.ok() && result.outcome != storage::ExecuteOutcome::kUserError) return std::nullopt;
+  std::optional<Step> step = Step::kBlocked;
+  if (collector->is_complete()) {
+    request.locks = MakeKeyLocks(request.key_hashes(), request.GetKeyLockMode());
+    collector->AppendLocks(&request.locks);
+    request.locks_several_rows = collector->has_several_rows();
+    step = result.ok() ? participant_.AcquireLocks(request, transaction)
+                       : participant_.AwaitLocks(request, transaction);
+  } else {
+    request.RequireExclusiveLocks();
+    queues_.RequestWake();
+  }
+  if (!step) {
+    const bool has_failed = result.ok() && transaction == nullptr && !scheduler_.KeepResident();
+    return has_failed ? std::optional(Step::kStalled) : std::nullopt;
+  }
+  KINTSUGI_PROBE("row_locks.statement_undone");
+  if (transaction != nullptr && result.effect_digest != 0) scheduler_.Invalidate(*transaction);
+  scheduler_.HandleFailure(result);
+  return step;
+}
+
 Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transaction,
                                     storage::ExecuteResult result) {
+  if (request.lock_collector) {
+    if (const auto step = LockRows(request, transaction, result)) return *step;
+  }
   // The missing key may be in a later version of the reference table.
   if (result.status.HasCode(sqlstate::kForeignKeyViolation) && request.references &&
       request.request.reference_version() != 0 &&

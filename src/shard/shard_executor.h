@@ -23,10 +23,15 @@ class ShardExecutor {
                             storage::ExecuteResult result);
 
  private:
+  // Returns a Step unless the WRITE may execute.
+  std::optional<Step> AdmitWrite(PendingRequest& request, Transaction* transaction);
   bool MustYieldToResident(const Transaction* transaction) const;
   Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);
   Step FinishStatement(PendingRequest& request, Transaction* transaction,
                        storage::ExecuteResult result);
+  // Takes the locks that the execution has needed. If it returns a Step, the execution is undone.
+  std::optional<Step> LockRows(PendingRequest& request, Transaction* transaction,
+                               const storage::ExecuteResult& result);
   void RepeatWithUndo(const RequestPointer& request, Transaction& transaction);
 
   Host& host_;

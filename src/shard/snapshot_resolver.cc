@@ -20,9 +20,7 @@ std::optional<Step> SnapshotResolver::ResolveReferences(PendingRequest& request)
   return version > host_.cluster().reference_version ? Step::kBlocked : RefuseSnapshot(request);
 }
 
-std::optional<Step> SnapshotResolver::ResolveRead(PendingRequest& request,
-                                                  PinnedCommitPointer& commit) {
-  if (const auto step = ResolveReferences(request)) return step;
+std::optional<Step> SnapshotResolver::CloseSnapshot(PendingRequest& request) {
   const LogicalTime timestamp = request.GetSnapshotTimestamp();
   if (KINTSUGI_SAFETY_RULE("snapshot_read_raises_clock")) {
     history_.RaiseClock(timestamp.GetSuccessor());
@@ -30,7 +28,22 @@ std::optional<Step> SnapshotResolver::ResolveRead(PendingRequest& request,
   if (context_.writer.IsWritingRows() && history_.last_timestamp() <= timestamp) {
     return Step::kBlocked;
   }
-  if (const auto step = AskAboutPreparedTransactions(request)) return step;
+  return AskAboutPreparedTransactions(request);
+}
+
+std::optional<Step> SnapshotResolver::ResolveWrite(PendingRequest& request) {
+  if (const auto step = ResolveReferences(request)) return step;
+  if (!request.request.write().needs_snapshot_rows()) return {};
+  if (const auto step = CloseSnapshot(request)) return step;
+  if (!MayHaveLaterWrites(request) || !KINTSUGI_SAFETY_RULE("write_needs_snapshot_rows")) return {};
+  return RefuseSnapshot(request);
+}
+
+std::optional<Step> SnapshotResolver::ResolveRead(PendingRequest& request,
+                                                  PinnedCommitPointer& commit) {
+  if (const auto step = ResolveReferences(request)) return step;
+  if (const auto step = CloseSnapshot(request)) return step;
+  const LogicalTime timestamp = request.GetSnapshotTimestamp();
   if (!MayHaveLaterWrites(request) || !KINTSUGI_SAFETY_RULE("snapshot_excludes_later_writes")) {
     return {};
   }
@@ -80,7 +93,8 @@ SnapshotRegistry::State SnapshotResolver::UseSnapshot(const PendingRequest& requ
 std::optional<Step> SnapshotResolver::AwaitDecidedCommits(PendingRequest& request) {
   // A snapshot's timestamp decides whether it includes a transaction.
   if (context_.transactions.transactions().empty() || request.is_cancelled ||
-      request.request.has_snapshot() || !KINTSUGI_SAFETY_RULE("reads_wait_for_decided")) {
+      (request.request.has_read() && request.request.has_snapshot()) ||
+      !KINTSUGI_SAFETY_RULE("reads_wait_for_decided")) {
     return {};
   }
   return AwaitOutcomes(request, [&request](const Transaction& holder) {
@@ -103,7 +117,7 @@ std::optional<Step> SnapshotResolver::AskAboutPreparedTransactions(PendingReques
 std::optional<Step> SnapshotResolver::AwaitOutcomes(
     PendingRequest& request, absl::FunctionRef<bool(const Transaction&)> needs_outcome) {
   const Transaction* awaited = nullptr;
-  for (Transaction* holder : context_.transactions.FindBlockers(nullptr, request.key_hashes())) {
+  for (Transaction* holder : context_.transactions.FindKeyHolders(nullptr, request.GetReadKeys())) {
     if (!holder->is_prepared) continue;
     if (needs_outcome(*holder)) {
       awaited = holder;
@@ -111,11 +125,13 @@ std::optional<Step> SnapshotResolver::AwaitOutcomes(
     }
     // "No decision" is also the answer after a later leader has committed it here. Only a proof
     // that follows the answer rules that out.
-    if (holder->has_asked_for_decision && KINTSUGI_SAFETY_RULE("proof_follows_decider")) {
+    if (request.request.has_read() && holder->has_asked_for_decision &&
+        KINTSUGI_SAFETY_RULE("proof_follows_decider")) {
       request.request.mutable_read()->set_is_confirmed_by_sender(false);
     }
   }
   if (awaited == nullptr) return {};
+  if (request.request.has_write()) return BlockWrite(request);
   const int64_t timeout_ms = host_.config().request_timeout_ms;
   // A commit that is known to be decided ends by itself, however long its writes take.
   if (awaited->is_known_committed || request.MeasureWaitUs(host_.loop().GetMonotonicTimeUs()) <
@@ -129,34 +145,50 @@ std::optional<Step> SnapshotResolver::AwaitOutcomes(
                          store_.shard_id(), timeout_ms, awaited->deciding_shard_id));
 }
 
+Step SnapshotResolver::BlockWrite(PendingRequest& request) {
+  // The WRITE may need none of that transaction's rows, so even NOWAIT allows for a round trip.
+  constexpr uint32_t kMinTimeoutMs = 500;
+  const uint32_t timeout_ms = request.request.write().lock_timeout_ms();
+  const int64_t waited_us = request.MeasureWaitUs(host_.loop().GetMonotonicTimeUs());
+  if (timeout_ms == 0 ||
+      waited_us < std::max(timeout_ms, kMinTimeoutMs) * kMicrosecondsPerMillisecond) {
+    return Step::kBlocked;
+  }
+  return context_.responder.Fail(request, MakeLockTimeoutError());
+}
+
 void SnapshotResolver::AskDecidingShard(Transaction& transaction) {
   transaction.is_awaiting_decision = transaction.has_asked_for_decision = true;
-  auto handle_answer = [this, id = transaction.id,
-                        event_number = context_.transactions.DrawEventNumber()](
-                           const rpc::Response& response) {
-    const std::shared_ptr<Transaction> prepared = context_.transactions.Find(id);
-    if (!prepared || prepared->is_known_committed) return;
-    prepared->is_awaiting_decision = prepared->is_known_committed = response.is_committed();
-    // After a failure, the next tick asks again.
-    if (response.outcome() != rpc::OK) return;
-    const LogicalTime timestamp = LogicalTime::FromMessage(response.timestamp());
-    bool has_progress = timestamp > prepared->min_commit_timestamp;
-    prepared->min_commit_timestamp = std::max(prepared->min_commit_timestamp, timestamp);
-    if (response.is_committed()) {
-      KINTSUGI_PROBE("snapshot.found_decision");
-      participant_.SubmitOwnRequest(
-          MakeCommitPreparedRequest(store_.shard_id(), id, response.timestamp()));
-    } else {
-      prepared->undecided_event_number = std::max(prepared->undecided_event_number, event_number);
-      // A snapshot that the answer does not help asks again only at the next tick.
-      has_progress |= std::ranges::any_of(context_.queues.blocked(), [](const auto& request) {
-        return request->request.has_read() && !request->request.has_snapshot();
-      });
-    }
-    if (!has_progress) return;
-    context_.queues.RequestWake();
-    host_.SchedulePoll(store_.shard_id());
-  };
+  auto handle_answer =
+      [this, id = transaction.id,
+       event_number = context_.transactions.DrawEventNumber()](const rpc::Response& response) {
+        const std::shared_ptr<Transaction> prepared = context_.transactions.Find(id);
+        if (!prepared || prepared->is_known_committed) return;
+        prepared->is_awaiting_decision = prepared->is_known_committed = response.is_committed();
+        // After a failure, the next tick asks again.
+        if (response.outcome() != rpc::OK) return;
+        const LogicalTime timestamp = LogicalTime::FromMessage(response.timestamp());
+        bool has_progress = timestamp > prepared->min_commit_timestamp;
+        prepared->min_commit_timestamp = std::max(prepared->min_commit_timestamp, timestamp);
+        if (response.is_committed()) {
+          KINTSUGI_PROBE("snapshot.found_decision");
+          participant_.SubmitOwnRequest(
+              MakeCommitPreparedRequest(store_.shard_id(), id, response.timestamp()));
+        } else {
+          const uint64_t previous_event_number = prepared->undecided_event_number;
+          prepared->undecided_event_number = std::max(previous_event_number, event_number);
+          // A snapshot that the answer does not help asks again only at the next tick.
+          has_progress |= std::ranges::any_of(context_.queues.blocked(), [&](const auto& request) {
+            return request->LocksRows()
+                       ? !request->is_waiting_for_locks &&
+                             request->arrival_event_number > previous_event_number
+                       : request->request.has_read() && !request->request.has_snapshot();
+          });
+        }
+        if (!has_progress) return;
+        context_.queues.RequestWake();
+        host_.SchedulePoll(store_.shard_id());
+      };
   host_.SendShardRequest(MakeTransactionRequest(rpc::Request::kGetDecision,
                                                 transaction.deciding_shard_id, transaction.id),
                          lifetime_.Guard(std::move(handle_answer)));

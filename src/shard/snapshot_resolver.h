@@ -17,15 +17,15 @@ class SnapshotResolver {
   SnapshotResolver(LeaderContext& context, TransactionParticipant& participant)
       : context_(context), participant_(participant) {}
 
-  // Returns a Step while the READ covers a prepared transaction that may have been decided before
-  // the READ arrived. Its sender may have seen that transaction on another shard, or taken its
-  // lock there.
+  // Returns a Step while the request covers a prepared transaction that may have been decided
+  // before the request arrived. Its sender may have seen that transaction on another shard, or
+  // taken its lock there.
   std::optional<Step> AwaitDecidedCommits(PendingRequest& request);
 
   // These require a request with a snapshot, and return a Step if it cannot go on.
 
-  // Sets `request.references`.
-  std::optional<Step> ResolveReferences(PendingRequest& request);
+  // Sets the WRITE's `references`, and enforces rpc::Write::needs_snapshot_rows.
+  std::optional<Step> ResolveWrite(PendingRequest& request);
   // Makes the READ's set of writes final. If the shard's latest rows may have others, it sets
   // `commit` to the base of a private view. The result lasts only until the next write.
   std::optional<Step> ResolveRead(PendingRequest& request, PinnedCommitPointer& commit);
@@ -37,13 +37,18 @@ class SnapshotResolver {
   Step RunGetDecision(const PendingRequest& request);
 
  private:
+  std::optional<Step> ResolveReferences(PendingRequest& request);
+  // Returns a Step until no further write can enter the request's snapshot.
+  std::optional<Step> CloseSnapshot(PendingRequest& request);
   SnapshotRegistry::State UseSnapshot(const PendingRequest& request);
-  // Returns a Step while a prepared transaction that the READ covers may commit in its snapshot.
+  // Returns a Step while a prepared transaction that the request covers may commit in its snapshot.
   std::optional<Step> AskAboutPreparedTransactions(PendingRequest& request);
-  // Asks about each prepared transaction that the READ covers and for which `needs_outcome` holds.
-  // Returns a Step if there is one. The READ fails after request_timeout_ms.
+  // Asks about each prepared transaction that the request covers and for which `needs_outcome`
+  // holds. Returns a Step if there is one. A READ fails after request_timeout_ms, and a WRITE after
+  // its lock timeout.
   std::optional<Step> AwaitOutcomes(PendingRequest& request,
                                     absl::FunctionRef<bool(const Transaction&)> needs_outcome);
+  Step BlockWrite(PendingRequest& request);
   void AskDecidingShard(Transaction& transaction);
 
   LeaderContext& context_;

@@ -15,6 +15,10 @@ constexpr uint64_t kMemoryCheckIntervalBytes = 16 << 20;
 // Repeating more writes than this after each eviction would hold other writers too long.
 const ShrinkableLimit<size_t> kLockEscalationWriteCount("transaction.lock_escalation_write_count",
                                                         5000, 3);
+// A statement that locks more values of one table escalates. Once its transaction has that many
+// locks, the second limit applies.
+const ShrinkableLimit<size_t> kMaxLockedValueCount("transaction.max_locked_value_count", 30'000, 3);
+constexpr size_t kMaxFurtherValueCount = 32;
 constexpr uint32_t kPreciseLockTimeoutMs = 50;
 // A transaction that is busy on other shards sends a keep-alive only each second.
 constexpr int64_t kMinIdleTimeoutMs = 2000;
@@ -27,7 +31,7 @@ rpc::LogEntry MakeEntry(rpc::LogEntry::Kind kind, const rpc::TransactionId& id) 
 }
 
 std::span<const uint64_t> GetLockedKeys(const Transaction& transaction) {
-  return transaction.locks_shard ? std::span<const uint64_t>() : transaction.key_hashes;
+  return transaction.covers_shard ? std::span<const uint64_t>() : transaction.key_hashes;
 }
 
 }  // namespace
@@ -55,10 +59,7 @@ void TransactionParticipant::LoadPreparedTransactions() {
     transaction->may_write_any_table = true;
     MarkPrepared(*transaction, prepared.deciding_shard_id(), recovered.statements.size() != 0);
     transaction->last_active_time_us = host_.GetRunningTimeUs();
-    const std::vector<uint64_t> key_hashes(prepared.key_hashes().begin(),
-                                           prepared.key_hashes().end());
-    if (!key_hashes.empty()) transactions_.Lock(*transaction, key_hashes);
-    if (prepared.locks_shard()) transactions_.Lock(*transaction, {});
+    transactions_.RestoreLocks(*transaction, prepared);
   }
 }
 
@@ -86,8 +87,34 @@ std::optional<Step> TransactionParticipant::JoinTransaction(
   return std::nullopt;
 }
 
+bool TransactionParticipant::NeedsRowLocks(const PendingRequest& request,
+                                           const Transaction* transaction) const {
+  if (!request.LocksRows() || request.request.statement().sql().empty()) return false;
+  if (transaction != nullptr) return !transaction->locks_shard;
+  return !transactions_.FindKeyHolders(nullptr, request.GetReadKeys()).empty();
+}
+
+std::unique_ptr<storage::LockCollector> TransactionParticipant::MakeLockCollector(
+    const PendingRequest& request, const Transaction* transaction) const {
+  const bool has_many_locks =
+      transaction != nullptr && transaction->lock_tags.size() > kMaxLockedValueCount;
+  return std::make_unique<storage::LockCollector>(
+      request.request, has_many_locks ? kMaxFurtherValueCount : kMaxLockedValueCount.value(),
+      request.request.write().skips_locked_rows() ? transactions_.CopyForeignLocks(transaction)
+                                                  : storage::LockMap());
+}
+
 std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request,
                                                          Transaction* transaction) {
+  if (const auto step = AwaitLocks(request, transaction)) return step;
+  if (transaction == nullptr) return std::nullopt;
+  transactions_.LockKeys(*transaction, request.key_hashes(), request.GetKeyLockMode());
+  if (NeedsRowLocks(request, transaction)) transactions_.AddLocks(*transaction, request.GetLocks());
+  return std::nullopt;
+}
+
+std::optional<Step> TransactionParticipant::AwaitLocks(PendingRequest& request,
+                                                       Transaction* transaction) {
   const size_t transaction_count = transactions_.transactions().size();
   const LockWaits::Verdict verdict = lock_waits_.Check(request, transaction);
   if (transactions_.transactions().size() != transaction_count) queues_.RequestWake();
@@ -96,12 +123,14 @@ std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request
   }
   if (verdict == LockWaits::Verdict::kGranted) {
     if (request.blocked_since_us != 0) request.AdvanceClock(host_.loop().GetMonotonicTimeUs());
-    if (transaction != nullptr) {
-      transactions_.Lock(*transaction, request.key_hashes());
-      transaction->NoteWrittenTable(request.request.statement());
+    if (transaction != nullptr) transaction->NoteWrittenTable(request.request.statement());
+    // It must see what its blockers have seen.
+    if (std::exchange(request.is_waiting_for_locks, false)) {
+      request.arrival_event_number = transactions_.DrawEventNumber();
     }
     return std::nullopt;
   }
+  request.is_waiting_for_locks = true;
   // Ticks are precise enough for longer timeouts.
   const uint32_t timeout_ms = request.request.write().lock_timeout_ms();
   if (timeout_ms != 0 && timeout_ms < kPreciseLockTimeoutMs && !wake_timer_.is_pending()) {
@@ -125,8 +154,8 @@ Status TransactionParticipant::AddWrite(Transaction& transaction, storage::Logge
   transaction.write_ends.push_back({transaction.writes.size(), request_bytes});
   transaction.is_long |= transaction.writes.is_long();
   if (transaction.write_ends.size() > kLockEscalationWriteCount && !transaction.locks_shard &&
-      transactions_.FindBlockers(&transaction, {}).empty()) {
-    transactions_.Lock(transaction, {});
+      transactions_.FindKeyHolders(&transaction, {}).empty()) {
+    transactions_.LockKeys(transaction, {}, lock_mode::kExclusive);
   }
   return {};
 }
@@ -205,9 +234,8 @@ Step TransactionParticipant::LogPrepare(const PendingRequest& request, Transacti
   entry.set_kind(rpc::LogEntry::PREPARE);
   rpc::PreparedTransaction& prepared = *entry.mutable_prepared();
   *prepared.mutable_id() = transaction.id;
-  prepared.mutable_key_hashes()->Add(transaction.key_hashes.begin(), transaction.key_hashes.end());
+  transactions_.SaveLocks(transaction, prepared);
   prepared.set_has_replay_safe_statements(true);
-  prepared.set_locks_shard(transaction.locks_shard);
   prepared.set_deciding_shard_id(deciding_shard_id);
   MarkPrepared(transaction, prepared.deciding_shard_id(), transaction.writes.size() != 0);
   transaction.undecided_event_number = transactions_.DrawEventNumber();

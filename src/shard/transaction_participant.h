@@ -24,8 +24,15 @@ class TransactionParticipant {
   // Sets `transaction` to that of `request`, which may begin it.
   std::optional<Step> JoinTransaction(PendingRequest& request,
                                       std::shared_ptr<Transaction>& transaction);
+  // These check the locks of PendingRequest::GetLocks(), and the second also takes them.
   // `transaction` is null for a request outside one.
+  std::optional<Step> AwaitLocks(PendingRequest& request, Transaction* transaction);
   std::optional<Step> AcquireLocks(PendingRequest& request, Transaction* transaction);
+
+  // Whether the request must execute before its locks are known.
+  bool NeedsRowLocks(const PendingRequest& request, const Transaction* transaction) const;
+  std::unique_ptr<storage::LockCollector> MakeLockCollector(const PendingRequest& request,
+                                                            const Transaction* transaction) const;
 
   // Only `request_bytes`, the size of the statement as it was sent, counts against the limit.
   Status AddWrite(Transaction& transaction, storage::LoggedWrite write, uint64_t request_bytes);

@@ -1,13 +1,27 @@
 #include "shard/transaction_table.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+
+#include "common/probe.h"
 
 namespace kintsugi::shard {
 namespace {
 
 constexpr size_t kMaxAbortRecordCount = 256;
+// The tag of a key is its hash. This one is arbitrary, and PREPARE entries store it.
+constexpr uint64_t kShardTag = 0x9e3779b97f4a7c15;
 
 }  // namespace
+
+std::vector<ShardLock> MakeKeyLocks(std::span<const uint64_t> key_hashes, LockModes mode) {
+  std::vector<ShardLock> locks;
+  locks.reserve(1 + key_hashes.size());
+  locks.push_back({kShardTag, key_hashes.empty() ? mode : GetIntention(mode)});
+  for (const uint64_t key_hash : key_hashes) locks.push_back({key_hash, mode});
+  return locks;
+}
 
 void Transaction::NoteWrittenTable(const rpc::Statement& statement) {
   if (statement.sql().empty()) return;
@@ -37,8 +51,14 @@ std::shared_ptr<Transaction> TransactionTable::Begin(const rpc::TransactionId& i
 
 void TransactionTable::End(Transaction& transaction) {
   if (std::exchange(transaction.has_ended, true)) return;
-  for (const uint64_t key_hash : transaction.key_hashes) key_holders_.erase(key_hash);
-  if (transaction.locks_shard) shard_holder_ = nullptr;
+  for (const uint64_t tag : transaction.lock_tags) {
+    const auto entry = holders_.find(tag);
+    auto& holders = entry->second;
+    holders.erase(std::ranges::find(holders, &transaction, &Holder::transaction));
+    if (holders.empty()) holders_.erase(entry);
+  }
+  // This frees a large table.
+  if (holders_.empty()) holders_.clear();
   transaction.registration = nullptr;
   transactions_.erase(transaction.key());
 }
@@ -63,40 +83,96 @@ std::string_view TransactionTable::FindAbortCause(const rpc::TransactionId& id) 
              : "the cause is no longer recorded";
 }
 
-std::vector<Transaction*> TransactionTable::FindBlockers(
-    const Transaction* requester, std::span<const uint64_t> key_hashes) const {
+std::vector<Transaction*> TransactionTable::FindBlockers(const Transaction* requester,
+                                                         std::span<const ShardLock> locks) const {
   std::vector<Transaction*> blockers;
-  if (shard_holder_ != nullptr) {
-    if (shard_holder_ != requester) blockers.push_back(shard_holder_);
-    return blockers;
-  }
-  if (key_holders_.empty()) return blockers;
-  if (key_hashes.empty()) {
-    for (const auto& [key, holder] : transactions_) {
-      if (holder.get() != requester && !holder->key_hashes.empty())
-        blockers.push_back(holder.get());
-    }
-  }
-  for (const uint64_t key_hash : key_hashes) {
-    const auto found = key_holders_.find(key_hash);
-    if (found == key_holders_.end() || found->second == requester) continue;
-    if (std::find(blockers.begin(), blockers.end(), found->second) == blockers.end()) {
-      blockers.push_back(found->second);
+  absl::flat_hash_set<const Transaction*> known_blockers;
+  for (const ShardLock& lock : locks) {
+    const auto entry = holders_.find(lock.tag);
+    if (entry == holders_.end()) continue;
+    const LockModes conflicting_modes = GetConflictingModes(lock.modes);
+    for (const auto& [holder, modes] : entry->second) {
+      if ((modes & conflicting_modes) != 0 && holder != requester &&
+          known_blockers.insert(holder).second) {
+        blockers.push_back(holder);
+      }
     }
   }
   return blockers;
 }
 
-void TransactionTable::Lock(Transaction& transaction, std::span<const uint64_t> key_hashes) {
+std::vector<Transaction*> TransactionTable::FindKeyHolders(
+    const Transaction* requester, std::span<const uint64_t> key_hashes) const {
+  if (!has_locks()) return {};
+  return FindBlockers(requester, MakeKeyLocks(key_hashes, lock_mode::kExclusive));
+}
+
+void TransactionTable::LockKeys(Transaction& transaction, std::span<const uint64_t> key_hashes,
+                                LockModes mode) {
   if (transaction.locks_shard) return;
-  if (key_hashes.empty()) {
-    transaction.locks_shard = true;
-    shard_holder_ = &transaction;
+  const bool is_exclusive = mode == lock_mode::kExclusive;
+  (is_exclusive ? transaction.has_exclusive_locks : transaction.has_row_locks) = true;
+  transaction.covers_shard |= key_hashes.empty();
+  transaction.locks_shard = key_hashes.empty() && is_exclusive;
+  const std::vector<ShardLock> locks = MakeKeyLocks(key_hashes, mode);
+  AddLock(transaction, locks.front());
+  for (const ShardLock& lock : std::span(locks).subspan(1)) {
+    if (AddLock(transaction, lock) || lock.tag == kShardTag)
+      transaction.key_hashes.push_back(lock.tag);
   }
-  for (const uint64_t key_hash : key_hashes) {
-    if (key_holders_.emplace(key_hash, &transaction).second) {
-      transaction.key_hashes.push_back(key_hash);
+}
+
+void TransactionTable::AddLocks(Transaction& transaction, std::span<const ShardLock> locks) {
+  for (const ShardLock& lock : locks) AddLock(transaction, lock);
+}
+
+bool TransactionTable::AddLock(Transaction& transaction, ShardLock lock) {
+  KINTSUGI_CHECK(!transaction.has_ended);
+  auto& holders = holders_[lock.tag];
+  auto* const holder = std::ranges::find(holders, &transaction, &Holder::transaction);
+  if (holder != holders.end()) {
+    holder->modes |= lock.modes;
+    return false;
+  }
+  holders.push_back({&transaction, lock.modes});
+  transaction.lock_tags.push_back(lock.tag);
+  return true;
+}
+
+storage::LockMap TransactionTable::CopyForeignLocks(const Transaction* requester) const {
+  storage::LockMap locks;
+  locks.reserve(holders_.size());
+  for (const auto& [tag, holders] : holders_) {
+    for (const auto& [holder, modes] : holders) {
+      if (holder != requester) locks[tag] |= modes;
     }
+  }
+  return locks;
+}
+
+void TransactionTable::SaveLocks(const Transaction& transaction,
+                                 rpc::PreparedTransaction& prepared) const {
+  prepared.mutable_key_hashes()->Add(transaction.key_hashes.begin(), transaction.key_hashes.end());
+  prepared.set_locks_shard(transaction.covers_shard);
+  if (!transaction.has_row_locks || transaction.locks_shard) return;
+  for (const uint64_t tag : transaction.lock_tags) {
+    prepared.add_lock_tags(tag);
+    prepared.add_lock_modes(
+        std::ranges::find(holders_.at(tag), &transaction, &Holder::transaction)->modes);
+  }
+}
+
+void TransactionTable::RestoreLocks(Transaction& transaction,
+                                    const rpc::PreparedTransaction& prepared) {
+  const LockModes mode = prepared.lock_tags().empty() ? lock_mode::kExclusive : lock_mode::kAccess;
+  const std::vector<uint64_t> key_hashes(prepared.key_hashes().begin(),
+                                         prepared.key_hashes().end());
+  if (!key_hashes.empty()) LockKeys(transaction, key_hashes, mode);
+  if (prepared.locks_shard()) LockKeys(transaction, {}, mode);
+  if (!KINTSUGI_SAFETY_RULE("prepared_row_locks_restored")) return;
+  KINTSUGI_CHECK(prepared.lock_tags_size() == prepared.lock_modes_size());
+  for (int index = 0; index < prepared.lock_tags_size(); ++index) {
+    AddLock(transaction, {prepared.lock_tags(index), prepared.lock_modes(index)});
   }
 }
 

@@ -10,7 +10,9 @@
 #include <string_view>
 #include <vector>
 
+#include "common/shard_lock.h"
 #include "shard/replication_names.h"
+#include "storage/execution/row_lock_set.h"
 
 namespace kintsugi::shard {
 
@@ -47,8 +49,13 @@ struct Transaction {
   bool is_marked = false;  // A Handover measures when it ends.
   bool has_ended = false;
 
+  // The keys whose rows it may have changed or locked, unless it `covers_shard`.
   std::vector<uint64_t> key_hashes;
-  bool locks_shard = false;
+  bool covers_shard = false;
+  bool locks_shard = false;  // Exclusively.
+  bool has_exclusive_locks = false;
+  bool has_row_locks = false;
+  std::vector<uint64_t> lock_tags;
   absl::InlinedVector<TableId, 2> written_table_ids;  // Without those that only cascades reach.
   bool may_write_any_table = false;
   int64_t last_active_time_us = 0;
@@ -72,9 +79,11 @@ struct Transaction {
   bool is_known_committed = false;
 };
 
-// The open and prepared transactions of a shard, and their exclusive locks: on distribution keys,
-// or on the whole shard. Requests run one at a time, so one outside a transaction needs no lock,
-// only the absence of blockers.
+// Returns the locks in `mode` on `key_hashes`, or on the whole shard if there are none.
+std::vector<ShardLock> MakeKeyLocks(std::span<const uint64_t> key_hashes, LockModes mode);
+
+// The open and prepared transactions of a shard, and their locks. Requests run one at a time, so
+// one outside a transaction needs no lock, only the absence of blockers.
 class TransactionTable {
  public:
   using Map = std::map<TransactionKey, std::shared_ptr<Transaction>>;
@@ -89,12 +98,21 @@ class TransactionTable {
   // Explains why a transaction that has written to this shard is not in the table.
   std::string_view FindAbortCause(const rpc::TransactionId& id) const;
 
-  // Returns the transactions other than `requester` whose locks conflict with `key_hashes`. No keys
-  // means the whole shard.
+  bool has_locks() const { return !holders_.empty(); }
+  // Returns the transactions other than `requester` whose locks conflict with `locks`.
   std::vector<Transaction*> FindBlockers(const Transaction* requester,
-                                         std::span<const uint64_t> key_hashes) const;
-  // Requires that there are no blockers.
-  void Lock(Transaction& transaction, std::span<const uint64_t> key_hashes);
+                                         std::span<const ShardLock> locks) const;
+  // Returns those that have any lock within `key_hashes`. No keys means the whole shard.
+  std::vector<Transaction*> FindKeyHolders(const Transaction* requester,
+                                           std::span<const uint64_t> key_hashes) const;
+  // These require that there are no blockers. `mode` is kAccess or kExclusive.
+  void LockKeys(Transaction& transaction, std::span<const uint64_t> key_hashes, LockModes mode);
+  void AddLocks(Transaction& transaction, std::span<const ShardLock> locks);
+  storage::LockMap CopyForeignLocks(const Transaction* requester) const;
+
+  // These store the locks in a PREPARE entry, and take them from one.
+  void SaveLocks(const Transaction& transaction, rpc::PreparedTransaction& prepared) const;
+  void RestoreLocks(Transaction& transaction, const rpc::PreparedTransaction& prepared);
 
   // Returns rising numbers, which order the arrival of requests with the events of transactions.
   uint64_t DrawEventNumber() { return ++last_event_number_; }
@@ -106,11 +124,18 @@ class TransactionTable {
     std::string_view cause;
   };
 
+  struct Holder {
+    Transaction* transaction = nullptr;
+    LockModes modes = 0;
+  };
+
+  // Returns whether the transaction had no lock on that tag.
+  bool AddLock(Transaction& transaction, ShardLock lock);
+
   Map transactions_;
   std::vector<AbortRecord> recent_aborts_;
   int64_t max_discarded_start_time_us_ = INT64_MIN;  // Of the older AbortRecords.
-  absl::flat_hash_map<uint64_t, Transaction*> key_holders_;
-  Transaction* shard_holder_ = nullptr;
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<Holder, 1>> holders_;  // By tag. None is empty.
   uint64_t last_event_number_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include "sql/planner/read_settings.h"
 #include "sql/planner/routine_calls.h"
 #include "sql/planner/row_changes.h"
+#include "sql/planner/row_locks.h"
 #include "sql/planner/step_builder.h"
 #include "sql/statement_compiler.h"
 #include "types/io.h"
@@ -155,6 +156,7 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   std::vector<RelationPtr> early_reads;
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));
+  RETURN_IF_ERROR(AddRowLocks(roots, context));
   for (Relation* root : roots) MarkUsedVariables(root, {columns.begin(), columns.end()});
   for (Relation* check : checks) MarkUsedVariables(check, {check->definitions[0].variable});
   for (const RelationPtr& read : early_reads) {

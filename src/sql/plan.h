@@ -88,6 +88,8 @@ struct KeySearch {
   std::string restricted_sql;
 };
 
+enum class ConflictAction { kNone, kDoNothing, kDoUpdate };
+
 // A step's result is the rows that its SQL returns, concatenated over its shards in any order. A
 // step of kCoordinator or kPlainShard, or with one key, keeps the order of its rows.
 struct Step {
@@ -116,9 +118,12 @@ struct Step {
 
   // The table that the step writes, or 0 for a read.
   TableId written_table_id = 0;
+  std::vector<TableId> cascade_table_ids;  // Those that its referential actions may change.
   // A read that takes write locks until the transaction ends: FOR UPDATE and its variants.
   bool locks_rows = false;
-  bool fails_if_locked = false;  // NOWAIT: a lock conflict is 55P03.
+  bool fails_if_locked = false;    // NOWAIT: a lock conflict is 55P03.
+  bool skips_locked_rows = false;  // SKIP LOCKED.
+  ConflictAction conflict_action = ConflictAction::kNone;
   // A write or locking read that touches only rows of its listed keys, so that workers lock those
   // keys and not the shard.
   bool touches_only_keys = false;
@@ -134,6 +139,7 @@ struct Step {
 
   bool IsWrite() const { return written_table_id != 0; }
   bool TakesLocks() const { return IsWrite() || locks_rows; }
+  bool ScansLockedRows() const { return scans_shard_tables && TakesLocks(); }
   bool RunsOnShards() const { return route >= Route::kKeys && route <= Route::kPartitionedInput; }
 };
 

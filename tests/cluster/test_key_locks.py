@@ -21,7 +21,6 @@ def is_locked(cluster, account_id):
     ("DELETE FROM accounts WHERE id % 5 = 0", [5, 10]),
     ("SELECT balance FROM accounts WHERE id % 5 = 0 ORDER BY 1 FOR UPDATE", [5, 10]),
     ("UPDATE accounts SET balance = amount FROM ledger WHERE ledger.id = accounts.id", [3]),
-    ("DELETE FROM ledger", [3]),
     ("DELETE FROM accounts WHERE balance < 0", []),
 ])
 def test_a_write_without_a_key_locks_the_keys_that_it_finds(module_cluster, sql, expected_ids):
@@ -30,6 +29,16 @@ def test_a_write_without_a_key_locks_the_keys_that_it_finds(module_cluster, sql,
     with module_cluster.connect(autocommit=False) as writer:
         assert writer.execute(sql).rowcount == len(expected_ids)
         assert [key for key in range(1, 11) if is_locked(module_cluster, key)] == expected_ids
+
+
+def test_a_write_without_a_key_locks_no_row_of_a_colocated_table(module_cluster):
+    create_accounts(module_cluster, account_count=10, shard_count=2)
+    module_cluster.query("INSERT INTO ledger VALUES (3, 1, 7)")
+    with module_cluster.connect(autocommit=False) as writer:
+        assert writer.execute("DELETE FROM ledger").rowcount == 1
+        assert not any(is_locked(module_cluster, key) for key in range(1, 11))
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            module_cluster.query("SELECT FROM ledger FOR UPDATE NOWAIT")
 
 
 def test_a_write_of_over_10000_rows_locks_its_shards(module_cluster):

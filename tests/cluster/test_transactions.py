@@ -201,11 +201,16 @@ def test_a_disconnect_releases_locks(sessions):
     assert get_balance(sessions[1], 1) == INITIAL_BALANCE + 10
 
 
-def test_an_idle_holder_loses_to_a_waiter_but_a_busy_one_does_not(sessions, account_ids, pool):
+def test_an_idle_holder_loses_to_a_waiter_for_its_key_but_a_busy_one_does_not(
+        sessions, account_ids, pool):
     holder, waiter, reader = sessions
     holder.execute("BEGIN")
     add_to_balance(holder, account_ids[0], 1)
-    update = pool.submit(add_to_balance, waiter, account_ids[0], 10)
+    # Outside a block, an UPDATE of several shards locks its keys.
+    update = pool.submit(waiter.execute,
+                         "UPDATE accounts SET balance = "
+                         f"balance + 10 * (id = {account_ids[0]})::int "
+                         f"WHERE id IN ({account_ids[0]}, {account_ids[2]})")
     busy_until = time.monotonic() + 7
     while time.monotonic() < busy_until:
         add_to_balance(holder, account_ids[1], 1)

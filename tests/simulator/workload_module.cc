@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulator/backup_workload.h"
+#include "simulator/constraint_race_workload.h"
 #include "simulator/costly_workload.h"
 #include "simulator/generated_workload.h"
 #include "simulator/index_workload.h"
@@ -42,6 +43,7 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
        {"stall_commits_during_backup", "write_with_stale_metadata", "remove_key_after_clock_jump"}},
       {CreateModule<CostlyWorkload>, 30, {}},
       {CreateModule<RowLockWorkload>, 30, {"contend_for_row_lock"}},
+      {CreateModule<ConstraintRaceWorkload>, 25, {}},
   };
   return definitions;
 }

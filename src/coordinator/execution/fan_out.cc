@@ -33,6 +33,15 @@ constexpr uint32_t kLongAttemptTimeoutMs = 100;
 
 }  // namespace
 
+bool HasFewKeyedTargets(std::span<const ShardTarget> targets) {
+  return targets.size() <= kMaxSequentialShardCount && !targets[0].key_hashes.empty();
+}
+
+bool ShardStatement::IsSmallWrite() const {
+  return HasFewKeyedTargets(targets) && statement.ByteSizeLong() <= kMaxSmallWriteBytes &&
+         (partitioned_input == nullptr || partitioned_input->size_bytes() <= kInputBatchSizeBytes);
+}
+
 bool ShardStatement::IsSingleRequest() const {
   return targets.size() == 1 &&
          (partitioned_input == nullptr || !splits_input ||
@@ -61,13 +70,8 @@ Task<Status> FanOut::Read() {
 Task<Result<uint64_t>> FanOut::Write() {
   const std::vector<ShardTarget>& targets = statement_.targets;
   KINTSUGI_CHECK(transaction_ != nullptr || statement_.IsSingleRequest());
-  // A small write travels with its lock request, at the risk of being undone after a conflict.
   const bool needs_locks = targets.size() > 1 && !statement_.are_targets_locked;
-  const bool is_small = needs_locks && targets.size() <= kMaxSequentialShardCount &&
-                        !targets[0].key_hashes.empty() &&
-                        statement_.statement.ByteSizeLong() <= kMaxSmallWriteBytes &&
-                        (statement_.partitioned_input == nullptr ||
-                         statement_.partitioned_input->size_bytes() <= kInputBatchSizeBytes);
+  const bool is_small = needs_locks && statement_.IsSmallWrite();
   if (is_small) held_responses_.resize(targets.size());
   if (needs_locks) CO_RETURN_IF_ERROR(co_await LockTargets(is_small));
   if (!is_small) CO_RETURN_IF_ERROR(co_await RunStatement(rpc::Request::kWrite));
@@ -244,6 +248,7 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
     *request.mutable_statement()->mutable_inputs(0) = ConvertToRowSet(std::move(batch));
   }
   if (operation == rpc::Request::kWrite) {
+    *request.mutable_write() = statement_.write;
     request.mutable_write()->set_lock_timeout_ms(lock_timeout_ms);
     request.mutable_write()->set_is_lock_attempt(lock_timeout_ms != statement_.lock_timeout_ms);
     if (transaction_ != nullptr) CO_RETURN_IF_ERROR(transaction_->AttachWrite(request));

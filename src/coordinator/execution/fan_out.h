@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/ids.h"
@@ -35,12 +36,18 @@ struct ShardTarget {
   RowBatch keys{.column_count = 1};             // For ShardStatement::key_input_index.
 };
 
+// Whether a write of `targets`, which is not empty, may send its statement with its lock requests.
+bool HasFewKeyedTargets(std::span<const ShardTarget> targets);
+
 // One SQLite statement for several shards.
 struct ShardStatement {
   // Whether the statement needs only one request, which can then commit by itself.
   bool IsSingleRequest() const;
+  // A small write travels with its lock requests, at the risk of being undone after a conflict.
+  bool IsSmallWrite() const;
 
   rpc::Statement statement;
+  rpc::Write write;                  // The arguments that all its WRITEs share.
   std::vector<ShardTarget> targets;  // Sorted by shard id, without duplicates.
   // If not null, each target's partition replaces the statement's first input.
   const RowSpool* partitioned_input = nullptr;

@@ -6,6 +6,7 @@
 #include "common/probe.h"
 #include "coordinator/execution/cluster_view.h"
 #include "coordinator/execution/local_engine.h"
+#include "coordinator/execution/lock_rule_cache.h"
 #include "coordinator/execution/reference_visibility.h"
 #include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/shard_client.h"
@@ -136,6 +137,7 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
       reference_visibility_(std::make_unique<ReferenceVisibility>(metadata, *shard_client_)),
       table_locks_(std::make_unique<TableLocks>(metadata, *shard_client_)),
       sequence_cache_(std::make_unique<SequenceCache>(metadata)),
+      lock_rule_cache_(std::make_unique<LockRuleCache>()),
       local_engine_(std::make_unique<LocalEngine>(loop(), node.page_pool)),
       shard_runner_(MakeShardRunner(*this)) {
   shard_client_->set_requests_confirmations(config().read_proof ==

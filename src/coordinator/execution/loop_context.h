@@ -27,6 +27,7 @@ namespace kintsugi::coordinator {
 
 class ClusterView;
 class LocalEngine;
+class LockRuleCache;
 class ReferenceVisibility;
 class SchemaService;
 class SequenceCache;
@@ -80,6 +81,7 @@ class LoopContext {
   ReferenceVisibility& reference_visibility() const { return *reference_visibility_; }
   TableLocks& table_locks() const { return *table_locks_; }
   SequenceCache& sequence_cache() const { return *sequence_cache_; }
+  LockRuleCache& lock_rule_cache() const { return *lock_rule_cache_; }
   LocalEngine& local_engine() const { return *local_engine_; }
   SchemaService& schema_service() const { return *schema_service_; }
   // Returns an unused path for a temporary file.
@@ -101,6 +103,7 @@ class LoopContext {
   std::unique_ptr<ReferenceVisibility> reference_visibility_;
   std::unique_ptr<TableLocks> table_locks_;
   std::unique_ptr<SequenceCache> sequence_cache_;
+  std::unique_ptr<LockRuleCache> lock_rule_cache_;
   std::unique_ptr<LocalEngine> local_engine_;
   TaskScope background_tasks_;
   std::unique_ptr<ShardRunner> shard_runner_;

@@ -143,9 +143,9 @@ Task<Status> PlanRun::RunStep(const sql::Step& step, RowSink* sink) {
 }
 
 Task<Status> PlanRun::RunLocalStep(const sql::Step& step, RowSink* sink) {
-  if (NeedsNewSnapshot(step, /*is_single_request=*/true)) {
+  if (NeedsNewSnapshot(step, /*is_single_request=*/true, /*locks_keys=*/false)) {
     const std::span<const ShardTarget> no_targets;
-    CO_RETURN_IF_ERROR(co_await PrepareSnapshot(step, no_targets));
+    CO_RETURN_IF_ERROR(co_await OpenStatementSnapshot(step, no_targets));
   }
   LocalStatement local{.host_functions = session_.host.GetHostFunctions()};
   FillStatement(step, local.statement);

@@ -93,6 +93,15 @@ class PlanRun final : private SchemaGuard {
   // Narrows the targets of `statement` to the keys that `step` finds, unless they are too many.
   Task<Status> SearchKeys(const sql::Step& step, ShardStatement& statement);
 
+  // plan_run_row_locks.cc.
+  // Makes `write` lock only its rows, unless the schema rules that out. Returns whether it has.
+  bool RequestRowLocks(const sql::Step& step, rpc::Write& write) const;
+  // Whether the step takes no lock before it scans, and restarts unless its rows are the
+  // snapshot's.
+  bool ScansOptimistically(const sql::Step& step, std::span<const ShardTarget> targets) const;
+  // Sets the fields of the otherwise complete `statement` that depend on its locks.
+  Task<Status> ChooseLocks(const sql::Step& step, ShardStatement& statement);
+
   // plan_run_snapshots.cc.
   bool IsPlanRestartable() const;
   Task<Status> RunWithRestarts(RowSink* sink);
@@ -108,11 +117,12 @@ class PlanRun final : private SchemaGuard {
   Task<Status> UseTransactionSnapshot();
   // `step` and those after it.
   std::span<const sql::Step> GetRemainingSteps(const sql::Step& step) const;
-  bool NeedsNewSnapshot(const sql::Step& step, bool is_single_request) const;
+  // `locks_keys` says that the step keeps all other writers from its keys.
+  bool NeedsNewSnapshot(const sql::Step& step, bool is_single_request, bool locks_keys) const;
   bool MayReadPartialCascade(const sql::Step& step) const;
-  // Opens the snapshot if there is none. If `step` scans locked rows, takes its locks, and fails
-  // with kSnapshotLost unless the rows equal the snapshot's.
-  Task<Status> PrepareSnapshot(const sql::Step& step, std::span<const ShardTarget> targets);
+  // If `step` scans locked rows, locks its keys, and fails with kSnapshotLost unless their rows
+  // equal the snapshot's.
+  Task<Status> LockScannedKeys(const sql::Step& step, std::span<const ShardTarget> targets);
   Task<Status> OpenStatementSnapshot(const sql::Step& first_step,
                                      std::span<const ShardTarget> first_targets);
   // Whether the steps that have run determine the targets of `step`.
@@ -160,6 +170,8 @@ class PlanRun final : private SchemaGuard {
   LockSet scan_locks_;
   RestartableSink output_{nullptr};
   int restart_count_ = 0;
+  int changed_key_restart_count_ = 0;  // Those that LockScannedKeys() has caused.
+  const bool had_locks_ = session_.shard_transaction != nullptr;
   bool needs_shard_locks_ = false;  // No step searches for its keys any more.
 
   RowBatchView copy_batch_;

@@ -61,7 +61,7 @@ bool PlanRun::IsSingleShardStep(const sql::Step& step) {
 
 Task<Status> PlanRun::RunShardStep(const sql::Step& step, RowSink* sink) {
   if (IsSingleShardStep(step) && snapshot_ == nullptr &&
-      !NeedsNewSnapshot(step, /*is_single_request=*/true)) {
+      !NeedsNewSnapshot(step, /*is_single_request=*/true, /*locks_keys=*/false)) {
     return RunSingleShardStep(step, sink);
   }
   return RunMultiShardStep(step, sink);
@@ -83,12 +83,14 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
   FillStatement(step, *request.mutable_statement());
 
   ShardTransaction* transaction = nullptr;
+  bool locks_keys = false;
   if (step.TakesLocks()) {
     // The rows of a write that has committed cannot be refused.
     if (step.column_count > 0 && IsStatementMemoryScarce())
       CO_RETURN_IF_ERROR(CheckProcessMemory(0));
     request.mutable_write()->Clear();
     request.mutable_write()->set_lock_timeout_ms(GetLockTimeoutMs(step));
+    locks_keys = !RequestRowLocks(step, *request.mutable_write());
     transaction = ChooseTransaction(step, /*is_single_request=*/true);
     if (transaction != nullptr) {
       request.mutable_statement()->mutable_transaction_state()->set_written_table_id(
@@ -100,9 +102,10 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     if (session_.shard_transaction != nullptr) session_.shard_transaction->AttachRead(request);
   }
 
-  // A transaction locks the whole plain shard, whose constraints span row keys.
-  if (step.row_key && transaction == nullptr) {
+  // A lock on a row key would not do, because constraints span row keys.
+  if (step.row_key && !locks_keys) {
     request.add_key_hashes(types::HashValue(step.key_type.oid, GetValue(*step.row_key)));
+    if (request.has_write()) request.mutable_write()->set_has_row_key(true);
   }
 
   std::optional<AdvisoryLockGuard> guard;
@@ -159,10 +162,14 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
 
 Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink) {
   if (statement.targets.empty()) co_return Status();
-  if (snapshot_ != nullptr || NeedsNewSnapshot(step, statement.IsSingleRequest())) {
-    CO_RETURN_IF_ERROR(co_await PrepareSnapshot(step, statement.targets));
-    statement.snapshot = GetStepSnapshot(step);
-    statement.are_targets_locked = scan_locks_.ContainsTargets(statement.targets);
+  // Outside a block, key locks end with the statement, and save the round trip of a snapshot.
+  const bool prefers_key_locks = snapshot_ == nullptr && !session_.is_in_transaction &&
+                                 step.route != sql::Route::kPlainShard && !step.skips_locked_rows;
+  const bool is_optimistic = !prefers_key_locks && ScansOptimistically(step, statement.targets);
+  if (NeedsNewSnapshot(step, statement.IsSingleRequest(), step.TakesLocks() && !is_optimistic)) {
+    CO_RETURN_IF_ERROR(co_await OpenStatementSnapshot(step, statement.targets));
+  } else if (snapshot_ != nullptr && !is_optimistic) {
+    CO_RETURN_IF_ERROR(co_await LockScannedKeys(step, statement.targets));
   }
   FillStatement(step, statement.statement);
   if (statement.splits_input && !step.is_splittable) {
@@ -186,11 +193,14 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   statement.lock_timeout_ms = GetLockTimeoutMs(step);
   statement.call_options = MakeCallOptions(step);
 
+  statement.snapshot = GetStepSnapshot(step);
+
   ShardClient& client = session_.context.shard_client();
   if (!step.TakesLocks()) {
     FanOut fan_out(client, statement, session_.shard_transaction.get(), sink);
     co_return co_await fan_out.Read();
   }
+  CO_RETURN_IF_ERROR(co_await ChooseLocks(step, statement));
   statement.is_whole_transaction = IsWholeTransaction(step);
   ShardTransaction* transaction = ChooseTransaction(step, statement.IsSingleRequest());
   std::optional<AdvisoryLockGuard> guard;

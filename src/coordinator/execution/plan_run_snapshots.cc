@@ -31,8 +31,6 @@ bool ReadsTables(const sql::Step& step) {
   return step.scans_shard_tables || !step.reference_table_ids.empty();
 }
 
-bool ScansLockedRows(const sql::Step& step) { return step.scans_shard_tables && step.TakesLocks(); }
-
 // For the steps of a plan that cannot restart.
 bool HasIrreversibleEffects(const sql::Step& step) {
   return step.route == sql::Route::kRoutine || step.route == sql::Route::kReferenceWrite;
@@ -246,9 +244,10 @@ std::span<const sql::Step> PlanRun::GetRemainingSteps(const sql::Step& step) con
   return std::span(plan_.steps).subspan(&step - plan_.steps.data());
 }
 
-bool PlanRun::NeedsNewSnapshot(const sql::Step& step, bool is_single_request) const {
+bool PlanRun::NeedsNewSnapshot(const sql::Step& step, bool is_single_request,
+                               bool locks_keys) const {
   if (snapshot_ != nullptr || !ReadsTables(step)) return false;
-  if (step.TakesLocks() && step.reference_table_ids.empty()) return false;
+  if (locks_keys && step.reference_table_ids.empty()) return false;
   return (!is_single_request || MayReadPartialCascade(step) ||
           std::ranges::any_of(GetRemainingSteps(step).subspan(1), ReadsTables)) &&
          KINTSUGI_SAFETY_RULE("statement_snapshot");
@@ -263,13 +262,12 @@ bool PlanRun::MayReadPartialCascade(const sql::Step& step) const {
          KINTSUGI_SAFETY_RULE("cascade_needs_snapshot");
 }
 
-Task<Status> PlanRun::PrepareSnapshot(const sql::Step& step, std::span<const ShardTarget> targets) {
-  if (snapshot_ == nullptr) co_return co_await OpenStatementSnapshot(step, targets);
-  if (!ScansLockedRows(step) || scan_locks_.ContainsTargets(targets)) co_return Status();
+Task<Status> PlanRun::LockScannedKeys(const sql::Step& step, std::span<const ShardTarget> targets) {
+  if (!step.ScansLockedRows() || scan_locks_.ContainsTargets(targets)) co_return Status();
   CO_ASSIGN_OR_RETURN(const bool has_later_changes, co_await AcquireLocks(targets));
   scan_locks_.AddTargets(targets);
   if (!has_later_changes || !KINTSUGI_SAFETY_RULE("restart_on_later_changes")) co_return Status();
-  if (restart_count_ >= kLockEscalationRestartCount) {
+  if (changed_key_restart_count_++ >= kLockEscalationRestartCount) {
     KINTSUGI_PROBE("coordinator.locks_escalated");
     needs_shard_locks_ = true;
     CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
@@ -289,7 +287,7 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
     CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
     const bool are_targets_known = &step == &first_step || AreTargetsKnown(step);
     const bool locks_first =
-        ScansLockedRows(step) && !SearchesKeys(step) && (are_targets_known || !can_restart);
+        step.ScansLockedRows() && !SearchesKeys(step) && (are_targets_known || !can_restart);
     if (!locks_first && whole_group_ids.contains(group->id)) continue;
     std::vector<ShardTarget> listed_targets;
     if (&step != &first_step) {
@@ -297,7 +295,7 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
     }
     const std::span<const ShardTarget> targets =
         &step == &first_step ? first_targets : listed_targets;
-    if (locks_first) scan_locks_.AddTargets(targets);
+    if (locks_first && !ScansOptimistically(step, targets)) scan_locks_.AddTargets(targets);
     if (whole_group_ids.contains(group->id)) continue;
     if (targets.size() == group->shard_count) whole_group_ids.insert(group->id);
     for (const ShardTarget& target : targets) options.shard_ids.push_back(target.shard_id);

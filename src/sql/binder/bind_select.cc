@@ -43,14 +43,25 @@ ExpressionPtr FindEqual(const ExpressionList& candidates, const Expression& valu
   return nullptr;
 }
 
-Status LockTables(Relation* relation, bool fails_if_locked, std::vector<TableId>* table_ids) {
+LockModes GetLockMode(pg_query::LockClauseStrength strength) {
+  if (strength == pg_query::LCS_FORKEYSHARE) return lock_mode::kKeyShare;
+  if (strength == pg_query::LCS_FORSHARE) return lock_mode::kShare;
+  return strength == pg_query::LCS_FORNOKEYUPDATE ? lock_mode::kNoKeyUpdate : lock_mode::kUpdate;
+}
+
+Status LockTables(Relation* relation, const pg_query::LockingClause& locking,
+                  std::vector<TableId>* table_ids) {
   if (relation->kind == Kind::kTable) {
     if (relation->table->kind() == catalog::TABLE_REFERENCE) {
       return MakeUnsupportedError(
           fmt::format("locking rows of the reference table \"{}\"", relation->table->name()));
     }
     relation->is_locked = true;
-    relation->fails_if_locked |= fails_if_locked;
+    relation->lock_modes |= GetLockMode(locking.strength());
+    relation->fails_if_locked |= locking.wait_policy() == pg_query::LockWaitError;
+    relation->skips_locked_rows =
+        !relation->fails_if_locked &&
+        (relation->skips_locked_rows || locking.wait_policy() == pg_query::LockWaitSkip);
     table_ids->push_back(relation->table->id());
   }
   if (relation->kind == Kind::kAggregate || relation->kind == Kind::kWindow ||
@@ -58,7 +69,7 @@ Status LockTables(Relation* relation, bool fails_if_locked, std::vector<TableId>
     return MakeUnsupportedError("locking rows of a subquery that does not return table rows");
   }
   for (const RelationPtr& child : relation->children) {
-    RETURN_IF_ERROR(LockTables(child.get(), fails_if_locked, table_ids));
+    RETURN_IF_ERROR(LockTables(child.get(), locking, table_ids));
   }
   return {};
 }
@@ -306,7 +317,6 @@ Status Binder::ApplyLocking(const pg_query::SelectStmt& node, const Scope& scope
   std::vector<TableId> table_ids;
   for (const Node& entry : node.locking_clause()) {
     const pg_query::LockingClause& locking = entry.locking_clause();
-    if (locking.wait_policy() == pg_query::LockWaitSkip) return MakeUnsupportedError("SKIP LOCKED");
     std::vector<const ScopeItem*> items;
     for (const ScopeItem& item : scope.items) {
       if (locking.locked_rels().empty() && item.relation != nullptr) items.push_back(&item);
@@ -328,8 +338,7 @@ Status Binder::ApplyLocking(const pg_query::SelectStmt& node, const Scope& scope
         return MakeError(sqlstate::kFeatureNotSupported,
                          "FOR UPDATE cannot be applied to the nullable side of an outer join");
       }
-      RETURN_IF_ERROR(LockTables(item->relation.get(),
-                                 locking.wait_policy() == pg_query::LockWaitError, &table_ids));
+      RETURN_IF_ERROR(LockTables(item->relation.get(), locking, &table_ids));
     }
   }
   for (const TableId table_id : table_ids) GetAccess(table_id).needs_update = true;

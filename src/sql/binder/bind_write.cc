@@ -122,6 +122,10 @@ Status Binder::BindWriteSource(const NodeList& from, const Node* where, Scope* s
   const RelationPtr scan = item.relation;
   // If the scan ends up in an earlier step than the write, its rows must not change in between.
   scan->is_locked = target->table->kind() != catalog::TABLE_REFERENCE;
+  if (scan->is_locked) {
+    scan->lock_modes =
+        target->action.command == Command::kDelete ? lock_mode::kUpdate : lock_mode::kNoKeyUpdate;
+  }
   target->action.target_variables = scan->variables;
   target->has_joined_source = !from.empty();
   ASSIGN_OR_RETURN(target->source, BindFrom(from, scan, scope));

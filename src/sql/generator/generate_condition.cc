@@ -171,7 +171,18 @@ void SqlGenerator::JoinSubqueryRows(const Expression& membership, Block* block) 
   }
 }
 
+SqlGenerator::Block SqlGenerator::BuildLockFilter(const Relation& filter) {
+  Block block = Build(*filter.children[0]);
+  if (!block.has_work_table) {
+    block.is_volatile = true;
+    block = Wrap(block, filter.children[0]->used_variables);
+  }
+  AddConditions(filter.conditions, &block.conditions);
+  return block;
+}
+
 SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
+  if (filter.is_lock_filter) return BuildLockFilter(filter);
   column_constants_.merge(FindColumnConstants(filter));
   if (IsUniqueLookup(filter, fixed_variables_)) {
     const VariableSet& columns = filter.children[0]->used_variables;

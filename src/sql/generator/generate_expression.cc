@@ -466,6 +466,8 @@ std::string SqlGenerator::RenderNode(const ExpressionPtr& expression, Usage usag
       return fmt::format("kintsugi_execute({}, {})",
                          types::RenderLiteral(types::ValueView::Text(expression->text)),
                          fmt::join(RenderList(arguments), ", "));
+    case Kind::kSqliteCall:
+      return fmt::format("{}({})", expression->text, fmt::join(RenderList(arguments), ", "));
     case Kind::kRaise:
       return RenderRaise(arguments[0]->value.bytes(), arguments[1]->value.bytes());
     default:

@@ -138,6 +138,7 @@ class SqlGenerator {
 
   // generate_condition.cc
   Block BuildFilter(const Relation& filter);
+  Block BuildLockFilter(const Relation& filter);
   void JoinSubqueryRows(const Expression& membership, Block* block);
   void AddConditions(const ExpressionList& conditions, std::vector<std::string>* texts);
   // Adds the conditions of `relation` for which IsSamplingCondition() holds.

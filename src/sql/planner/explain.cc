@@ -77,7 +77,9 @@ std::vector<std::string> ListStepLines(const Step& step, size_t index,
     lines.push_back(fmt::format("  Input steps: {}", fmt::join(numbers, ", ")));
   }
   if (step.colocation_id != 0 && (step.IsWrite() || step.locks_rows)) {
-    lines.emplace_back(step.touches_only_keys ? "  Locks: its keys" : "  Locks: whole shards");
+    lines.emplace_back(step.route != Route::kAllShards || step.key_search
+                           ? "  Locks: its rows"
+                           : "  Locks: whole shards");
   }
   if (is_verbose && !step.sql.empty()) lines.push_back("  SQLite: " + step.sql);
   return lines;

@@ -27,7 +27,9 @@ std::optional<SearchedRows> FindSearchedRows(const Relation& step) {
     return std::nullopt;
   }
   const Relation* rows = step.write ? step.children[0].get() : &step;
-  while (rows->kind == Kind::kCompute || rows->kind == Kind::kOrder) rows = rows->children[0].get();
+  while (rows->kind == Kind::kCompute || rows->kind == Kind::kOrder || rows->is_lock_filter) {
+    rows = rows->children[0].get();
+  }
   VariableId key = 0;
   if (!step.write) {
     key = FindLockedKey(*rows);

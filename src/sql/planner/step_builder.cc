@@ -96,6 +96,7 @@ class StepBuilder::Environment : public SqlEnvironment {
   void AddScan(const Relation& scan) override {
     step_->locks_rows |= scan.is_locked && !step_->IsWrite();
     step_->fails_if_locked |= scan.fails_if_locked;
+    step_->skips_locked_rows |= scan.skips_locked_rows;
     step_->scans_shard_tables |= scan.table->kind() != catalog::TABLE_REFERENCE;
     std::vector<TableId>& ids = step_->reference_table_ids;
     if (scan.table->kind() == catalog::TABLE_REFERENCE &&
@@ -263,6 +264,13 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
   const WriteAction& action = *write.write;
   if (columns.empty() && action.is_read) columns.push_back(0);
   Step step{.written_table_id = write.table->id(), .is_splittable = IsSplittable(write)};
+  if (action.conflict) {
+    step.conflict_action = action.conflict->assignments.empty() ? ConflictAction::kDoNothing
+                                                                : ConflictAction::kDoUpdate;
+  }
+  for (const catalog::Table* table : action.cascade_targets) {
+    step.cascade_table_ids.push_back(table->id());
+  }
   const Location no_keys;
   const bool is_routed_by_keys =
       action.partitioned_rows == nullptr && write.table->kind() != catalog::TABLE_REFERENCE;

@@ -99,7 +99,8 @@ struct Expression {
     // The SQLite text `text`, which names no column. With arguments it is a query that takes them
     // as parameters, and runs for its error.
     kStoredSql,
-    kRaise,  // Fails with the SQLSTATE and message that are its two arguments.
+    kRaise,       // Fails with the SQLSTATE and message that are its two arguments.
+    kSqliteCall,  // The shard's SQLite function `text` on the arguments. Only after all rewrites.
   };
 
   Kind kind = Kind::kConstant;

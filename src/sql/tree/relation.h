@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/shard_lock.h"
 #include "sql/plan.h"
 #include "sql/tree/expression.h"
 
@@ -164,8 +165,12 @@ struct Relation {
   std::vector<VariableId> variables;
 
   const catalog::Table* table = nullptr;
-  bool is_locked = false;
+  bool is_locked = false;    // The scan reads the latest rows, in a step that takes locks.
+  LockModes lock_modes = 0;  // For each row of such a scan.
   bool fails_if_locked = false;
+  bool skips_locked_rows = false;
+  bool is_lock_filter =
+      false;  // Its conditions may be tested only on the rows that its child returns.
   bool is_read_first = false;       // Another part of the statement writes the table.
   bool is_inner_loop = false;       // A join must return its rows in order for each preceding row.
   bool is_select_item = false;      // A routine that a select list calls, and not FROM.

@@ -14,6 +14,7 @@
 
 namespace kintsugi::storage {
 
+class LockCollector;
 struct LoggedWrite;
 
 using ReferenceRows = google::protobuf::RepeatedPtrField<rpc::ReferenceRow>;
@@ -46,6 +47,8 @@ struct ExecuteOptions {
   bool is_logged = false;
   // Reports violations of deferred constraints in ExecuteResult::deferred_checks.
   bool defers_constraints = false;
+  // If not null, it gets the rows that the statement changes or locks.
+  LockCollector* lock_collector = nullptr;
   // Set by Database::Replay. The write has succeeded before, so no limit may fail it.
   bool is_replay = false;
   // The counter of kintsugi_next_row_id(). If it is null, SQLite chooses row ids.

@@ -25,6 +25,9 @@ struct RowImage {
 
   int64_t row_id = 0;  // Zero in a WITHOUT ROWID table.
   absl::InlinedVector<types::ValueView, 32> values;
+  // The later columns were added after the row's last write, and are NULL here whatever their
+  // default.
+  size_t stored_value_count = SIZE_MAX;
 };
 
 // One row of a WriteSet. It is valid until SQLite's pre-update hook returns.
@@ -36,7 +39,6 @@ struct RowChange {
   SqliteConnection& connection;
   int operation = SQLITE_INSERT;
   const char* table_name = nullptr;
-  // A column that was added after the row's last write is NULL here, whatever its default.
   RowImage old_row;
   RowImage new_row;
   uint64_t size_bytes = 0;

@@ -5,6 +5,7 @@
 #include "rpc/deferred_checks.h"
 #include "storage/execution/distinct_counter.h"
 #include "storage/execution/hidden_index.h"
+#include "storage/execution/lock_collector.h"
 #include "storage/execution/pending_triggers.h"
 #include "storage/execution/row_identity.h"
 #include "storage/execution/rows_module.h"
@@ -66,6 +67,20 @@ void NoteKeyEvent(sqlite3_context* call, int /*argument_count*/, sqlite3_value**
 void ReportUpsert(sqlite3_context* call, int /*argument_count*/, sqlite3_value** /*arguments*/) {
   sqlite3_result_int(call,
                      GetConnection(sqlite3_user_data(call)).current_run()->IsUpsert() ? 1 : 0);
+}
+
+// Without a collector, no other transaction has a lock on the statement's rows.
+void LockRow(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
+  LockCollector* collector = GetConnection(sqlite3_user_data(call)).current_run()->lock_collector();
+  if (collector != nullptr) collector->LockRow({arguments, static_cast<size_t>(argument_count)});
+  sqlite3_result_int(call, 1);
+}
+
+void ReportLockedRow(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
+  LockCollector* collector = GetConnection(sqlite3_user_data(call)).current_run()->lock_collector();
+  const bool is_locked = collector != nullptr &&
+                         collector->IsRowLocked({arguments, static_cast<size_t>(argument_count)});
+  sqlite3_result_int(call, is_locked ? 1 : 0);
 }
 
 // Implements kintsugi_check_work(), which is true unless it fails the statement.
@@ -221,20 +236,18 @@ int SqliteConnection::InstallCallbacks() {
       },
       nullptr, nullptr);
   if (code != SQLITE_OK) return code;
-  code = sqlite3_create_function(handle(), "kintsugi_note_key", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
-                                 this, NoteKey, nullptr, nullptr);
-  if (code != SQLITE_OK) return code;
-  code = sqlite3_create_function(handle(), "kintsugi_note_event", 2, SQLITE_UTF8 | SQLITE_INNOCUOUS,
-                                 this, NoteKeyEvent, nullptr, nullptr);
-  if (code != SQLITE_OK) return code;
-  code = sqlite3_create_function(handle(), "kintsugi_is_upsert", 0, SQLITE_UTF8 | SQLITE_INNOCUOUS,
-                                 this, ReportUpsert, nullptr, nullptr);
-  if (code != SQLITE_OK) return code;
-  code = sqlite3_create_function(handle(), "kintsugi_check_work", 0, SQLITE_UTF8 | SQLITE_INNOCUOUS,
-                                 this, CheckStatementWork, nullptr, nullptr);
-  if (code != SQLITE_OK) return code;
-  code = sqlite3_create_function(handle(), "kintsugi_execute", -1, SQLITE_UTF8 | SQLITE_INNOCUOUS,
-                                 nullptr, ExecuteNestedQuery, nullptr, nullptr);
+  const auto install = [&](const char* name, int argument_count, auto* function) {
+    if (code != SQLITE_OK) return;
+    code = sqlite3_create_function(handle(), name, argument_count, SQLITE_UTF8 | SQLITE_INNOCUOUS,
+                                   this, function, nullptr, nullptr);
+  };
+  install("kintsugi_note_key", -1, NoteKey);
+  install("kintsugi_note_event", 2, NoteKeyEvent);
+  install("kintsugi_is_upsert", 0, ReportUpsert);
+  install("kintsugi_lock_row", -1, LockRow);
+  install("kintsugi_is_row_locked", -1, ReportLockedRow);
+  install("kintsugi_check_work", 0, CheckStatementWork);
+  install("kintsugi_execute", -1, ExecuteNestedQuery);
   if (code == SQLITE_OK) code = InstallDistinctCount(this);
   if (code == SQLITE_OK) code = InstallHideFunction(handle());
   if (code == SQLITE_OK) code = InstallRowIdentityFunctions(this);

@@ -4,6 +4,7 @@
 
 #include "common/probe.h"
 #include "rpc/deferred_checks.h"
+#include "storage/execution/lock_collector.h"
 #include "storage/execution/row_identity.h"
 #include "storage/execution/sqlite_optimizations.h"
 #include "types/postponed_checks.h"
@@ -350,6 +351,7 @@ Status StatementRun::DeferStatement(std::span<sqlite3_value*> arguments) {
 void StatementRun::NoteKey(std::span<sqlite3_value*> values) {
   noted_key_.clear();
   for (sqlite3_value* value : values) types::AppendValue(types::GetValue(value), &noted_key_);
+  if (lock_collector() != nullptr) lock_collector()->NoteProposedRow(noted_key_);
 }
 
 bool StatementRun::RunInsertChecks() {
@@ -440,9 +442,7 @@ ReadMode StatementRun::HandlePageRead() {
 void StatementRun::HandleRowChange(RowChange& change) {
   if (!row_hook_status_.ok() || missing_page_number_ != 0) return;
   // A coordinator's database is neither logged nor compared.
-  if (connection_.vfs().writer() == nullptr &&
-      statement_.transaction_state().tracked_keys().empty())
-    return;
+  if (connection_.vfs().writer() == nullptr && !write_set_.has_consumers()) return;
   row_hook_status_ = write_set_.AddChange(change);
   meter_.Charge(kWorkPerRow);
   // The hook cannot stop the statement, so EndWrite fails it.
@@ -460,6 +460,7 @@ void StatementRun::AddWriteSetConsumers() {
     write_set_.AddConsumer(
         key_event_collector_.emplace(state, options_.random_salt, result_->key_events));
   }
+  if (lock_collector() != nullptr) write_set_.AddConsumer(*lock_collector());
   if (options_.is_logged && IsResolved(statement_)) AddChangeResolver();
 }
 
@@ -483,6 +484,9 @@ bool StatementRun::FailWithCode(int code) {
   Status status = connection_.TranslateError(code, &outcome);
   if (outcome == ExecuteOutcome::kUserError && (MustStop() || !row_hook_status_.ok())) {
     return FailWithStopReason();
+  }
+  if (status.HasCode(sqlstate::kUniqueViolation) && lock_collector() != nullptr) {
+    lock_collector()->NoteUniqueViolation(status.error(), noted_key_);
   }
   if (status.HasCode(sqlstate::kUniqueViolation) && !noted_key_.empty()) {
     Error error = status.error();

@@ -46,6 +46,7 @@ class StatementRun {
   bool MustStop() const { return meter_.state() != WorkMeter::State::kRunning; }
   ReadMode HandlePageRead();
   void HandleRowChange(RowChange& change);
+  LockCollector* lock_collector() const { return options_.lock_collector; }
   bool ignores_triggers() const { return ignores_triggers_; }
   // Implements kintsugi_next_row_id().
   std::optional<int64_t> AllocateRowId();

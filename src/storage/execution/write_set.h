@@ -16,6 +16,7 @@ class WriteSet {
  public:
   // `consumer` gets the later changes, and must outlive them.
   void AddConsumer(RowChangeConsumer& consumer) { consumers_.push_back(&consumer); }
+  bool has_consumers() const { return !consumers_.empty(); }
   // Version 0.3 left row ids out of its digests.
   void set_digests_row_ids(bool digests_row_ids) { digests_row_ids_ = digests_row_ids; }
 

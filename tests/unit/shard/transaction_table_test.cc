@@ -18,23 +18,23 @@ std::shared_ptr<Transaction> BeginTransaction(TransactionTable& table, uint64_t 
 TEST(TransactionTableTest, KeyLocksBlockOnlyTheirKeysAndTheWholeShard) {
   TransactionTable table;
   const auto holder = BeginTransaction(table, 1);
-  table.Lock(*holder, Keys{5});
-  EXPECT_THAT(table.FindBlockers(nullptr, Keys{6}), IsEmpty());
-  EXPECT_THAT(table.FindBlockers(nullptr, Keys{6, 5}), ElementsAre(holder.get()));
-  EXPECT_THAT(table.FindBlockers(nullptr, {}), ElementsAre(holder.get()));
-  EXPECT_THAT(table.FindBlockers(holder.get(), {}), IsEmpty());
+  table.LockKeys(*holder, Keys{5}, lock_mode::kExclusive);
+  EXPECT_THAT(table.FindKeyHolders(nullptr, Keys{6}), IsEmpty());
+  EXPECT_THAT(table.FindKeyHolders(nullptr, Keys{6, 5}), ElementsAre(holder.get()));
+  EXPECT_THAT(table.FindKeyHolders(nullptr, {}), ElementsAre(holder.get()));
+  EXPECT_THAT(table.FindKeyHolders(holder.get(), {}), IsEmpty());
   table.End(*holder);
-  EXPECT_THAT(table.FindBlockers(nullptr, {}), IsEmpty());
+  EXPECT_THAT(table.FindKeyHolders(nullptr, {}), IsEmpty());
 }
 
 TEST(TransactionTableTest, AShardLockBlocksEveryKey) {
   TransactionTable table;
   const auto holder = BeginTransaction(table, 1);
   const auto waiter = BeginTransaction(table, 2);
-  table.Lock(*holder, {});
-  EXPECT_THAT(table.FindBlockers(waiter.get(), Keys{9}), ElementsAre(holder.get()));
+  table.LockKeys(*holder, {}, lock_mode::kExclusive);
+  EXPECT_THAT(table.FindKeyHolders(waiter.get(), Keys{9}), ElementsAre(holder.get()));
   table.End(*holder);
-  EXPECT_THAT(table.FindBlockers(waiter.get(), Keys{9}), IsEmpty());
+  EXPECT_THAT(table.FindKeyHolders(waiter.get(), Keys{9}), IsEmpty());
 }
 
 }  // namespace

@@ -134,7 +134,9 @@ Status PlanRunner::RunStatement(const Step& step, const std::vector<RowSet>& inp
     types::AppendRow(std::span<const types::Value>(input.values), rows->mutable_rows());
   }
   const storage::ExecuteResult executed =
-      database.Execute(statement, {.reference_snapshot = reference_snapshot_.get()});
+      write_executor_ && step.TakesLocks()
+          ? write_executor_(step, statement, database)
+          : database.Execute(statement, {.reference_snapshot = reference_snapshot_.get()});
   RETURN_IF_ERROR(executed.status);
   result->changed_row_count += executed.changed_row_count;
   ASSIGN_OR_RETURN(const std::vector<types::Value> values, types::DecodeValues(executed.rows));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -28,6 +29,11 @@ class PlanRunner : private SystemCatalog {
   std::string RunQuery(std::string_view query, const std::vector<types::Value>& parameters = {});
   std::string RunPlan(const Plan& plan, const std::vector<types::Value>& parameters,
                       const std::vector<types::Value>& copy_rows = {});
+
+  // Replaces Database::Execute for the steps that take locks.
+  using WriteExecutor =
+      std::function<storage::ExecuteResult(const Step&, rpc::Statement, storage::Database&)>;
+  void set_write_executor(WriteExecutor executor) { write_executor_ = std::move(executor); }
 
   // SQLite's EXPLAIN QUERY PLAN for a step that runs on shards.
   std::string ExplainStep(const Step& step);
@@ -62,6 +68,7 @@ class PlanRunner : private SystemCatalog {
   std::map<std::pair<ColocationId, size_t>, std::unique_ptr<storage::Database>> shards_;
   std::shared_ptr<const storage::ReferenceSnapshot> reference_snapshot_;
   std::map<uint32_t, int64_t> sequence_values_;
+  WriteExecutor write_executor_;
   uint64_t statement_count_ = 0;
   std::vector<types::Value> parameters_;
   std::vector<types::Value> copy_rows_;

@@ -243,7 +243,7 @@ TEST_F(RoutingTest, PrivilegesFollowTheColumnsThatAreRead) {
 TEST_F(RoutingTest, ExplainShowsTheRoute) {
   EXPECT_EQ(RunQuery("EXPLAIN DELETE FROM parcels WHERE parcel_id = 5"),
             "Step 1: Write parcels on one of 4 shards of co-location group 3, by key: 5;"
-            "  Locks: its keys");
+            "  Locks: its rows");
   EXPECT_EQ(RunQuery("SELECT count(*) FROM parcels"), "6");
 }
 

@@ -1,0 +1,136 @@
+#include "sql/lock_rules.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/probe.h"
+#include "rpc/lock_rules.pb.h"
+#include "rpc/schema.pb.h"
+#include "sql/ddl/foreign_key.h"
+#include "sql/ddl/sqlite_text.h"
+#include "sql/tree/table_layout.h"
+#include "types/hash.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Rules = rpc::LockRules;
+
+Rules::Column DescribeColumn(const catalog::Column& column, const catalog::Column& locked_column) {
+  Rules::Column description;
+  description.set_id(column.id());
+  description.set_locked_id(locked_column.id());
+  description.set_locked_type_oid(locked_column.type_oid());
+  description.set_initial_value(column.initial_value());
+  return description;
+}
+
+Rules::Column DescribeColumn(const catalog::Table& table, catalog::ColumnId column_id) {
+  const catalog::Column& column = *catalog::FindColumn(table, column_id);
+  return DescribeColumn(column, column);
+}
+
+Rules::UniqueKey DescribeUniqueKey(const catalog::Table& table, const catalog::Index& index) {
+  Rules::UniqueKey description;
+  std::set<catalog::ColumnId> key_ids;
+  for (const catalog::IndexKey& key : index.keys()) key_ids.insert(key.column_id());
+  std::set<catalog::ColumnId> read_ids(index.predicate().column_ids().begin(),
+                                       index.predicate().column_ids().end());
+  std::vector<std::string> results;
+  if (key_ids.erase(0) == 0) {
+    for (const catalog::ColumnId id : key_ids)
+      *description.add_columns() = DescribeColumn(table, id);
+    if (!index.has_predicate()) return description;
+    results = {"1"};
+  } else {
+    read_ids.merge(key_ids);
+    for (const catalog::IndexKey& key : index.keys()) {
+      const catalog::Column* column = catalog::FindColumn(table, key.column_id());
+      description.add_result_type_oids(column != nullptr ? column->type_oid()
+                                                         : key.expression().type_oid());
+      read_ids.insert(key.expression().column_ids().begin(), key.expression().column_ids().end());
+      results.push_back(RenderIndexKey(key));
+    }
+  }
+  std::vector<std::string> inputs = {"1"};
+  for (const catalog::ColumnId id : read_ids) {
+    const Rules::Column& column = *description.add_query_columns() = DescribeColumn(table, id);
+    inputs.push_back(fmt::format("?{}{} AS {}", description.query_columns_size(),
+                                 ddl::RenderCollation(column.locked_type_oid()),
+                                 catalog::GetPhysicalColumnName(id)));
+  }
+  description.set_index_id(index.id());
+  description.set_query(
+      fmt::format("SELECT {} FROM (SELECT {} LIMIT 1 OFFSET 0) WHERE CASE WHEN {} THEN 1 END",
+                  ddl::Join(results), ddl::Join(inputs),
+                  index.has_predicate() ? index.predicate().sql() : "1"));
+  return description;
+}
+
+std::optional<Rules::ForeignKey> DescribeForeignKey(const ddl::ForeignKey& key) {
+  Rules::ForeignKey description;
+  description.set_parent_table_id(key.parent.id());
+  for (size_t index = 0; index < key.column_count(); ++index) {
+    const catalog::Column& child = *catalog::FindColumn(key.child, key.child_column_ids()[index]);
+    const catalog::Column& parent =
+        *catalog::FindColumn(key.parent, key.parent_column_ids()[index]);
+    if (!types::AreHashCompatible(child.type_oid(), parent.type_oid())) return std::nullopt;
+    *description.add_columns() = DescribeColumn(child, parent);
+  }
+  return description;
+}
+
+bool MayConstrainTable(const catalog::StagedObject& object, const std::string& table_name) {
+  if (object.hidden_index().empty()) {
+    return ddl::ReplaceIdentifiers(object.create_sql(), {{table_name, ""}}) != object.create_sql();
+  }
+  rpc::HiddenIndex index;
+  KINTSUGI_CHECK(index.ParseFromString(object.hidden_index()));
+  return index.table_name() == table_name && !index.completion_steps().empty();
+}
+
+// Whether the shards may enforce a constraint on the table that the catalog does not have yet.
+bool HasPendingConstraint(const catalog::PendingOperation& operation, TableId table_id) {
+  const std::string name = catalog::GetPhysicalTableName(table_id);
+  return std::ranges::any_of(operation.objects(),
+                             [&](const auto& object) { return MayConstrainTable(object, name); }) ||
+         std::ranges::any_of(operation.staged_tables(), [&](const catalog::Table& staged) {
+           return staged.id() == table_id ||
+                  std::ranges::count(staged.constraints(), table_id,
+                                     &catalog::Constraint::referenced_table_id) != 0;
+         });
+}
+
+}  // namespace
+
+std::optional<std::string> CompileLockRules(const catalog::Catalog& catalog,
+                                            const catalog::Table& table) {
+  for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
+    if (HasPendingConstraint(operation, table.id()) &&
+        KINTSUGI_SAFETY_RULE("pending_constraints_lock_keys"))
+      return std::nullopt;
+  }
+  Rules rules;
+  Rules::Table& description = *rules.add_tables();
+  description.set_id(table.id());
+  if (table.kind() == catalog::TABLE_DISTRIBUTED) {
+    *description.mutable_distribution_column() =
+        DescribeColumn(table, table.distribution_column_id());
+  }
+  for (const catalog::Index& index : table.indexes()) {
+    if (index.is_unique()) *description.add_unique_keys() = DescribeUniqueKey(table, index);
+  }
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
+    const ddl::ForeignKey key(catalog, table, constraint);
+    if (key.GetScope() != ddl::ForeignKey::Scope::kLocal) continue;
+    std::optional<Rules::ForeignKey> foreign_key = DescribeForeignKey(key);
+    if (!foreign_key) return std::nullopt;
+    *description.add_foreign_keys() = *std::move(foreign_key);
+  }
+  return rules.SerializeAsString();
+}
+
+}  // namespace kintsugi::sql

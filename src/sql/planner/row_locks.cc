@@ -1,0 +1,173 @@
+#include "sql/planner/row_locks.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "sql/parser.h"
+#include "sql/tree/table_layout.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+using ColumnIds = std::set<catalog::ColumnId>;  // Id 0 stands for the row id.
+
+// Returns no columns unless a foreign key could reference the index.
+ColumnIds ListKeyColumns(const catalog::Index& index) {
+  ColumnIds ids;
+  for (const catalog::IndexKey& key : index.keys()) ids.insert(key.column_id());
+  return index.is_unique() && !index.has_predicate() && !ids.contains(0) ? ids : ColumnIds();
+}
+
+// Only FOR UPDATE conflicts with the lock of a referencing row, which may be on any unique key.
+std::set<ColumnIds> ListLockedKeys(const Relation& scan) {
+  std::set<ColumnIds> keys;
+  if (catalog::FindPrimaryKey(*scan.table) == nullptr) keys.insert(ColumnIds{0});
+  for (const catalog::Index& index : scan.table->indexes()) {
+    if (index.is_primary() || (scan.lock_modes & lock_mode::kUpdate) != 0)
+      keys.insert(ListKeyColumns(index));
+  }
+  keys.erase(ColumnIds());
+  return keys;
+}
+
+bool ReturnsChildRows(const Relation& relation) {
+  return relation.kind == Kind::kFilter || relation.kind == Kind::kCompute ||
+         relation.kind == Kind::kOrder || relation.kind == Kind::kInnerJoin ||
+         relation.kind == Kind::kLeftJoin;
+}
+
+void InsertFilter(Relation* relation, ExpressionList conditions) {
+  InsertParent(Kind::kFilter, relation);
+  relation->location = relation->children[0]->location;
+  relation->is_located = true;
+  relation->conditions = std::move(conditions);
+}
+
+class RowLocker {
+ public:
+  explicit RowLocker(StatementContext* context) : context_(context) {}
+
+  // `write` is the one in whose step `relation` runs, if any.
+  Status LockRows(Relation* relation, const WriteAction* write) {
+    Calls calls;
+    RETURN_IF_ERROR(CollectCalls(relation, /*parent=*/nullptr, write, &calls));
+    return AddLockFilter(relation, std::move(calls));
+  }
+
+ private:
+  struct Calls {
+    ExpressionList conditions;
+    bool skips_locked_rows = false;
+  };
+
+  // Appends the calls that a filter above `relation` must still make.
+  Status CollectCalls(Relation* relation, Relation* parent, const WriteAction* write,
+                      Calls* calls) {
+    if (!visited_.insert(relation).second) return {};
+    if (relation->kind == Kind::kTable) {
+      // A write locks the rows that it changes.
+      if (relation->lock_modes != 0 &&
+          (write == nullptr || write->target_variables != relation->variables)) {
+        AddScan(relation, parent, calls);
+      }
+      return {};
+    }
+    if (relation->IsStep()) write = relation->write ? &*relation->write : nullptr;
+    if (relation->write && relation->write->conflict)
+      LockConflictingRow(*relation->table, &*relation->write->conflict);
+    Calls limited_calls;
+    const bool is_limited = relation->kind == Kind::kOrder && relation->limit != nullptr;
+    for (Relation* operand : GetOperands(*relation)) {
+      if (ReturnsChildRows(*relation) &&
+          std::ranges::count(relation->children, operand, &RelationPtr::get) != 0) {
+        RETURN_IF_ERROR(
+            CollectCalls(operand, relation, write, is_limited ? &limited_calls : calls));
+      } else {
+        RETURN_IF_ERROR(LockRows(operand, write));
+      }
+    }
+    return AddLockFilter(relation, std::move(limited_calls));
+  }
+
+  void AddScan(Relation* scan, Relation* parent, Calls* calls) {
+    ExpressionList skip_conditions;
+    for (const ColumnIds& key : ListLockedKeys(*scan)) {
+      calls->conditions.push_back(MakeLockCall("kintsugi_lock_row", *scan, key));
+      skip_conditions.push_back(MakeNot(MakeLockCall("kintsugi_is_row_locked", *scan, key)));
+    }
+    if (!scan->skips_locked_rows) return;
+    calls->skips_locked_rows = true;
+    if (parent == nullptr || parent->kind != Kind::kFilter)
+      return InsertFilter(scan, std::move(skip_conditions));
+    parent->conditions.insert(parent->conditions.end(), skip_conditions.begin(),
+                              skip_conditions.end());
+  }
+
+  // DO UPDATE locks the existing row even if its condition does not hold.
+  void LockConflictingRow(const catalog::Table& table, ConflictClause* conflict) const {
+    if (conflict->condition == nullptr) return;
+    const Relation row{.variables = conflict->existing_variables,
+                       .table = &table,
+                       .lock_modes = lock_mode::kNoKeyUpdate};
+    const ExpressionPtr call = MakeLockCall("kintsugi_lock_row", row, *ListLockedKeys(row).begin());
+    conflict->condition = MakeExpression(Expression::Kind::kCase, types::oid::kBool,
+                                         {call, conflict->condition, MakeNull(types::oid::kBool)});
+  }
+
+  static Status AddLockFilter(Relation* relation, Calls calls) {
+    if (calls.conditions.empty()) return {};
+    // Each shard would lock its own first rows, which other sessions would then skip.
+    if (calls.skips_locked_rows && !relation->location.IsSingleShard()) {
+      return MakeUnsupportedError("SKIP LOCKED without an equality on the distribution column");
+    }
+    InsertFilter(relation, std::move(calls.conditions));
+    relation->is_lock_filter = true;
+    return {};
+  }
+
+  // See storage::LockCollector::LockRow.
+  ExpressionPtr MakeLockCall(std::string function_name, const Relation& scan,
+                             const ColumnIds& key) const {
+    ExpressionList arguments;
+    const auto add_number = [&](uint32_t number) {
+      arguments.push_back(MakeInteger(types::oid::kInt8, number));
+    };
+    const auto add_value = [&](const ExpressionPtr& value) {
+      add_number(value->type.oid);
+      arguments.push_back(value);
+    };
+    const catalog::Table& table = *scan.table;
+    const auto get_column = [&](catalog::ColumnId id) {
+      return context_->MakeReference(
+          scan.variables[id == 0 ? GetRowIdIndex(table) : GetColumnIndex(table, id)]);
+    };
+    add_number(table.id());
+    add_number(scan.lock_modes);
+    add_value(table.kind() == catalog::TABLE_DISTRIBUTED
+                  ? get_column(table.distribution_column_id())
+                  : MakeNull(types::oid::kInt8));
+    for (const catalog::ColumnId id : key) {
+      add_number(id);
+      add_value(get_column(id));
+    }
+    return MakeExpression({.kind = Expression::Kind::kSqliteCall,
+                           .type = types::oid::kBool,
+                           .arguments = std::move(arguments),
+                           .text = std::move(function_name)});
+  }
+
+  StatementContext* const context_;
+  std::set<const Relation*> visited_;
+};
+
+}  // namespace
+
+Status AddRowLocks(const std::vector<Relation*>& roots, StatementContext* context) {
+  RowLocker locker(context);
+  for (Relation* root : roots) RETURN_IF_ERROR(locker.LockRows(root, /*write=*/nullptr));
+  return {};
+}
+
+}  // namespace kintsugi::sql

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <sqlite3.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "rpc/data.pb.h"
+#include "rpc/lock_rules.pb.h"
+#include "storage/execution/row_change.h"
+#include "storage/execution/row_lock_set.h"
+
+namespace kintsugi::storage {
+
+// Derives the row locks that one execution of a statement needs. Two statements whose locks do not
+// conflict commute: see src/shard/README.md.
+class LockCollector final : public RowChangeConsumer {
+ public:
+  // `request` must outlive it. `foreign_locks` are those of other transactions, for IsRowLocked().
+  LockCollector(const rpc::Request& request, size_t max_value_count, LockMap foreign_locks = {});
+
+  Status AddChange(const RowChange& change) override;
+  // Implement kintsugi_lock_row() and kintsugi_is_row_locked(). The arguments are the table's id,
+  // the LockModes, and the type and value of the distribution key. The id, type and value of each
+  // column of a unique key follow. Id 0 stands for the row id.
+  void LockRow(std::span<sqlite3_value*> arguments);
+  bool IsRowLocked(std::span<sqlite3_value*> arguments) const;
+  // Takes the arguments of kintsugi_note_key(), in the row codec, for a row that is about to be
+  // written.
+  void NoteProposedRow(std::string_view note);
+  // Makes the statement wait for a transaction that may remove the duplicate. `note` is the last
+  // one.
+  void NoteUniqueViolation(const Error& error, std::string_view note);
+
+  // Appends the locks. Call it once, after the execution, even if that has failed.
+  void AppendLocks(std::vector<ShardLock>* locks);
+  // If false, the rules do not cover a change, and the statement needs an exclusive lock.
+  bool is_complete() const { return is_complete_; }
+  bool has_several_rows() const { return change_count_ > 1 || has_several_locked_rows_; }
+
+ private:
+  using Column = rpc::LockRules::Column;
+  using Table = rpc::LockRules::Table;
+  class RowValues;
+
+  const Table* FindTable(TableId table_id) const;
+  Status LockUniqueKeys(const Table& table, const RowChange& change, const RowValues& old_row,
+                        const RowValues& new_row);
+  void LockParents(const Table& table, const RowValues& old_row, const RowValues& new_row);
+  // Returns false if `note` is not that of a table of the rules.
+  bool AwaitNotedValues(std::string_view note);
+  // For a duplicate whose value is unknown.
+  void AwaitAllRemovals();
+
+  const rpc::Request& request_;
+  const LockMap foreign_locks_;
+  rpc::LockRules rules_;
+  RowLockSet locks_;
+  bool is_complete_;
+  uint64_t change_count_ = 0;
+  uint64_t proposed_row_count_ = 0;
+  // The table and columns of the first LockRow(), which each further row repeats.
+  std::optional<uint64_t> first_locked_key_;
+  bool has_several_locked_rows_ = false;
+};
+
+}  // namespace kintsugi::storage

@@ -1,0 +1,153 @@
+"""Interleaved transactions wait for each other exactly when they do in PostgreSQL.
+
+A short lock_timeout turns each wait into 55P03, so a schedule needs no threads.
+"""
+
+import random
+import re
+from contextlib import ExitStack
+
+import psycopg
+import pytest
+
+from sql_outcomes import distribute_table, get_outcome
+
+SESSION_COUNT = 3
+TABLES = ["parents", "children", "notes"]
+SCHEMA = """
+DROP TABLE IF EXISTS parents, children, notes;
+CREATE TABLE parents (tenant int, id int, code numeric, amount int, PRIMARY KEY (tenant, id),
+                      UNIQUE (code, tenant));
+CREATE TABLE children (tenant int, id int, parent_id bigint, amount int, PRIMARY KEY (tenant, id));
+CREATE TABLE notes (tenant int, id int, code numeric, amount int)"""
+CONTENT = """
+ALTER TABLE children ADD FOREIGN KEY (tenant, parent_id) REFERENCES parents ON DELETE CASCADE;
+ALTER TABLE notes ADD FOREIGN KEY (tenant, code) REFERENCES parents (tenant, code);
+INSERT INTO parents SELECT 1, i, i, 0 FROM generate_series(1, 6) i;
+INSERT INTO children SELECT 1, i, i, 0 FROM generate_series(1, 4) i;
+INSERT INTO notes SELECT 1, i, i, 0 FROM generate_series(1, 2) i"""
+LOCK_MODES = ["UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE"]
+# A rollback releases its locks in the background, but before the session's next write.
+ROLLBACK = "ROLLBACK; BEGIN; DELETE FROM notes WHERE tenant = 1 AND id < 0; COMMIT"
+# Each # becomes a small number.
+STATEMENTS = [
+    "INSERT INTO parents VALUES (1, #, NULL, 0)",
+    "INSERT INTO parents VALUES (1, #, NULL, 0) ON CONFLICT DO NOTHING",
+    "INSERT INTO parents VALUES (1, #) ON CONFLICT (tenant, id) DO UPDATE SET amount = #",
+    "INSERT INTO parents VALUES (1, #) ON CONFLICT (tenant, id) DO UPDATE SET amount = 0 "
+    "WHERE parents.amount > #",
+    "UPDATE parents SET code = id + 0.0 WHERE tenant = 1 AND id = # AND code IS NULL",
+    "INSERT INTO children VALUES (1, #, NULL, 0)",
+    "UPDATE children SET parent_id = # WHERE tenant = 1 AND id = #",
+    "INSERT INTO notes VALUES (1, #, #, 0)",
+    "UPDATE parents SET amount = amount + 1 WHERE tenant = 1 AND id IN (#, #) RETURNING amount",
+    "UPDATE parents SET amount = amount + 1 WHERE id = #",
+    "UPDATE parents SET amount = amount + 1 WHERE tenant IN (1, 2, 3) AND id = #",
+    "DELETE FROM notes WHERE tenant = 1 AND id = #",
+    "DELETE FROM {table} WHERE tenant = 1 AND id = #",
+    "SELECT amount FROM {table} WHERE tenant = 1 AND id = # FOR {mode}",
+    "SELECT amount FROM {table} WHERE id = # FOR {mode} NOWAIT",
+    "SELECT id FROM parents WHERE tenant = 1 AND id >= # ORDER BY id LIMIT 1 FOR {mode}",
+    "SELECT id FROM parents WHERE tenant = 1 ORDER BY amount, id LIMIT 2 FOR {mode} SKIP LOCKED",
+    "SELECT c.id FROM children c JOIN parents p ON (p.tenant, p.id) = (c.tenant, parent_id) "
+    "WHERE c.tenant = 1 AND c.id = # FOR {mode} OF p",
+    "UPDATE parents SET amount = # WHERE tenant = 1 AND id = (SELECT id FROM parents "
+    "WHERE tenant = 1 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id",
+    *["COMMIT; BEGIN"] * 4, f"{ROLLBACK}; BEGIN"]
+
+
+class Schedule:
+    def __init__(self, sides):
+        self.sides = sides
+        self.steps = []
+
+    def compare_step(self, session_index, statement):
+        """Returns the common outcome. A failed transaction starts again."""
+        self.steps.append(f"{session_index}: {statement}")
+        sessions = [side[session_index] for side in self.sides]
+        actual, expected = (get_outcome(session, statement)[0] for session in sessions)
+        assert actual == expected, "\n".join(self.steps[-25:])
+        if isinstance(actual, bytes):
+            self.compare_step(session_index, f"{ROLLBACK}; BEGIN")
+        return actual
+
+
+@pytest.fixture(params="pc")
+def schedule(module_cluster, postgres_url, request):
+    with ExitStack() as stack:
+        sides = [[stack.enter_context(module_cluster.connect(index))
+                  for index in range(SESSION_COUNT)],
+                 [stack.enter_context(psycopg.connect(postgres_url, autocommit=True))
+                  for _ in range(SESSION_COUNT)]]
+        for sessions in sides:
+            sessions[0].execute(SCHEMA)
+        for table in TABLES:
+            distribute_table(sides[0][0], table, request.param, "tenant")
+        for sessions in sides:
+            for statement in CONTENT.split(";"):
+                sessions[0].execute(statement)
+            for session in sessions:
+                session.execute("SET lock_timeout = 2")
+                session.execute("BEGIN")
+        yield Schedule(sides)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_random_schedule_has_the_outcomes_of_postgres(schedule, seed):
+    generator = random.Random(seed)
+    outcomes = []
+    for _ in range(500):
+        # A DELETE fails at once if a locked note references its row, where PostgreSQL waits first.
+        statement = generator.choice(STATEMENTS).format(table=generator.choice(TABLES[:2]),
+                                                        mode=generator.choice(LOCK_MODES))
+        statement = re.sub("#", lambda _: str(generator.randint(1, 8)), statement)
+        outcomes.append(schedule.compare_step(generator.randrange(SESSION_COUNT), statement))
+    assert b"55P03" in outcomes
+    for index in range(SESSION_COUNT):
+        schedule.compare_step(index, "COMMIT")
+    for table in TABLES:
+        schedule.compare_step(0, f"SELECT * FROM {table}")
+
+
+def render_insert(values, suffix=""):
+    return f"INSERT INTO parents VALUES (1, {values}) {suffix}"
+
+
+EXPRESSION_INDEX = "CREATE UNIQUE INDEX ON parents (tenant, abs(id))"
+PARTIAL_INDEX = "CREATE UNIQUE INDEX ON parents (tenant, amount) WHERE id > 5"
+DELETE_PARENT = "DELETE FROM parents WHERE tenant = 1 AND id = 6"
+# A statement that commits first, one that stays open, and a third, with whether that must wait.
+PAIRS = [
+    ("", render_insert("7, 7.0"), render_insert("8, 7.00"), True),
+    ("", DELETE_PARENT, render_insert("7, 6.0"), True),
+    ("", DELETE_PARENT, render_insert("5"), False),
+    ("", DELETE_PARENT, render_insert("6", "ON CONFLICT DO NOTHING"), True),
+    ("", "DELETE FROM notes WHERE id = 1", "DELETE FROM parents WHERE id = 1", True),
+    ("", "SELECT FROM notes WHERE id = 1 FOR SHARE", "UPDATE notes SET amount = 1", True),
+    ("", "SELECT FROM notes WHERE id = 1 FOR UPDATE", "DELETE FROM notes WHERE id = 2", False),
+    (EXPRESSION_INDEX, render_insert("7"), render_insert("-7"), True),
+    ("", render_insert("7"), render_insert("-9"), False),
+    ("", DELETE_PARENT, render_insert("-6"), True),
+    ("", DELETE_PARENT, render_insert("-6", "ON CONFLICT DO NOTHING"), True),
+    (PARTIAL_INDEX, render_insert("7, 7, 1"), render_insert("8, 8, 1"), True),
+    ("", render_insert("7, 7, 1"), render_insert("0, 8, 1"), False),
+    ("", DELETE_PARENT, render_insert("7, 7, 0"), True),
+    # The stored rows lack the column.
+    ("ALTER TABLE parents ADD zone int DEFAULT 5", "", "", False),
+    ("ALTER TABLE parents ADD UNIQUE (tenant, id, zone)", "", "", False),
+    ("ALTER TABLE notes ADD FOREIGN KEY (tenant, id, amount) REFERENCES parents (tenant, id, zone) "
+     "NOT VALID", "INSERT INTO notes VALUES (1, 6, NULL, 5)", DELETE_PARENT, True)]
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+def test_pair_of_statements_conflicts_as_in_postgres(schedule, is_in_block):
+    for index in range(SESSION_COUNT):
+        schedule.compare_step(index, "COMMIT")
+    for change, first, second, must_wait in PAIRS:
+        schedule.compare_step(0, f"SET lock_timeout = 0; {change}")
+        schedule.compare_step(0, f"BEGIN; {first}")
+        if is_in_block:
+            schedule.compare_step(1, "BEGIN")
+        assert (schedule.compare_step(1, second) == b"55P03") == must_wait, (first, second)
+        for index in range(2):
+            schedule.compare_step(index, ROLLBACK)
