@@ -51,8 +51,8 @@ Status CheckConcurrentDraws(const Snapshot& snapshot, const SequenceGuard& guard
 }
 
 bool HasPendingReset(const catalog::Catalog& catalog, catalog::ObjectId sequence_id) {
-  return std::ranges::any_of(catalog.data().pending_operations(), [&](const auto& operation) {
-    return std::ranges::count(operation.commit().sequence_values(), sequence_id,
+  return std::ranges::any_of(catalog.data().schema_jobs(), [&](const auto& job) {
+    return std::ranges::count(job.commit().sequence_values(), sequence_id,
                               &catalog::PendingCommit::SequenceValue::sequence_id) != 0;
   });
 }

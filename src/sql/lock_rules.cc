@@ -92,11 +92,11 @@ bool MayConstrainTable(const catalog::StagedObject& object, const std::string& t
 }
 
 // Whether the shards may enforce a constraint on the table that the catalog does not have yet.
-bool HasPendingConstraint(const catalog::PendingOperation& operation, TableId table_id) {
+bool HasPendingConstraint(const catalog::SchemaJob& job, TableId table_id) {
   const std::string name = catalog::GetPhysicalTableName(table_id);
-  return std::ranges::any_of(operation.objects(),
+  return std::ranges::any_of(job.objects(),
                              [&](const auto& object) { return MayConstrainTable(object, name); }) ||
-         std::ranges::any_of(operation.staged_tables(), [&](const catalog::Table& staged) {
+         std::ranges::any_of(job.staged_tables(), [&](const catalog::Table& staged) {
            return staged.id() == table_id ||
                   std::ranges::count(staged.constraints(), table_id,
                                      &catalog::Constraint::referenced_table_id) != 0;
@@ -107,8 +107,8 @@ bool HasPendingConstraint(const catalog::PendingOperation& operation, TableId ta
 
 std::optional<std::string> CompileLockRules(const catalog::Catalog& catalog,
                                             const catalog::Table& table) {
-  for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
-    if (HasPendingConstraint(operation, table.id()) &&
+  for (const catalog::SchemaJob& job : catalog.data().schema_jobs()) {
+    if (HasPendingConstraint(job, table.id()) &&
         KINTSUGI_SAFETY_RULE("pending_constraints_lock_keys"))
       return std::nullopt;
   }

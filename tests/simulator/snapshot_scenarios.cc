@@ -293,7 +293,7 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
   writer.StartQuery(fmt::format("DELETE FROM tariffs WHERE tariff_id = {}", tariff_id + 1));
   if (!WaitForProbe("reference.keys_retiring", cast.secondary, 2 * kSecondUs)) return;
   IsolateMachine(cast.secondary, {});
-  const Probe& takeover = *GetProbes().at("schema.operation_resolved");
+  const Probe& takeover = *GetProbes().at("schema.job_resolved");
   const uint64_t hit_count = takeover.hit_count();
   if (!RunUntil([&] { return takeover.hit_count() != hit_count; }, 10 * kSecondUs)) return;
   Heal();

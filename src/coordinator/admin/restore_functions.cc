@@ -67,12 +67,12 @@ Status ReplaceAdmin(const catalog::Role& admin, catalog::CatalogData& restored) 
                        admin.name());
     }
   }
-  for (catalog::PendingOperation& operation : *restored.mutable_pending_operations()) {
-    if (!operation.has_commit()) continue;
+  for (catalog::SchemaJob& job : *restored.mutable_schema_jobs()) {
+    if (!job.has_commit()) continue;
     catalog::CatalogData data;
-    KINTSUGI_CHECK(data.ParseFromString(operation.commit().catalog()));
+    KINTSUGI_CHECK(data.ParseFromString(job.commit().catalog()));
     RETURN_IF_ERROR(ReplaceAdmin(admin, data));
-    operation.mutable_commit()->set_catalog(data.SerializeAsString());
+    job.mutable_commit()->set_catalog(data.SerializeAsString());
   }
   return {};
 }
@@ -99,10 +99,10 @@ Result<PreparedRestore> PrepareClusterRestore(const backup::Archive& archive,
 
 // Until a restored schema change or reference write has ended, a read can see its effect on the
 // shards without the one on the metadata.
-Task<Status> WaitUntilOperationsResolved(AdminCall& call, const catalog::CatalogData& restored) {
+Task<Status> WaitUntilJobsResolved(AdminCall& call, const catalog::CatalogData& restored) {
   const int64_t deadline_us = call.context.loop().GetMonotonicTimeUs() + kResolutionTimeoutUs;
-  for (const catalog::PendingOperation& operation : restored.pending_operations()) {
-    while (FindOperation(call.context.snapshot()->catalog->data(), operation.id()) != nullptr) {
+  for (const catalog::SchemaJob& job : restored.schema_jobs()) {
+    while (catalog::FindJob(call.context.snapshot()->catalog->data(), job.id()) != nullptr) {
       if (call.context.loop().GetMonotonicTimeUs() >= deadline_us) {
         co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                             "all shards are restored, but a schema change or reference write that "
@@ -148,9 +148,9 @@ Task<Status> CheckNeedsNoConfirmation(backup::ArchiveHold& hold, std::string clo
 // A pending commit publishes its catalog after the restore.
 bool HasExpiryRule(const catalog::CatalogData& data) {
   return std::ranges::any_of(data.tables(), &catalog::Table::has_expiry) ||
-         std::ranges::any_of(data.pending_operations(), [](const auto& operation) {
+         std::ranges::any_of(data.schema_jobs(), [](const auto& job) {
            catalog::CatalogData pending;
-           return pending.ParseFromString(operation.commit().catalog()) && HasExpiryRule(pending);
+           return pending.ParseFromString(job.commit().catalog()) && HasExpiryRule(pending);
          });
 }
 
@@ -206,7 +206,7 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   }
   CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
   release_delay_us = 0;
-  CO_RETURN_IF_ERROR(co_await WaitUntilOperationsResolved(call, prepared.content.catalog()));
+  CO_RETURN_IF_ERROR(co_await WaitUntilJobsResolved(call, prepared.content.catalog()));
   RowBatch batch;
   AppendRow({types::ValueView::Integer(types::ConvertUnixToTimestamp(prepared.time_us))}, batch);
   co_return batch;

@@ -32,9 +32,9 @@ Task<> AwaitShardOutcome(LoopContext& context, rpc::Request request,
 // decided on shards may be published later, by its resolver.
 Task<> AwaitPublication(LoopContext& context, [[maybe_unused]] std::shared_ptr<void> locks) {
   const catalog::CatalogPtr catalog = context.snapshot()->catalog;
-  for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
-    if (!operation.has_commit() && operation.cascading_constraint_ids().empty()) continue;
-    while (FindOperation(context.snapshot()->catalog->data(), operation.id()) != nullptr) {
+  for (const catalog::SchemaJob& job : catalog->data().schema_jobs()) {
+    if (!job.has_commit() && job.cascading_constraint_ids().empty()) continue;
+    while (catalog::FindJob(context.snapshot()->catalog->data(), job.id()) != nullptr) {
       co_await context.metadata().WaitForChange(kMicrosecondsPerSecond);
     }
   }

@@ -9,6 +9,7 @@
 #include "common/probe.h"
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/shard_client.h"
+#include "coordinator/schema/schema_service.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -81,24 +82,15 @@ std::vector<ShardId> ListDecidingShards(const metadata::Snapshot& metadata,
   return shard_ids;
 }
 
-bool UsesAnyTable(const catalog::PendingOperation& operation,
-                  std::span<const sql::TableAccess> tables) {
+bool UsesAnyTable(const catalog::SchemaJob& job, std::span<const sql::TableAccess> tables) {
   return std::ranges::any_of(tables, [&](const sql::TableAccess& access) {
-    return absl::c_linear_search(operation.table_ids(), access.table_id);
+    return absl::c_linear_search(job.table_ids(), access.table_id);
   });
 }
 
-// Whether the operation's resolver needs a shard that is unavailable.
-bool IsUnresolvable(const metadata::Snapshot& snapshot,
-                    const catalog::PendingOperation& operation) {
-  std::vector<ShardId> shard_ids(operation.commit().shard_ids().begin(),
-                                 operation.commit().shard_ids().end());
-  for (const ColocationId id : operation.colocation_ids()) {
-    const metadata::Group* group = snapshot.FindGroup(id);
-    if (operation.has_commit() || group == nullptr) continue;
-    std::ranges::copy(group->ListShardIds(), std::back_inserter(shard_ids));
-  }
-  return std::ranges::any_of(shard_ids, [&](ShardId id) {
+// Whether the job's resolver needs a shard that is unavailable.
+bool IsUnresolvable(const metadata::Snapshot& snapshot, const catalog::SchemaJob& job) {
+  return std::ranges::any_of(ListJobParticipants(snapshot, job), [&](ShardId id) {
     const metadata::Shard* shard = snapshot.FindShard(id);
     return shard != nullptr && !snapshot.DescribeUnavailability(*shard).empty();
   });
@@ -106,23 +98,22 @@ bool IsUnresolvable(const metadata::Snapshot& snapshot,
 
 }  // namespace
 
-bool IsHalfCommitted(const catalog::PendingOperation& operation) {
-  if (operation.has_commit()) return KINTSUGI_SAFETY_RULE("snapshot_awaits_pending_commit");
-  return !operation.cascading_constraint_ids().empty() && !operation.is_cascade_uncommitted() &&
+bool IsHalfCommitted(const catalog::SchemaJob& job) {
+  if (job.has_commit()) return KINTSUGI_SAFETY_RULE("snapshot_awaits_pending_commit");
+  return catalog::GetPhase(job) == catalog::JOB_DECIDING &&
          KINTSUGI_SAFETY_RULE("snapshot_awaits_cascade");
 }
 
 bool HasUnpublishedCommit(const catalog::Catalog& catalog,
                           std::span<const sql::TableAccess> tables) {
-  return std::ranges::any_of(catalog.data().pending_operations(), [&](const auto& operation) {
-    return IsHalfCommitted(operation) && UsesAnyTable(operation, tables);
+  return std::ranges::any_of(catalog.data().schema_jobs(), [&](const auto& job) {
+    return IsHalfCommitted(job) && UsesAnyTable(job, tables);
   });
 }
 
 bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables) {
-  return std::ranges::any_of(catalog.data().pending_operations(), [&](const auto& operation) {
-    return !operation.cascading_constraint_ids().empty() &&
-           (tables.empty() || UsesAnyTable(operation, tables));
+  return std::ranges::any_of(catalog.data().schema_jobs(), [&](const auto& job) {
+    return !job.cascading_constraint_ids().empty() && (tables.empty() || UsesAnyTable(job, tables));
   });
 }
 
@@ -272,13 +263,12 @@ Task<Status> ClusterSnapshot::WaitForMetadata(LoopContext& context, metadata::Lo
     const bool is_behind =
         metadata.index < index && KINTSUGI_SAFETY_RULE("snapshot_awaits_metadata");
     // A statement's table locks exclude a pending commit, but a transaction takes its locks later.
-    // It does not wait for an unavailable shard, and cannot read that operation's tables instead.
-    const bool is_half_committed = std::ranges::any_of(
-        metadata.catalog->data().pending_operations(), [&](const auto& operation) {
-          return IsHalfCommitted(operation) &&
-                 (options.tables.empty()
-                      ? !IsUnresolvable(metadata, operation)
-                      : !operation.has_commit() && UsesAnyTable(operation, options.tables));
+    // It does not wait for an unavailable shard, and cannot read that job's tables instead.
+    const bool is_half_committed =
+        std::ranges::any_of(metadata.catalog->data().schema_jobs(), [&](const auto& job) {
+          return IsHalfCommitted(job) &&
+                 (options.tables.empty() ? !IsUnresolvable(metadata, job)
+                                         : !job.has_commit() && UsesAnyTable(job, options.tables));
         });
     if (!is_behind && !is_half_committed) co_return Status();
     const int64_t timeout_ms = is_half_committed && options.holds_shard_locks

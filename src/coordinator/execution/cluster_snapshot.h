@@ -21,8 +21,8 @@ namespace kintsugi::coordinator {
 // commits on shards before its reference rows are published.
 bool HasCascade(const catalog::Catalog& catalog, std::span<const sql::TableAccess> tables);
 
-// Whether the operation may have committed on shards.
-bool IsHalfCommitted(const catalog::PendingOperation& operation);
+// Whether the job may have committed on shards.
+bool IsHalfCommitted(const catalog::SchemaJob& job);
 
 // Whether a transaction may have committed on shards, and has not published its change of one of
 // `tables` yet.

@@ -316,7 +316,7 @@ Status PlanRun::CheckSchema() {
   // The transaction that drains these tables may hold the row locks that this statement waits for.
   if (std::ranges::any_of(plan_.steps, &sql::Step::TakesLocks)) {
     is_valid = is_valid && !session_.context.table_locks().IsReserved(
-                               plan_.tables, {}, session_.schema_transaction.operation_id());
+                               plan_.tables, {}, session_.schema_transaction.job_id());
   }
   if (!is_valid) return MakeError(kCatalogChanged, "a table changed during the statement");
   session_.statement.set_published_catalog(catalog);

@@ -228,8 +228,7 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
     // A migration that copies a table replaces its id, so a new id may stand for older rows.
     // The snapshot may also have the shard rows of a pending commit, without its reference rows.
     if (old_table == nullptr && !HasDroppedTable(old_catalog, new_catalog) &&
-        std::ranges::none_of(old_catalog.data().pending_operations(),
-                             &catalog::PendingOperation::has_commit)) {
+        std::ranges::none_of(old_catalog.data().schema_jobs(), &catalog::SchemaJob::has_commit)) {
       continue;
     }
     co_return MakeError(sqlstate::kSerializationFailure,

@@ -47,12 +47,11 @@ void ReferenceVisibility::NoteCatalogChange(const metadata::Snapshot& snapshot) 
   const catalog::CatalogPtr old_catalog = std::exchange(catalog_, snapshot.catalog);
   catalog_index_ = snapshot.index;
   if (old_catalog == nullptr) return;
-  for (const catalog::PendingOperation& operation : old_catalog->data().pending_operations()) {
-    if (!IsHalfCommitted(operation) || FindOperation(catalog_->data(), operation.id()) != nullptr)
-      continue;
-    for (const TableId id : operation.locked_table_ids()) unconfirmed_indexes_[id] = snapshot.index;
-    if (operation.has_commit()) continue;
-    for (const TableId id : operation.table_ids()) {
+  for (const catalog::SchemaJob& job : old_catalog->data().schema_jobs()) {
+    if (!IsHalfCommitted(job) || catalog::FindJob(catalog_->data(), job.id()) != nullptr) continue;
+    for (const TableId id : job.locked_table_ids()) unconfirmed_indexes_[id] = snapshot.index;
+    if (job.has_commit()) continue;
+    for (const TableId id : job.table_ids()) {
       cascade_end_times_us_[id] = metadata_.loop().GetMonotonicTimeUs();
     }
   }

@@ -18,14 +18,14 @@ bool WaitsFor(const metadata::Lock& lock, bool uses_snapshot) {
   return purpose == LockPurpose::kDefinitions || (purpose == LockPurpose::kRows && !uses_snapshot);
 }
 
-bool WaitsFor(const catalog::PendingOperation& operation, const TableLocks::Holder& holder) {
+bool WaitsFor(const catalog::SchemaJob& job, const TableLocks::Holder& holder) {
   return std::ranges::any_of(holder, [&](TableLocks::HeldTable held) {
-    return absl::c_linear_search(operation.draining_table_ids(), held.table_id);
+    return absl::c_linear_search(job.draining_table_ids(), held.table_id);
   });
 }
 
-bool IsReservedBy(const catalog::PendingOperation& operation,
-                  std::span<const sql::TableAccess> tables, const TableLocks::Holder& holder) {
+bool IsReservedBy(const catalog::SchemaJob& job, std::span<const sql::TableAccess> tables,
+                  const TableLocks::Holder& holder) {
   return std::ranges::any_of(tables, [&](const sql::TableAccess& access) {
     // Only a lock for LockPurpose::kRows is acquired while a REPEATABLE READ transaction holds the
     // table.
@@ -33,9 +33,9 @@ bool IsReservedBy(const catalog::PendingOperation& operation,
       return held.table_id == access.table_id && held.is_repeatable_read;
     };
     if (std::ranges::any_of(holder, is_in_snapshot)) return false;
-    return absl::c_linear_search(operation.locked_table_ids(), access.table_id) ||
-           (absl::c_linear_search(operation.draining_table_ids(), access.table_id) &&
-            !WaitsFor(operation, holder));
+    return absl::c_linear_search(job.locked_table_ids(), access.table_id) ||
+           (absl::c_linear_search(job.draining_table_ids(), access.table_id) &&
+            !WaitsFor(job, holder));
   });
 }
 
@@ -51,8 +51,8 @@ bool IsBlockedBy(const metadata::Lock& lock, TableId table_id, const TableLocks:
 }  // namespace
 
 bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder,
-                            uint64_t own_operation_id, bool uses_snapshot) {
-  if (IsReserved(tables, holder, own_operation_id)) return false;
+                            uint64_t own_job_id, bool uses_snapshot) {
+  if (IsReserved(tables, holder, own_job_id)) return false;
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   if (!snapshot.draining_locks.empty() || !snapshot.write_blocked_table_ids.empty()) {
     for (const sql::TableAccess& access : tables) {
@@ -74,20 +74,19 @@ bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& ho
 }
 
 bool TableLocks::IsReserved(std::span<const sql::TableAccess> tables, const Holder& holder,
-                            uint64_t own_operation_id) const {
-  for (const auto& operation : metadata_.snapshot()->catalog->data().pending_operations()) {
-    if (operation.id() != own_operation_id && IsReservedBy(operation, tables, holder)) return true;
+                            uint64_t own_job_id) const {
+  for (const auto& job : metadata_.snapshot()->catalog->data().schema_jobs()) {
+    if (job.id() != own_job_id && IsReservedBy(job, tables, holder)) return true;
   }
   return false;
 }
 
 std::vector<metadata::LockId> TableLocks::ListBlockingLocks(
-    std::span<const sql::TableAccess> tables, const Holder& holder,
-    uint64_t own_operation_id) const {
+    std::span<const sql::TableAccess> tables, const Holder& holder, uint64_t own_job_id) const {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   std::vector<metadata::LockId> lock_ids =
-      ListOperationLocks(snapshot, [&](const catalog::PendingOperation& operation) {
-        return operation.id() != own_operation_id && IsReservedBy(operation, tables, holder);
+      ListJobLocks(snapshot, [&](const catalog::SchemaJob& job) {
+        return job.id() != own_job_id && IsReservedBy(job, tables, holder);
       });
   for (const auto& lock : snapshot.draining_locks) {
     const auto is_blocked = [&](const sql::TableAccess& access) {

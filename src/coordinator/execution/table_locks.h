@@ -34,15 +34,14 @@ class TableLocks {
       : metadata_(metadata), shard_client_(shard_client) {}
 
   // Takes all of `tables` or none. After a failure, try again when the metadata has changed.
-  bool TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder,
-                  uint64_t own_operation_id, bool uses_snapshot);
-  // Whether the pending operation of another transaction keeps `holder` off one of `tables`.
+  bool TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder, uint64_t own_job_id,
+                  bool uses_snapshot);
+  // Whether the schema job of another transaction keeps `holder` off one of `tables`.
   bool IsReserved(std::span<const sql::TableAccess> tables, const Holder& holder,
-                  uint64_t own_operation_id) const;
+                  uint64_t own_job_id) const;
   // Returns the metadata locks whose owners keep `holder` off one of `tables`.
   std::vector<metadata::LockId> ListBlockingLocks(std::span<const sql::TableAccess> tables,
-                                                  const Holder& holder,
-                                                  uint64_t own_operation_id) const;
+                                                  const Holder& holder, uint64_t own_job_id) const;
   // Returns the drain locks that wait for `holder`.
   std::vector<metadata::LockId> ListWaitingDrains(const Holder& holder) const;
   // Makes the locks for LockPurpose::kRows ignore the holder's first `count` tables, which no

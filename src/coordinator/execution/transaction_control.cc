@@ -125,7 +125,7 @@ Status TransactionControl::ReleaseAllTables() {
 void TransactionControl::DescribeWaits(rpc::WaitGraph& graph) const {
   if (!session_.statement.is_running() || session_.statement.cancellation().is_cancelled()) return;
   const int32_t process_id = session_.host.GetProcessId();
-  const uint64_t operation_id = session_.schema_transaction.operation_id();
+  const uint64_t job_id = session_.schema_transaction.job_id();
   rpc::WaitGraph::Statement& statement = *graph.add_statements();
   statement.set_process_id(process_id);
   statement.set_start_time_us(session_.statement.start_time_us());
@@ -140,12 +140,12 @@ void TransactionControl::DescribeWaits(rpc::WaitGraph& graph) const {
   TableLockMode lock_mode = session_.schema_lock_mode;
   if (waiting_plan_ != nullptr) {
     for (const sql::TableAccess& access : waiting_plan_->tables) {
-      if (locks.ListBlockingLocks({&access, 1}, tables_, operation_id).empty()) continue;
+      if (locks.ListBlockingLocks({&access, 1}, tables_, job_id).empty()) continue;
       lock_mode = GetTableLockMode(*waiting_plan_, access);
     }
-    blocking_ids = locks.ListBlockingLocks(waiting_plan_->tables, tables_, operation_id);
-  } else if (shards_.awaited_operations()) {
-    blocking_ids = ListOperationLocks(*session_.context.snapshot(), shards_.awaited_operations());
+    blocking_ids = locks.ListBlockingLocks(waiting_plan_->tables, tables_, job_id);
+  } else if (shards_.awaited_jobs()) {
+    blocking_ids = ListJobLocks(*session_.context.snapshot(), shards_.awaited_jobs());
   }
   statement.set_table_lock_mode(FormatTableLockMode(lock_mode));
   for (const metadata::LockId id : blocking_ids) {
@@ -264,10 +264,9 @@ Status TransactionControl::CheckTableLocks() const {
 }
 
 bool TransactionControl::TryLockTables(const sql::Plan& plan) {
-  if (!CheckTableLocks().ok() ||
-      !session_.context.table_locks().TryAcquire(plan.tables, tables_,
-                                                 session_.schema_transaction.operation_id(),
-                                                 session_.UsesTransactionSnapshot())) {
+  if (!CheckTableLocks().ok() || !session_.context.table_locks().TryAcquire(
+                                     plan.tables, tables_, session_.schema_transaction.job_id(),
+                                     session_.UsesTransactionSnapshot())) {
     return false;
   }
   session_.lock_session_id = session_.context.metadata().session_id();
@@ -300,7 +299,7 @@ Task<Status> TransactionControl::LockTables(const sql::Plan& plan,
 
 bool TransactionControl::IsReserved(const sql::Plan& plan) const {
   return session_.context.table_locks().IsReserved(plan.tables, tables_,
-                                                   session_.schema_transaction.operation_id());
+                                                   session_.schema_transaction.job_id());
 }
 
 Task<Status> TransactionControl::WaitWhileReserved(const sql::Plan& plan) {

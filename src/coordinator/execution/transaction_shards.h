@@ -43,11 +43,9 @@ class TransactionShards final : public SessionShards {
   void AdmitRowChanges() override;
   int32_t GetProcessId() const override;
   ShardRunner& GetLoopRunner() const override;
-  void SetAwaitedOperations(OperationFilter filter) override {
-    awaited_operations_ = std::move(filter);
-  }
+  void SetAwaitedJobs(JobFilter filter) override { awaited_jobs_ = std::move(filter); }
 
-  const OperationFilter& awaited_operations() const { return awaited_operations_; }
+  const JobFilter& awaited_jobs() const { return awaited_jobs_; }
 
  private:
   Task<Result<std::string>> ReadInTransaction(rpc::Request request);
@@ -55,7 +53,7 @@ class TransactionShards final : public SessionShards {
   SessionState& session_;
   TransactionControl& control_;
   mutable std::unique_ptr<ShardRunner> loop_runner_;  // Created at its first use.
-  OperationFilter awaited_operations_;
+  JobFilter awaited_jobs_;
 };
 
 }  // namespace kintsugi::coordinator

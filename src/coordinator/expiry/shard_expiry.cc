@@ -95,8 +95,8 @@ class ShardExpiry final : private SchemaGuard {
   Status CheckSchema() override {
     const metadata::Snapshot& snapshot = *context_.snapshot();
     const bool has_blocked_tables =
-        std::ranges::any_of(catalog_->data().pending_operations(), [](const auto& operation) {
-          return !operation.blocked_table_ids().empty() || !operation.locked_table_ids().empty();
+        std::ranges::any_of(catalog_->data().schema_jobs(), [](const auto& job) {
+          return !job.blocked_table_ids().empty() || !job.locked_table_ids().empty();
         });
     if (context_.is_serving() && snapshot.catalog->version() == catalog_->version() &&
         !snapshot.is_expiry_paused && !has_blocked_tables && snapshot.draining_locks.empty()) {
@@ -200,7 +200,7 @@ class ShardExpiry final : private SchemaGuard {
     TableLocks& locks = context_.table_locks();
     const sql::TableAccess access{.table_id = table_.id()};
     TableLocks::Holder holder;
-    if (!locks.TryAcquire({&access, 1}, holder, /*own_operation_id=*/0, /*uses_snapshot=*/false)) {
+    if (!locks.TryAcquire({&access, 1}, holder, /*own_job_id=*/0, /*uses_snapshot=*/false)) {
       co_return MakeInterruptionError();
     }
     const absl::Cleanup release = [&] { locks.Release(holder, /*retained_count=*/0); };

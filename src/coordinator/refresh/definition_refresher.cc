@@ -113,7 +113,7 @@ Task<> DefinitionRefresher::WatchCatalog() {
 Task<Status> DefinitionRefresher::RefreshTriggers() {
   const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
   if (catalog->data().trigger_revision() >= catalog::kTriggerRevision ||
-      !catalog->data().pending_operations().empty()) {
+      !catalog->data().schema_jobs().empty()) {
     co_return Status();
   }
   std::map<ColocationId, rpc::SchemaSteps> migrations;
@@ -190,7 +190,7 @@ Task<Status> DefinitionRefresher::InvalidateCheck(catalog::Table table, std::str
   const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
   const catalog::Table* current = catalog->FindTable(table.id());
   if (current == nullptr || current->SerializeAsString() != table.SerializeAsString() ||
-      !catalog->data().pending_operations().empty()) {
+      !catalog->data().schema_jobs().empty()) {
     co_return Status();
   }
   for (catalog::Constraint& constraint : *table.mutable_constraints()) {

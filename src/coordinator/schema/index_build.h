@@ -8,9 +8,9 @@
 
 namespace kintsugi::coordinator {
 
-// Has every shard build a hidden index of a published pending operation, and validates its
+// Has every shard build a hidden index of a published schema job, and validates its
 // uniqueness. It reports the progress on `locks`. Destroying the task starts no further shard, and
-// the end of the operation stops the others.
+// the end of the job stops the others.
 Task<Status> BuildIndex(SchemaService& service, SchemaLocks& locks, sql::ddl::IndexBuild build);
 
 }  // namespace kintsugi::coordinator

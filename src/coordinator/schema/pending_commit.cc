@@ -27,15 +27,37 @@ sql::ddl::MigrationOptions ParseMigrationOptions(const catalog::RowMigration& me
   return options;
 }
 
-}  // namespace
-
-std::string GetRecordTableName(uint64_t operation_id) {
-  return fmt::format("record{}", operation_id);
+metadata::SchemaChange MakeTransactionCommit(const catalog::Catalog& catalog,
+                                             const catalog::SchemaJob& job) {
+  metadata::SchemaChange change =
+      MakeSchemaChange(catalog, MakeCommittedCatalog(catalog, job),
+                       ParseMigrationOptions(job.commit().row_migration()));
+  AddCommitEffects(job.commit(), &change);
+  return change;
 }
 
+metadata::SchemaChange MakeTransactionRollback(const catalog::Catalog& catalog,
+                                               const catalog::SchemaJob& job) {
+  catalog::CatalogData data = catalog.data();
+  // The guard triggers of the transaction's validation, which has the same locks, may name its
+  // staged tables.
+  sql::ddl::RemoveIf(data.mutable_schema_jobs(), [&](const auto& other) {
+    return sql::ddl::Contains(other.table_ids(), *job.table_ids().rbegin());
+  });
+  // Shards keep the staged columns, as they keep dropped ones.
+  if (KINTSUGI_SAFETY_RULE("staged_column_ids_not_reused")) {
+    for (const catalog::Table& table : job.staged_tables()) {
+      if (table.kind() == catalog::TABLE_REFERENCE) continue;
+      sql::ddl::ReserveColumnIds(table.id(), table.last_column_id(), &data);
+    }
+  }
+  return MakeSchemaChange(catalog, std::move(data));
+}
+
+}  // namespace
+
 bool HasPendingCommit(const catalog::Catalog& catalog) {
-  return std::ranges::any_of(catalog.data().pending_operations(),
-                             &catalog::PendingOperation::has_commit);
+  return std::ranges::any_of(catalog.data().schema_jobs(), &catalog::SchemaJob::has_commit);
 }
 
 catalog::RowMigration SerializeMigrationOptions(const sql::ddl::MigrationOptions& options) {
@@ -74,46 +96,31 @@ void AddCommitEffects(const catalog::PendingCommit& commit, metadata::SchemaChan
 }
 
 catalog::CatalogData MakeCommittedCatalog(const catalog::Catalog& catalog,
-                                          const catalog::PendingOperation& operation) {
+                                          const catalog::SchemaJob& job) {
   catalog::CatalogData data;
-  KINTSUGI_CHECK(data.ParseFromString(operation.commit().catalog()));
+  KINTSUGI_CHECK(data.ParseFromString(job.commit().catalog()));
   // Whoever changes another part of the catalog meanwhile changes the stored one too.
-  *data.mutable_pending_operations() = catalog.data().pending_operations();
+  *data.mutable_schema_jobs() = catalog.data().schema_jobs();
   for (catalog::Table& table : *data.mutable_tables()) {
     const catalog::Table* published_table = catalog.FindTable(table.id());
     if (published_table == nullptr) continue;
     if (!published_table->is_unwritten()) table.clear_is_unwritten();
     table.set_last_column_id(std::max(table.last_column_id(), published_table->last_column_id()));
   }
-  RemoveOperation(operation.id(), &data);
+  RemoveJob(job.id(), &data);
   return data;
 }
 
-metadata::SchemaChange MakeTransactionCommit(const catalog::Catalog& catalog,
-                                             const catalog::PendingOperation& operation) {
-  metadata::SchemaChange change =
-      MakeSchemaChange(catalog, MakeCommittedCatalog(catalog, operation),
-                       ParseMigrationOptions(operation.commit().row_migration()));
-  AddCommitEffects(operation.commit(), &change);
-  return change;
-}
-
-metadata::SchemaChange MakeTransactionRollback(const catalog::Catalog& catalog,
-                                               const catalog::PendingOperation& operation) {
+metadata::SchemaChange MakeJobEnd(const catalog::Catalog& catalog, const catalog::SchemaJob& job,
+                                  bool commits) {
+  if (commits && job.has_commit()) return MakeTransactionCommit(catalog, job);
+  if (!job.staged_tables().empty()) return MakeTransactionRollback(catalog, job);
   catalog::CatalogData data = catalog.data();
-  // The guard triggers of the transaction's validation, which has the same locks, may name its
-  // staged tables.
-  sql::ddl::RemoveIf(data.mutable_pending_operations(), [&](const auto& other) {
-    return sql::ddl::Contains(other.table_ids(), *operation.table_ids().rbegin());
-  });
-  // Shards keep the staged columns, as they keep dropped ones.
-  if (KINTSUGI_SAFETY_RULE("staged_column_ids_not_reused")) {
-    for (const catalog::Table& table : operation.staged_tables()) {
-      if (table.kind() == catalog::TABLE_REFERENCE) continue;
-      sql::ddl::ReserveColumnIds(table.id(), table.last_column_id(), &data);
-    }
-  }
-  return MakeSchemaChange(catalog, std::move(data));
+  RemoveJob(job.id(), &data);
+  metadata::SchemaChange change = MakeSchemaChange(catalog, std::move(data));
+  const std::string& rows = commits ? job.commit_changes() : job.rollback_changes();
+  if (!rows.empty()) change.set_reference_change(rows);
+  return change;
 }
 
 }  // namespace kintsugi::coordinator

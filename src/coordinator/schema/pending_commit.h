@@ -9,9 +9,6 @@
 
 namespace kintsugi::coordinator {
 
-// The table in which a transaction with a PendingCommit leaves a row.
-std::string GetRecordTableName(uint64_t operation_id);
-
 // Whether a transaction may have committed on shards, and has not published its catalog yet.
 bool HasPendingCommit(const catalog::Catalog& catalog);
 
@@ -20,14 +17,13 @@ catalog::RowMigration SerializeMigrationOptions(const sql::ddl::MigrationOptions
 // Adds the commit's reference rows and sequence values to `change`.
 void AddCommitEffects(const catalog::PendingCommit& commit, metadata::SchemaChange* change);
 
-// Returns `catalog` as it will be if the commit of `operation` is published.
+// Returns `catalog` as it will be if the commit of `job` is published.
 catalog::CatalogData MakeCommittedCatalog(const catalog::Catalog& catalog,
-                                          const catalog::PendingOperation& operation);
+                                          const catalog::SchemaJob& job);
 
-// These return the command that ends a transaction's operation, which is pending in `catalog`.
-metadata::SchemaChange MakeTransactionCommit(const catalog::Catalog& catalog,
-                                             const catalog::PendingOperation& operation);
-metadata::SchemaChange MakeTransactionRollback(const catalog::Catalog& catalog,
-                                               const catalog::PendingOperation& operation);
+// Returns the command that removes `job` from `catalog`, and publishes its stored result or undoes
+// it.
+metadata::SchemaChange MakeJobEnd(const catalog::Catalog& catalog, const catalog::SchemaJob& job,
+                                  bool commits);
 
 }  // namespace kintsugi::coordinator

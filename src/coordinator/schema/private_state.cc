@@ -58,10 +58,9 @@ bool IsInForeignKeyCycle(const catalog::Catalog& catalog, TableId table_id) {
 
 }  // namespace
 
-catalog::CatalogData MakeEditBase(const catalog::Catalog& published_catalog,
-                                  uint64_t operation_id) {
+catalog::CatalogData MakeEditBase(const catalog::Catalog& published_catalog, uint64_t job_id) {
   catalog::CatalogData data = published_catalog.data();
-  RemoveOperation(operation_id, &data);
+  RemoveJob(job_id, &data);
   sql::ddl::RemoveUnusedGroups(&data);
   return data;
 }

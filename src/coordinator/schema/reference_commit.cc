@@ -9,9 +9,10 @@
 
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
+#include "coordinator/schema/job_runner.h"
+#include "coordinator/schema/pending_commit.h"
 #include "coordinator/schema/referential_actions.h"
 #include "sql/ddl/staged_tables.h"
-#include "sql/ddl/triggers.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -39,7 +40,7 @@ void AddRowsThatLoseKeys(const storage::ReferenceSnapshot& references,
   }
 }
 
-class ReferenceCommit {
+class ReferenceCommit final : public JobDriver {
  public:
   ReferenceCommit(SchemaService& service, SchemaLocks& locks, Interruption& interruption,
                   std::span<const ReferenceEffect> effects)
@@ -49,27 +50,66 @@ class ReferenceCommit {
         effects_(effects),
         change_(MergeEffects(effects)) {}
 
-  Task<Status> Run() {
-    if (change_.empty()) co_return Status();
-    while (true) {
-      const metadata::SnapshotPtr snapshot = service_.metadata().snapshot();
-      // Transactions on other tables may have committed since the statements were checked.
-      const storage::ReferenceSnapshot& rows = *snapshot->references;
-      if (rows.GetSizeBytes() + change_.size() > GetMaxReferenceBytes()) {
-        CO_RETURN_IF_ERROR(CheckReferenceGrowth(*snapshot->catalog, rows, *rows.Apply(change_)));
-      }
-      const bool is_staged = RemovesReferencedKeys(*snapshot->catalog, effects_);
-      metadata::SchemaChange command = is_staged ? MakeRetirement(*snapshot) : MakeWrite(*snapshot);
-      locks_.AddTo(&command, !is_staged);
-      const Status status = co_await service_.metadata().CommitSchemaChange(std::move(command));
-      if (status.HasCode(metadata::kCatalogVersionConflict)) continue;
-      if (status.ok() && is_staged) co_return co_await FinishOperation();
-      co_return !is_staged && status.HasCode(sqlstate::kOutcomeUnknown) ? status
-                                                                        : ConvertStageError(status);
+  bool is_empty() const { return change_.empty(); }
+  uint64_t job_id() const override { return job_id_; }
+
+  Task<Result<JobProgress>> Prepare() override {
+    snapshot_ = service_.metadata().snapshot();
+    if (job_id_ != 0) {
+      CO_RETURN_IF_ERROR(CheckOwnership());
+      co_return transaction_ != nullptr ? JobProgress::kPreparedWithRecord : JobProgress::kPrepared;
     }
+    // Transactions on other tables may have committed since the statements were checked.
+    const storage::ReferenceSnapshot& rows = *snapshot_->references;
+    if (rows.GetSizeBytes() + change_.size() > GetMaxReferenceBytes()) {
+      CO_RETURN_IF_ERROR(CheckReferenceGrowth(*snapshot_->catalog, rows, *rows.Apply(change_)));
+    }
+    if (!RemovesReferencedKeys(*snapshot_->catalog, effects_)) co_return JobProgress::kPrepared;
+    CO_ASSIGN_OR_RETURN(const bool has_begun, co_await StoreJob(MakeRetirement(*snapshot_)));
+    if (!has_begun) co_return JobProgress::kUnprepared;
+    job_id_ = std::exchange(snapshot_, nullptr)->catalog->version();
+    KINTSUGI_PROBE("reference.keys_retiring");
+    CO_RETURN_IF_ERROR(co_await interruption_.Run(ApplyActions()));
+    if (transaction_ != nullptr) KINTSUGI_PROBE("reference.cascade_executed");
+    if (transaction_ == nullptr) KINTSUGI_PROBE("reference.keys_checked");
+    co_return JobProgress::kUnprepared;
   }
 
+  Result<metadata::SchemaChange> MakePublication() override {
+    if (job_id_ == 0) return MakeWrite(*snapshot_);
+    const catalog::Catalog& catalog = *snapshot_->catalog;
+    return MakeJobEnd(catalog, *catalog::FindJob(catalog.data(), job_id_), /*commits=*/true);
+  }
+
+  // The commit and its timestamp then follow this command on every coordinator, so a statement that
+  // may follow the cascade knows to wait for the reference rows.
+  Task<Result<bool>> Announce() override {
+    catalog::CatalogData data = snapshot_->catalog->data();
+    catalog::BeginDecision(
+        actions_->ListReferencingShards(),
+        *std::ranges::find(*data.mutable_schema_jobs(), job_id_, &catalog::SchemaJob::id));
+    return StoreJob(MakeSchemaChange(*snapshot_->catalog, std::move(data)));
+  }
+
+  Task<Status> CommitShards() override {
+    const Status status = co_await transaction_->Commit();
+    transaction_.reset();
+    KINTSUGI_PROBE("reference.cascade_decided");
+    co_return status;
+  }
+
+  void Abandon() override { transaction_.reset(); }
+
  private:
+  // Returns false if the catalog has changed.
+  Task<Result<bool>> StoreJob(metadata::SchemaChange change) {
+    locks_.AddTo(&change, /*releases=*/false);
+    const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
+    if (status.HasCode(metadata::kCatalogVersionConflict)) co_return false;
+    CO_RETURN_IF_ERROR(status);
+    co_return true;
+  }
+
   metadata::SchemaChange MakeWrite(const metadata::Snapshot& snapshot) const {
     metadata::SchemaChange command;
     *command.mutable_reference_change() = change_;
@@ -81,13 +121,14 @@ class ReferenceCommit {
     return command;
   }
 
-  // Marks the rows that unwritten tables reference too: those may be written during the operation.
+  // Marks the rows that unwritten tables reference too: those may be written during the job.
   metadata::SchemaChange MakeRetirement(const metadata::Snapshot& snapshot) {
     const catalog::Catalog& catalog = *snapshot.catalog;
     catalog::CatalogData data = catalog.data();
-    catalog::PendingOperation& operation = *data.add_pending_operations();
-    operation.set_id(operation_id_ = catalog.version());
-    operation.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());
+    catalog::SchemaJob& job = *data.add_schema_jobs();
+    job.set_id(catalog.version());
+    job.set_phase(catalog::JOB_PREPARING);
+    job.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());
     std::set<catalog::ObjectId> cascading_ids;
     std::set<catalog::ObjectId> constraint_ids;
     std::set<TableId> child_ids;
@@ -114,102 +155,27 @@ class ReferenceCommit {
     std::string marks;
     for (const auto& entry : retiring_rows) {
       storage::RowView row = *entry.second;
-      storage::AppendUpsertedRow(row, operation.mutable_rollback_changes());
+      storage::AppendUpsertedRow(row, job.mutable_rollback_changes());
       row.is_retiring = true;
       storage::AppendUpsertedRow(row, &marks);
     }
     actions_.emplace(service_, locks_, catalog, effects_, ReferentialActions::Timing::kCommit,
-                     operation.rollback_changes());
-    operation.mutable_cascading_constraint_ids()->Add(cascading_ids.begin(), cascading_ids.end());
-    is_cascading_ = !cascading_ids.empty();
+                     job.rollback_changes());
+    job.mutable_cascading_constraint_ids()->Add(cascading_ids.begin(), cascading_ids.end());
     fenced_table_ids_ = sql::ddl::FindCascadeSources(catalog, std::move(child_ids));
-    operation.set_is_cascade_uncommitted(is_cascading_);
     for (const ColocationId group_id : actions_->ListGroups()) {
-      operation.add_colocation_ids(group_id);
-      if (!is_cascading_) continue;
-      catalog::StagedObject& table = *operation.add_objects();
-      table.set_colocation_id(group_id);
-      table.set_name(sql::ddl::GetCascadeTableName(operation_id_));
-      table.set_create_sql("CREATE TABLE " + table.name() + " (is_committed)");
+      job.add_colocation_ids(group_id);
+      if (!cascading_ids.empty()) catalog::AddRecordTable(group_id, job);
     }
-    operation.set_commit_changes(change_);
+    job.set_commit_changes(change_);
     metadata::SchemaChange command = MakeSchemaChange(catalog, std::move(data));
     *command.mutable_reference_change() = std::move(marks);
     return command;
   }
 
-  Task<Status> FinishOperation() {
-    KINTSUGI_PROBE("reference.keys_retiring");
-    Status status = co_await interruption_.Run(ApplyActions());
-    if (status.ok() && transaction_ != nullptr) {
-      KINTSUGI_PROBE("reference.cascade_executed");
-      status = co_await AnnounceCommit();
-    }
-    // After a takeover, a failure may be only an effect of the rollback.
-    if (const Status ownership = CheckOwnership(); !ownership.ok()) status = ownership;
-    if (status.ok() && transaction_ != nullptr) co_return co_await CommitCascade();
-    transaction_.reset();
-    if (status.ok()) co_return co_await Publish();
-    // If this fails, recovery finds no record of a cascade and rolls back too.
-    (void)co_await service_.EndOperation(operation_id_, false);
-    co_return ConvertStageError(status);
-  }
-
-  // The commit and its timestamp then follow this command on every coordinator, so a statement that
-  // may follow the cascade knows to wait for the reference rows.
-  Task<Status> AnnounceCommit() {
-    while (true) {
-      CO_RETURN_IF_ERROR(CheckOwnership());
-      const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
-      metadata::SchemaChange change;
-      change.set_expected_catalog_version(catalog->version());
-      *change.mutable_catalog() = catalog->data();
-      for (auto& operation : *change.mutable_catalog()->mutable_pending_operations()) {
-        if (operation.id() == operation_id_) operation.clear_is_cascade_uncommitted();
-      }
-      const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
-      if (!status.HasCode(metadata::kCatalogVersionConflict)) co_return status;
-    }
-  }
-
-  Task<Status> CommitCascade() {
-    const Status status = co_await transaction_->Commit();
-    transaction_.reset();
-    KINTSUGI_PROBE("reference.cascade_decided");
-    if (status.HasCode(sqlstate::kOutcomeUnknown)) {
-      const Result<bool> is_committed =
-          co_await service_.ResolveOperation(locks_.loop_runner(), operation_id_);
-      co_return is_committed.ok() && *is_committed ? Status() : status;
-    }
-    const Status end_status = co_await service_.EndOperation(operation_id_, status.ok());
-    if (!status.ok() || end_status.ok()) co_return status;
-    co_return MakeError(sqlstate::kOutcomeUnknown, "the reference write is not published yet: {}",
-                        end_status.error().message);
-  }
-
-  // With no cascade, this command is the decision, and recovery would roll back.
-  Task<Status> Publish() {
-    KINTSUGI_PROBE("reference.keys_checked");
-    while (true) {
-      CO_RETURN_IF_ERROR(CheckOwnership());
-      const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
-      catalog::CatalogData data = catalog->data();
-      RemoveOperation(operation_id_, &data);
-      metadata::SchemaChange command = MakeSchemaChange(*catalog, std::move(data));
-      *command.mutable_reference_change() = change_;
-      locks_.AddTo(&command, true);
-      const Status status = co_await service_.metadata().CommitSchemaChange(std::move(command));
-      if (status.HasCode(metadata::kCatalogVersionConflict)) continue;
-      co_return status.HasCode(metadata::kLockLost) ? ConvertStageError(status) : status;
-    }
-  }
-
   Status CheckOwnership() const {
-    const catalog::PendingOperation* operation =
-        FindOperation(service_.metadata().snapshot()->catalog->data(), operation_id_);
-    if (operation != nullptr && operation->attempt() == 0) return {};
-    return MakeError(sqlstate::kSerializationFailure,
-                     "the reference write was rolled back after its coordinator lost its session");
+    const catalog::Catalog& catalog = *service_.metadata().snapshot()->catalog;
+    return catalog::FindJob(catalog.data(), job_id_) != nullptr ? Status() : MakeLostJobError();
   }
 
   // Leaves the cascade, if any, in `transaction_`.
@@ -224,11 +190,10 @@ class ReferenceCommit {
     // would block more writers, and could deadlock.
     for (const ColocationId id : group_ids) CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(id));
     transaction_ = locks_.loop_runner().BeginTransaction();
-    std::vector<rpc::Statement> record(1);
-    record[0].set_sql("INSERT INTO " + sql::ddl::GetCascadeTableName(operation_id_) +
-                      " VALUES (1)");
-    // A resolver that searched a shard before this transaction locked it drops the record's table.
-    // The lock then needed the resolver's schema version, so the takeover is visible here.
+    rpc::Statement record;
+    record.set_sql(catalog::RenderRecordInsert(job_id_));
+    // A rollback by recovery drops the record's table. A lock that follows it needs its schema
+    // version, so that rollback is visible here.
     Task<Status> cascade = actions_->Apply(
         *transaction_, actions_->ListReferencingShards(), std::move(record), [this] {
           return KINTSUGI_SAFETY_RULE("cascade_stops_after_takeover") ? CheckOwnership() : Status();
@@ -246,8 +211,8 @@ class ReferenceCommit {
   const std::span<const ReferenceEffect> effects_;
   const std::string change_;
 
-  uint64_t operation_id_ = 0;
-  bool is_cascading_ = false;
+  uint64_t job_id_ = 0;
+  metadata::SnapshotPtr snapshot_;  // Of the last Prepare.
   bool writes_new_keys_ = false;
   std::optional<ReferentialActions> actions_;
   std::set<TableId> fenced_table_ids_;  // Those whose writes can add or remove a reference.
@@ -260,7 +225,8 @@ Task<Status> CommitReferenceWrites(SchemaService& service, SchemaLocks& locks,
                                    Interruption& interruption,
                                    std::span<const ReferenceEffect> effects) {
   ReferenceCommit commit(service, locks, interruption, effects);
-  co_return co_await commit.Run();
+  if (commit.is_empty()) co_return Status();
+  co_return co_await RunJob(service, locks, interruption, commit);
 }
 
 }  // namespace kintsugi::coordinator

@@ -14,11 +14,11 @@ namespace kintsugi::coordinator {
 // Publishes a transaction's reference writes. `locks` covers their tables. That is one command,
 // unless they remove keys that shards may reference:
 //
-// 1. A pending operation marks the rows as retiring, which makes new references to them fail.
+// 1. A schema job marks the rows as retiring, which makes new references to them fail.
 // 2. Every shard is fenced, and searched for references.
 // 3. One transaction applies the referential actions on the shards that have some, and leaves a
 //    record on each. Its commit is the decision, and snapshots wait from just before it.
-// 4. The operation ends with the row changes, or without the marks.
+// 4. The job ends with the row changes, or without the marks.
 Task<Status> CommitReferenceWrites(SchemaService& service, SchemaLocks& locks,
                                    Interruption& interruption,
                                    std::span<const ReferenceEffect> effects);

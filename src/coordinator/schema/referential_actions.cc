@@ -110,7 +110,7 @@ std::set<ColocationId> ReferentialActions::ListReferencingGroups() const {
 
 Task<Status> ReferentialActions::Apply(ShardRunner::Transaction& transaction,
                                        std::vector<ShardId> shard_ids,
-                                       std::vector<rpc::Statement> first_writes,
+                                       std::optional<rpc::Statement> record,
                                        std::function<Status()> precondition) {
   const int64_t timeout_ms = locks_.timeout_us() != 0
                                  ? locks_.timeout_us() / kMicrosecondsPerMillisecond
@@ -118,8 +118,12 @@ Task<Status> ReferentialActions::Apply(ShardRunner::Transaction& transaction,
   Task<Status> locking = transaction.Lock(shard_ids, timeout_ms);
   CO_RETURN_IF_ERROR(co_await locking);
   Task<Status> visit = service_.VisitShards(
-      std::move(shard_ids),
-      [&](ShardId id) { return ApplyToShard(transaction, id, first_writes, precondition); },
+      shard_ids,
+      [&](ShardId id) {
+        std::vector<rpc::Statement> writes;
+        if (record && id == shard_ids.front()) writes.push_back(*record);
+        return ApplyToShard(transaction, id, std::move(writes), precondition);
+      },
       MeasureLargestAction());
   co_return co_await visit;
 }

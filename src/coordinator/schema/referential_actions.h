@@ -2,7 +2,7 @@
 
 #include <functional>
 #include <map>
-#include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -46,11 +46,10 @@ class ReferentialActions {
   std::vector<ShardId> ListReferencingShards() const;
   std::set<ColocationId> ListReferencingGroups() const;
 
-  // Locks the shards, and runs `first_writes` and the actions on each. `precondition` must hold
-  // before each write.
+  // Locks the shards, and runs the actions on each, after `record` on the first. `precondition`
+  // must hold before each write.
   Task<Status> Apply(ShardRunner::Transaction& transaction, std::vector<ShardId> shard_ids,
-                     std::vector<rpc::Statement> first_writes,
-                     std::function<Status()> precondition);
+                     std::optional<rpc::Statement> record, std::function<Status()> precondition);
   // Applies the actions to each referencing shard and rolls them back, to report their errors.
   Task<Status> DryRun();
 

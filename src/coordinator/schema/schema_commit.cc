@@ -11,6 +11,7 @@
 #include "coordinator/reference/workspace.h"
 #include "coordinator/schema/dry_run.h"
 #include "coordinator/schema/index_build.h"
+#include "coordinator/schema/job_runner.h"
 #include "coordinator/schema/migration_space.h"
 #include "coordinator/schema/pending_commit.h"
 #include "coordinator/schema/referential_actions.h"
@@ -30,7 +31,7 @@ bool IsDataError(const Status& status) {
   return status.error().sqlstate.starts_with("22") || status.error().sqlstate.starts_with("23");
 }
 
-class SchemaCommit {
+class SchemaCommit final : public JobDriver {
  public:
   SchemaCommit(SchemaService& service, SchemaLocks& locks, Interruption& interruption,
                SchemaCommitRequest request)
@@ -44,17 +45,39 @@ class SchemaCommit {
     }
   }
 
-  Task<Status> Run() {
-    Status status;
-    while (status.ok() && !is_published_) status = co_await RunStep();
-    if (status.ok() || status.HasCode(sqlstate::kOutcomeUnknown)) co_return status;
-    // Without its operation, a failure may be only an effect of the rollback by another
-    // coordinator.
-    if (operation_id_ != 0 && !OwnsOperation()) co_return MakeLostOperationError();
-    // If this fails, recovery rolls the operation back.
-    (void)co_await RollBack();
-    co_return status;
+  uint64_t job_id() const override { return job_id_; }
+
+  Task<Result<JobProgress>> Prepare() override {
+    is_prepared_ = false;
+    CO_RETURN_IF_ERROR(co_await RunStep());
+    if (!is_prepared_) co_return JobProgress::kUnprepared;
+    KINTSUGI_PROBE("schema.locked");
+    co_return stage_ != nullptr && stage_->has_record() ? JobProgress::kPreparedWithRecord
+                                                        : JobProgress::kPrepared;
   }
+
+  Result<metadata::SchemaChange> MakePublication() override {
+    ASSIGN_OR_RETURN(const catalog::PendingCommit commit, MakeCommit());
+    metadata::SchemaChange change =
+        MakeSchemaChange(*snapshot_->catalog, draft_.catalog, MakeMigrationOptions());
+    AddCommitEffects(commit, &change);
+    change.MergeFrom(MakeConditions());
+    KINTSUGI_PROBE("schema.commit_built");
+    return change;
+  }
+
+  Task<Result<bool>> Announce() override {
+    CO_ASSIGN_OR_RETURN(catalog::PendingCommit commit, MakeCommit());
+    Task<Result<bool>> announcement = stage_->AnnounceCommit(
+        snapshot_->catalog, draft_.catalog, std::move(commit), job_id_, MakeConditions());
+    CO_ASSIGN_OR_RETURN(const bool is_announced, co_await announcement);
+    if (is_announced) job_id_ = stage_->job_id();
+    co_return is_announced;
+  }
+
+  Task<Status> CommitShards() override { return stage_->CommitShards(); }
+
+  void Abandon() override { DiscardWork(); }
 
   Task<Result<bool>> ValidateLastEdit(const EditedCatalog* previous, const EditedCatalog& edited) {
     snapshot_ = service_.metadata().snapshot();
@@ -138,7 +161,7 @@ class SchemaCommit {
     CO_RETURN_IF_ERROR(CheckReferenceWrites());
     plan_ = MakePlan();
     // The staged objects change if a table that was unwritten is written.
-    if (operation_id_ == 0 && dry_run_object_count_ != plan_.operation.objects_size()) {
+    if (job_id_ == 0 && dry_run_object_count_ != plan_.job.objects_size()) {
       co_return co_await DryRun();
     }
     // Concurrent changes may each fit, and together exceed the limit.
@@ -147,7 +170,7 @@ class SchemaCommit {
           *snapshot_, *ddl::GetStoredCatalog(snapshot_->catalog),
           *ddl::GetStoredCatalog(new_catalog_), {}, service_.config().max_open_shard_count));
     }
-    if (operation_id_ == 0 && checked_staging_estimates_ != plan_.staging_size_estimates) {
+    if (job_id_ == 0 && checked_staging_estimates_ != plan_.staging_size_estimates) {
       co_return co_await CheckStagingSpace();
     }
     if (finished_plan_.has_value() ? !plan_.IsSameWork(*finished_plan_) : plan_.HasWork()) {
@@ -163,17 +186,18 @@ class SchemaCommit {
     } else if (!locks_.CoversExclusively(lock_set_.exclusive_table_ids)) {
       co_return co_await interruption_.Run(locks_.AcquireExclusive(lock_set_.exclusive_table_ids));
     }
-    co_return co_await Publish();
+    is_prepared_ = true;
+    co_return Status();
   }
 
   Status Replay() {
     snapshot_ = service_.metadata().snapshot();
-    if (operation_id_ != 0 && !OwnsOperation()) return MakeLostOperationError();
+    if (job_id_ != 0 && !OwnsJob()) return MakeLostJobError();
     if (stage_ != nullptr) RETURN_IF_ERROR(stage_->CheckIntact());
-    const uint64_t stage_id = stage_ != nullptr ? stage_->operation_id() : 0;
+    const uint64_t stage_id = stage_ != nullptr ? stage_->job_id() : 0;
     draft_ = {.catalog = MakeEditBase(*snapshot_->catalog, stage_id),
               .reserved_colocation_ids = reserved_group_ids_};
-    RemoveOperation(operation_id_, &draft_.catalog);
+    RemoveJob(job_id_, &draft_.catalog);
     ddl::RemoveUnusedGroups(&draft_.catalog);
     RETURN_IF_ERROR(
         ReplayEdits(request_.edits, MakeEditBase(*request_.base_catalog, stage_id), &draft_)
@@ -183,21 +207,21 @@ class SchemaCommit {
   }
 
   // A pending commit may wait for an unavailable shard, and will replace the whole catalog. A
-  // change that needs no operation of its own, and does not depend on that outcome, goes into both
+  // change that needs no job of its own, and does not depend on that outcome, goes into both
   // catalogs. Returns false if this one must wait instead.
   bool PassPendingCommit() {
-    if (stage_ != nullptr || operation_id_ != 0) return false;
-    const auto find_commit = [](auto& operations) {
-      return std::ranges::find_if(operations, &catalog::PendingOperation::has_commit);
+    if (stage_ != nullptr || job_id_ != 0) return false;
+    const auto find_commit = [](auto& jobs) {
+      return std::ranges::find_if(jobs, &catalog::SchemaJob::has_commit);
     };
     const catalog::Catalog& catalog = *snapshot_->catalog;
     std::optional<CommutingEdits> result = ApplyCommutingEdits(
         request_.edits, catalog.data(),
-        MakeCommittedCatalog(catalog, *find_commit(catalog.data().pending_operations())));
+        MakeCommittedCatalog(catalog, *find_commit(catalog.data().schema_jobs())));
     if (!result.has_value()) return false;
     draft_ = std::move(result->draft);
-    result->successor.clear_pending_operations();
-    find_commit(*draft_.catalog.mutable_pending_operations())
+    result->successor.clear_schema_jobs();
+    find_commit(*draft_.catalog.mutable_schema_jobs())
         ->mutable_commit()
         ->set_catalog(result->successor.SerializeAsString());
     AnalyzeDraft();
@@ -229,7 +253,7 @@ class SchemaCommit {
             ? stage_->MakeValidatedCatalog(*new_catalog_, request_.written_shard_table_ids)
             : snapshot_->catalog;
     return ddl::PlanChange(*validated_catalog, *new_catalog_, draft_, changed_row_table_ids_,
-                           operation_id_ != 0 ? operation_id_ : snapshot_->catalog->version());
+                           job_id_ != 0 ? job_id_ : snapshot_->catalog->version());
   }
 
   // Nobody may see the writes on shards between their commit and that of the catalog.
@@ -281,7 +305,7 @@ class SchemaCommit {
         DryRunMigration(service_, catalog, new_catalog_, MakeMigrationOptions());
     CO_RETURN_IF_ERROR(co_await migration);
     dry_run_catalog_version_ = snapshot_->catalog->version();
-    dry_run_object_count_ = plan_.operation.objects_size();
+    dry_run_object_count_ = plan_.job.objects_size();
     co_return Status();
   }
 
@@ -303,7 +327,7 @@ class SchemaCommit {
       const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
       if (status.HasCode(metadata::kCatalogVersionConflict)) co_return Status();
       CO_RETURN_IF_ERROR(ConvertStageError(status));
-      operation_id_ = plan_.operation.id();
+      job_id_ = plan_.job.id();
       reserved_group_ids_ = draft_.created_colocation_ids;
       KINTSUGI_PROBE("schema.staged");
     }
@@ -315,11 +339,11 @@ class SchemaCommit {
 
   catalog::CatalogData MakeStagedCatalog() const {
     catalog::CatalogData data = snapshot_->catalog->data();
-    catalog::PendingOperation& operation = *data.add_pending_operations();
-    operation = plan_.operation;
-    operation.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());
+    catalog::SchemaJob& job = *data.add_schema_jobs();
+    job = plan_.job;
+    job.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());
     data.set_last_colocation_id(draft_.catalog.last_colocation_id());
-    for (ColocationId id : operation.colocation_ids()) {
+    for (ColocationId id : job.colocation_ids()) {
       if (snapshot_->catalog->FindGroup(id) != nullptr) continue;
       catalog::ColocationGroup& group = *data.add_groups();
       group = *new_catalog_->FindGroup(id);
@@ -329,7 +353,7 @@ class SchemaCommit {
   }
 
   Task<Status> MoveAndValidate() {
-    for (ColocationId group_id : plan_.operation.colocation_ids()) {
+    for (ColocationId group_id : plan_.job.colocation_ids()) {
       // An open transaction maintains a hidden index by itself, when its writes are repeated.
       if (plan_.moves.empty() && plan_.validations.empty()) break;
       CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id));
@@ -451,54 +475,24 @@ class SchemaCommit {
     return conditions;
   }
 
-  Task<Status> CommitWithShards(catalog::PendingCommit commit) {
-    Task<Result<bool>> announcement = stage_->AnnounceCommit(
-        snapshot_->catalog, draft_.catalog, std::move(commit), operation_id_, MakeConditions());
-    CO_ASSIGN_OR_RETURN(is_published_, co_await announcement);
-    if (!is_published_) co_return Status();
-    operation_id_ = 0;
-    co_return co_await stage_->Commit();
-  }
-
-  Task<Status> Publish() {
-    KINTSUGI_PROBE("schema.locked");
-    CO_ASSIGN_OR_RETURN(catalog::PendingCommit commit, MakeCommit());
-    if (stage_ != nullptr && stage_->has_record()) {
-      co_return co_await CommitWithShards(std::move(commit));
-    }
-    metadata::SchemaChange change =
-        MakeSchemaChange(*snapshot_->catalog, draft_.catalog, MakeMigrationOptions());
-    AddCommitEffects(commit, &change);
-    change.MergeFrom(MakeConditions());
-    KINTSUGI_PROBE("schema.commit_built");
-    locks_.AddTo(&change, true);
-    const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
-    is_published_ = status.ok();
-    if (status.HasCode(metadata::kCatalogVersionConflict)) co_return Status();
-    co_return status.HasCode(metadata::kLockLost) ? ConvertStageError(status) : status;
-  }
-
   // Discards the work of step 2.
-  Task<Status> RollBack() {
+  void DiscardWork() {
     locks_.ReleaseExclusive();
     dry_run_object_count_.reset();
     finished_plan_.reset();
     reserved_group_ids_.clear();
     moved_rows_.clear();
     space_reservation_.Clear();
-    if (operation_id_ == 0) co_return Status();
-    KINTSUGI_PROBE("schema.rolled_back");
-    const uint64_t operation_id = std::exchange(operation_id_, 0);
-    co_return ConvertStageError(co_await service_.EndOperation(operation_id, false));
+    if (job_id_ != 0) KINTSUGI_PROBE("schema.rolled_back");
   }
 
-  bool OwnsOperation() const {
-    return FindOperation(service_.metadata().snapshot()->catalog->data(), operation_id_) != nullptr;
+  Task<Status> RollBack() {
+    DiscardWork();
+    co_return ConvertStageError(co_await RollBackJob(service_, std::exchange(job_id_, 0)));
   }
 
-  static Status MakeLostOperationError() {
-    return MakeError(sqlstate::kSerializationFailure,
-                     "the schema change was rolled back after its coordinator lost its session");
+  bool OwnsJob() const {
+    return catalog::FindJob(service_.metadata().snapshot()->catalog->data(), job_id_) != nullptr;
   }
 
   SchemaService& service_;
@@ -520,7 +514,7 @@ class SchemaCommit {
   ddl::ChangePlan plan_;
 
   // The work of step 2.
-  uint64_t operation_id_ = 0;
+  uint64_t job_id_ = 0;
   std::vector<ColocationId> reserved_group_ids_;
   std::optional<ddl::ChangePlan> finished_plan_;
   std::string moved_rows_;
@@ -528,7 +522,7 @@ class SchemaCommit {
 
   std::optional<int> dry_run_object_count_;  // The staged objects of the last dry run.
   std::vector<ddl::SizeEstimate> checked_staging_estimates_;
-  bool is_published_ = false;
+  bool is_prepared_ = false;
 };
 
 }  // namespace
@@ -550,7 +544,7 @@ Task<Result<bool>> ValidateObjects(SchemaService& service, SchemaLocks& locks,
 Task<Status> CommitSchemaEdits(SchemaService& service, SchemaLocks& locks,
                                Interruption& interruption, SchemaCommitRequest request) {
   SchemaCommit commit(service, locks, interruption, std::move(request));
-  co_return co_await commit.Run();
+  co_return co_await RunJob(service, locks, interruption, commit);
 }
 
 }  // namespace kintsugi::coordinator

@@ -30,9 +30,9 @@ struct SchemaCommitRequest {
 //
 // 1. It takes the schema locks of the tables that the result changes or depends on, and tries
 //    the migration on empty tables.
-// 2. If rows on shards must be validated or moved, a pending operation installs guard triggers. It
-//    fences the shards, and then moves, validates and builds indexes. Recovery rolls such an
-//    operation back.
+// 2. If rows on shards must be validated or moved, a schema job installs guard triggers. It
+//    fences the shards, and then moves, validates and builds indexes. Recovery rolls such a
+//    job back.
 // 3. It takes the exclusive locks, and swaps the catalog. With writes on shards, the
 //    TransactionStage does that.
 //

@@ -21,7 +21,7 @@ catalog::CatalogData RemoveBookkeeping(catalog::CatalogData data) {
   data.clear_version();
   data.clear_last_object_id();
   data.clear_last_colocation_id();
-  data.clear_pending_operations();
+  data.clear_schema_jobs();
   for (catalog::Table& table : *data.mutable_tables()) {
     table.clear_is_unwritten();
     table.clear_last_column_id();

@@ -25,8 +25,8 @@ Task<Status> ReadConstant(ShardRunner* runner, ShardId shard_id) {
   co_return rows.status();
 }
 
-bool BlocksWrites(TableId table_id, const catalog::PendingOperation& operation) {
-  return std::ranges::count(operation.blocked_table_ids(), table_id) != 0;
+bool BlocksWrites(TableId table_id, const catalog::SchemaJob& job) {
+  return std::ranges::count(job.blocked_table_ids(), table_id) != 0;
 }
 
 }  // namespace
@@ -38,8 +38,7 @@ LockPurpose GetLockPurpose(const metadata::Lock& lock) {
 }
 
 bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id) {
-  return std::ranges::any_of(catalog.data().pending_operations(),
-                             std::bind_front(BlocksWrites, table_id));
+  return std::ranges::any_of(catalog.data().schema_jobs(), std::bind_front(BlocksWrites, table_id));
 }
 
 bool SchemaLocks::Covers(const std::set<TableId>& table_ids) const {
@@ -79,8 +78,7 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
     handles_.push_back(*std::move(handle));
     table_ids_.insert(missing_ids.begin(), missing_ids.end());
   }
-  co_return co_await service_.ResolveOperations(loop_runner(), std::move(table_ids),
-                                                own_operation_id_);
+  co_return co_await service_.ResolveJobs(loop_runner(), std::move(table_ids), own_job_id_);
 }
 
 Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids, LockPurpose purpose) {
@@ -115,24 +113,24 @@ Task<Status> SchemaLocks::ExtendRowLocks(std::set<TableId> table_ids) {
 }
 
 Task<Status> SchemaLocks::WaitUntilWritable(TableId table_id) {
-  return WaitForOperations(std::bind_front(BlocksWrites, table_id));
+  return WaitForJobs(std::bind_front(BlocksWrites, table_id));
 }
 
 Task<Status> SchemaLocks::WaitForCommits() {
   // The commit may wait for an unavailable shard, so waiters get this transaction's row locks.
   shards_.SetBusy(false);
-  Task<Status> wait = WaitForOperations(&catalog::PendingOperation::has_commit);
+  Task<Status> wait = WaitForJobs(&catalog::SchemaJob::has_commit);
   const Status status = co_await wait;
   shards_.SetBusy(true);
   co_return status;
 }
 
-Task<Status> SchemaLocks::WaitForOperations(OperationFilter filter) {
-  shards_.SetAwaitedOperations(filter);
-  const absl::Cleanup end_wait = [this] { shards_.SetAwaitedOperations(nullptr); };
+Task<Status> SchemaLocks::WaitForJobs(JobFilter filter) {
+  shards_.SetAwaitedJobs(filter);
+  const absl::Cleanup end_wait = [this] { shards_.SetAwaitedJobs(nullptr); };
   const int64_t deadline_us = service_.loop().GetMonotonicTimeUs() + timeout_us_;
-  while (std::ranges::any_of(service_.metadata().snapshot()->catalog->data().pending_operations(),
-                             filter)) {
+  while (
+      std::ranges::any_of(service_.metadata().snapshot()->catalog->data().schema_jobs(), filter)) {
     const int64_t remaining_us = deadline_us - service_.loop().GetMonotonicTimeUs();
     if (timeout_us_ != 0 && remaining_us <= 0) co_return MakeLockTimeoutError();
     co_await service_.metadata().WaitForChange(timeout_us_ != 0 ? remaining_us

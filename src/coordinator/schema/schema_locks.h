@@ -30,7 +30,7 @@ enum class LockPurpose {
 // For an exclusive or a drain lock.
 LockPurpose GetLockPurpose(const metadata::Lock& lock);
 
-// Whether a pending operation blocks writes to the table.
+// Whether a schema job blocks writes to the table.
 bool AreWritesBlocked(const catalog::Catalog& catalog, TableId table_id);
 
 // The metadata locks of one transaction. It asks for its schema locks in one request while it holds
@@ -45,8 +45,8 @@ class SchemaLocks {
   ShardRunner& shard_runner() const { return shards_; }
   // See SessionShards::GetLoopRunner.
   ShardRunner& loop_runner() const { return shards_.GetLoopRunner(); }
-  // Acquire leaves this operation pending.
-  void set_own_operation_id(uint64_t operation_id) { own_operation_id_ = operation_id; }
+  // Acquire leaves this job pending.
+  void set_own_job_id(uint64_t job_id) { own_job_id_ = job_id; }
 
   // A longer wait fails with 55P03. 0 means no limit.
   void set_timeout_us(int64_t timeout_us) { timeout_us_ = timeout_us; }
@@ -63,7 +63,7 @@ class SchemaLocks {
 
   TableId DrawPseudoTableId() const;
 
-  // Takes the missing schema locks, and resolves abandoned operations on their tables.
+  // Takes the missing schema locks, and resolves abandoned jobs on their tables.
   Task<Status> Acquire(std::set<TableId> table_ids);
   // Replaces the exclusive lock.
   Task<Status> AcquireExclusive(std::set<TableId> table_ids,
@@ -85,11 +85,11 @@ class SchemaLocks {
   void Release();
 
  private:
-  Task<Status> WaitForOperations(OperationFilter filter);
+  Task<Status> WaitForJobs(JobFilter filter);
 
   SchemaService& service_;
   SessionShards& shards_;
-  uint64_t own_operation_id_ = 0;
+  uint64_t own_job_id_ = 0;
   int64_t timeout_us_ = 0;
   std::set<TableId> table_ids_;
   std::vector<metadata::LockHandle> handles_;

@@ -8,7 +8,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "coordinator/reference/workspace.h"
-#include "coordinator/schema/pending_commit.h"
+#include "coordinator/schema/job_runner.h"
 #include "coordinator/schema/request_memory.h"
 #include "coordinator/schema/wait_graph.h"
 #include "io/future.h"
@@ -41,48 +41,26 @@ Task<> VisitRemainingShards(ShardVisit* state) {
   }
 }
 
-Task<Status> FenceShard(ShardRunner* runner, ShardId shard_id, rpc::Statement statement = {}) {
+Task<Status> FenceShard(ShardRunner* runner, ShardId shard_id, rpc::Statement statement) {
   const Result<std::string> rows = co_await runner->Write(shard_id, std::move(statement));
   co_return rows.status();
 }
 
-Task<Status> FindAnyRow(ShardRunner* runner, ShardId shard_id, std::string sql, bool* is_found) {
-  rpc::Statement statement;
-  statement.set_sql(std::move(sql));
-  CO_ASSIGN_OR_RETURN(const std::string rows,
-                      co_await runner->Write(shard_id, std::move(statement)));
-  *is_found |= !rows.empty();
-  co_return Status();
-}
-
 bool IsConflict(const Status& status) { return status.HasCode(metadata::kCatalogVersionConflict); }
 
-bool UsesAnyTable(const catalog::PendingOperation& operation, const std::set<TableId>& table_ids) {
-  return std::any_of(operation.table_ids().begin(), operation.table_ids().end(),
+bool UsesAnyTable(const catalog::SchemaJob& job, const std::set<TableId>& table_ids) {
+  return std::any_of(job.table_ids().begin(), job.table_ids().end(),
                      [&](TableId id) { return table_ids.contains(id); });
 }
 
-metadata::SchemaChange MakeOperationEnd(const catalog::Catalog& catalog,
-                                        const catalog::PendingOperation& operation, bool commits) {
-  if (commits && operation.has_commit()) return MakeTransactionCommit(catalog, operation);
-  if (!operation.staged_tables().empty()) return MakeTransactionRollback(catalog, operation);
-  catalog::CatalogData data = catalog.data();
-  RemoveOperation(operation.id(), &data);
-  metadata::SchemaChange change = MakeSchemaChange(catalog, std::move(data));
-  const std::string& rows = commits ? operation.commit_changes() : operation.rollback_changes();
-  if (!rows.empty()) change.set_reference_change(rows);
-  return change;
-}
-
 // Recovery repeats a rollback that fails.
-Task<> RollBackOperation(SchemaService* service, uint64_t operation_id) {
-  std::ignore = co_await service->EndOperation(operation_id, false);
+Task<> TryRollBack(SchemaService* service, uint64_t job_id) {
+  std::ignore = co_await RollBackJob(*service, job_id);
 }
 
-// Returns a table of the operation whose schema lock its driver has lost, or 0.
-TableId FindAbandonedTable(const metadata::Snapshot& snapshot,
-                           const catalog::PendingOperation& operation) {
-  for (TableId id : operation.table_ids()) {
+// Returns a table of the job whose schema lock its driver has lost, or 0.
+TableId FindAbandonedTable(const metadata::Snapshot& snapshot, const catalog::SchemaJob& job) {
+  for (TableId id : job.table_ids()) {
     if (!snapshot.IsTableLocked(id, metadata::LOCK_SCHEMA)) return id;
   }
   return 0;
@@ -198,105 +176,26 @@ Task<Status> SchemaService::FenceGroup(ShardRunner& runner, ColocationId group_i
   if (scope == FenceScope::kPrepared)
     fence.mutable_transaction_state()->set_fences_only_prepared(true);
   for (const TableId id : table_ids) fence.mutable_transaction_state()->add_fenced_table_ids(id);
-  return VisitShards(ListShards(group_id), [&runner, fence](ShardId shard_id) {
+  return FenceShards(runner, ListShards(group_id), fence);
+}
+
+Task<Status> SchemaService::FenceShards(ShardRunner& runner, std::vector<ShardId> shard_ids,
+                                        const rpc::Statement& fence) {
+  return VisitShards(std::move(shard_ids), [&runner, fence](ShardId shard_id) {
     return FenceShard(&runner, shard_id, fence);
   });
 }
 
-Task<Status> SchemaService::EndOperation(uint64_t operation_id, bool commits) {
-  while (true) {
-    const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
-    const catalog::PendingOperation* operation = FindOperation(catalog->data(), operation_id);
-    if (operation == nullptr) {
-      if (!commits) co_return Status();
-      co_return co_await metadata_.WaitUntilAppliedEverywhere(metadata_.snapshot()->index);
-    }
-    metadata::SchemaChange change = MakeOperationEnd(*catalog, *operation, commits);
-    const Status status = co_await metadata_.CommitSchemaChange(std::move(change));
-    if (!IsConflict(status)) co_return status;
-  }
+void SchemaService::RollBackInBackground(uint64_t job_id) {
+  tasks_.Spawn(TryRollBack(this, job_id));
 }
 
-void SchemaService::RollBackInBackground(uint64_t operation_id) {
-  tasks_.Spawn(RollBackOperation(this, operation_id));
-}
-
-Task<Result<bool>> SchemaService::ResolveOperation(ShardRunner& runner, uint64_t operation_id) {
-  KINTSUGI_PROBE("schema.operation_resolved");
-  bool is_committed = false;
-  while (true) {
-    const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
-    const catalog::PendingOperation* operation = FindOperation(catalog->data(), operation_id);
-    if (operation != nullptr && operation->has_commit()) {
-      const Result<bool> record = co_await FindCommitRecord(runner, *operation);
-      if (FindOperation(metadata_.snapshot()->catalog->data(), operation_id) == nullptr) break;
-      CO_RETURN_IF_ERROR(record.status());
-      is_committed = *record && KINTSUGI_SAFETY_RULE("recovery_publishes_commit");
-      break;
-    }
-    if (operation == nullptr || operation->cascading_constraint_ids().empty()) break;
-    // The driver commits a cascade only if it sees no later attempt while it holds the shards'
-    // locks.
-    catalog::CatalogData data = catalog->data();
-    for (catalog::PendingOperation& candidate : *data.mutable_pending_operations()) {
-      if (candidate.id() == operation_id) candidate.set_attempt(candidate.attempt() + 1);
-    }
-    metadata::SchemaChange change = MakeSchemaChange(*catalog, std::move(data));
-    const Status status = co_await metadata_.CommitSchemaChange(std::move(change));
-    if (IsConflict(status)) continue;
-    CO_RETURN_IF_ERROR(status);
-    const Result<bool> cascade = co_await FindCommittedCascade(runner, *operation);
-    // Another resolver may have ended the operation, and dropped its tables.
-    if (FindOperation(metadata_.snapshot()->catalog->data(), operation_id) == nullptr) break;
-    CO_RETURN_IF_ERROR(cascade.status());
-    is_committed = *cascade;
-    break;
-  }
-  LOG_INFO("resolving pending operation", "operation_id", operation_id, "is_committed",
-           is_committed);
-  CO_RETURN_IF_ERROR(co_await EndOperation(operation_id, is_committed));
-  co_return is_committed;
-}
-
-Task<Result<bool>> SchemaService::FindCommittedCascade(ShardRunner& runner,
-                                                       catalog::PendingOperation operation) {
-  const std::string sql = "SELECT 1 FROM " + sql::ddl::GetCascadeTableName(operation.id());
-  bool is_found = false;
-  const auto visit = [&](ShardId id) { return FindAnyRow(&runner, id, sql, &is_found); };
-  for (ColocationId group_id : operation.colocation_ids()) {
-    Task<Status> search = VisitShards(ListShards(group_id), visit);
-    CO_RETURN_IF_ERROR(co_await search);
-  }
-  co_return is_found;
-}
-
-Task<Result<bool>> SchemaService::FindCommitRecord(ShardRunner& runner,
-                                                   catalog::PendingOperation operation) {
-  KINTSUGI_PROBE("schema.commit_resolved");
-  const auto& shard_ids = operation.commit().shard_ids();
-  rpc::Statement search;
-  search.set_sql("SELECT 1 FROM " + GetRecordTableName(operation.id()));
-  // The record's transaction has locked the operation's id. A lock on the whole shard would starve
-  // behind overlapping transactions, which may themselves be waiting for the operation's tables.
-  CO_ASSIGN_OR_RETURN(const std::string rows,
-                      co_await runner.WriteKey(shard_ids.at(0), std::move(search), operation.id()));
-  const bool is_found = !rows.empty();
-  if (!is_found || !KINTSUGI_SAFETY_RULE("migration_follows_own_commit")) co_return is_found;
-  // The migration was validated with the transaction's writes, so it must not pass them while they
-  // are only prepared.
-  Task<Status> fence = VisitShards({shard_ids.begin() + 1, shard_ids.end()},
-                                   [&runner](ShardId id) { return FenceShard(&runner, id); });
-  CO_RETURN_IF_ERROR(co_await fence);
-  co_return true;
-}
-
-Task<Status> SchemaService::ResolveOperations(ShardRunner& runner, std::set<TableId> table_ids,
-                                              uint64_t own_operation_id) {
+Task<Status> SchemaService::ResolveJobs(ShardRunner& runner, std::set<TableId> table_ids,
+                                        uint64_t own_job_id) {
   const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
-  for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
-    if (operation.id() == own_operation_id || !UsesAnyTable(operation, table_ids)) continue;
-    const Result<bool> result = co_await ResolveOperation(runner, operation.id());
-    CO_RETURN_IF_ERROR(ConvertStageError(result.status()));
+  for (const catalog::SchemaJob& job : catalog->data().schema_jobs()) {
+    if (job.id() == own_job_id || !UsesAnyTable(job, table_ids)) continue;
+    CO_RETURN_IF_ERROR(ConvertStageError(co_await ResolveJob(*this, runner, job.id())));
   }
   co_return Status();
 }
@@ -306,28 +205,27 @@ Task<> SchemaService::RunRecovery() {
     // The jitter lets one loop of one coordinator take the lock before the others look.
     co_await Sleep(loop_, kRecoveryIntervalUs + loop_.GetRandom() % kRecoveryIntervalUs);
     if (!metadata_.HasLease()) continue;
-    // An operation that waits for an unavailable shard must not delay the others.
+    // A job that waits for an unavailable shard must not delay the others.
     const metadata::SnapshotPtr snapshot = metadata_.snapshot();
-    for (const catalog::PendingOperation& operation :
-         snapshot->catalog->data().pending_operations()) {
-      const TableId table_id = FindAbandonedTable(*snapshot, operation);
-      if (table_id != 0 && recovering_operation_ids_.insert(operation.id()).second) {
-        tasks_.Spawn(RecoverOperation(operation.id(), table_id));
+    for (const catalog::SchemaJob& job : snapshot->catalog->data().schema_jobs()) {
+      const TableId table_id = FindAbandonedTable(*snapshot, job);
+      if (table_id != 0 && recovering_job_ids_.insert(job.id()).second) {
+        tasks_.Spawn(RecoverJob(job.id(), table_id));
       }
     }
   }
 }
 
-Task<> SchemaService::RecoverOperation(uint64_t operation_id, TableId table_id) {
+Task<> SchemaService::RecoverJob(uint64_t job_id, TableId table_id) {
   const std::vector<TableId> lock_ids = {table_id};
   const Result<metadata::LockHandle> lock = co_await metadata_.AcquireLocks(
       metadata::LOCK_SCHEMA, lock_ids, kRecoveryIntervalUs, kRecoveryProcessId);
   if (lock.ok()) {
     const std::set<TableId> table_ids = {table_id};
-    const Status status = co_await ResolveOperations(shard_runner_, table_ids);
-    if (!status.ok()) LOG_WARNING("pending operation not resolved", "reason", status.ToString());
+    const Status status = co_await ResolveJobs(shard_runner_, table_ids);
+    if (!status.ok()) LOG_WARNING("schema job not resolved", "reason", status.ToString());
   }
-  recovering_operation_ids_.erase(operation_id);
+  recovering_job_ids_.erase(job_id);
 }
 
 metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
@@ -339,10 +237,10 @@ metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
   const catalog::CatalogPtr new_overlay = sql::ddl::OverlayStagedTables(new_catalog);
   auto migrations = sql::ddl::GenerateMigrations(old_overlay ? *old_overlay : old_catalog,
                                                  new_overlay ? *new_overlay : new_catalog, options);
-  for (const catalog::PendingOperation& operation : new_catalog.data().pending_operations()) {
-    const catalog::PendingOperation* previous = FindOperation(old_catalog.data(), operation.id());
-    if (previous != nullptr && previous->attempt() == operation.attempt()) continue;
-    for (ColocationId group_id : operation.colocation_ids()) migrations.try_emplace(group_id);
+  for (const catalog::SchemaJob& job : new_catalog.data().schema_jobs()) {
+    const catalog::SchemaJob* previous = catalog::FindJob(old_catalog.data(), job.id());
+    if (previous != nullptr && previous->attempt() == job.attempt()) continue;
+    for (ColocationId group_id : job.colocation_ids()) migrations.try_emplace(group_id);
   }
   metadata::SchemaChange change;
   change.set_expected_catalog_version(old_catalog.version());
@@ -364,26 +262,31 @@ metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
   return change;
 }
 
-const catalog::PendingOperation* FindOperation(const catalog::CatalogData& data, uint64_t id) {
-  for (const catalog::PendingOperation& operation : data.pending_operations()) {
-    if (operation.id() == id) return &operation;
+std::vector<ShardId> ListJobParticipants(const metadata::Snapshot& snapshot,
+                                         const catalog::SchemaJob& job) {
+  const catalog::DecisionRecord record = catalog::GetDecisionRecord(job);
+  std::vector<ShardId> shard_ids(record.shard_ids().begin(), record.shard_ids().end());
+  if (!shard_ids.empty()) return shard_ids;
+  for (const ColocationId id : job.colocation_ids()) {
+    if (const metadata::Group* group = snapshot.FindGroup(id)) {
+      std::ranges::copy(group->ListShardIds(), std::back_inserter(shard_ids));
+    }
   }
-  return nullptr;
+  return shard_ids;
 }
 
-void RemoveOperation(uint64_t id, catalog::CatalogData* data) {
-  auto& operations = *data->mutable_pending_operations();
-  operations.erase(std::remove_if(operations.begin(), operations.end(),
-                                  [id](const auto& operation) { return operation.id() == id; }),
-                   operations.end());
+void RemoveJob(uint64_t id, catalog::CatalogData* data) {
+  auto& jobs = *data->mutable_schema_jobs();
+  jobs.erase(
+      std::remove_if(jobs.begin(), jobs.end(), [id](const auto& job) { return job.id() == id; }),
+      jobs.end());
 }
 
-std::vector<metadata::LockId> ListOperationLocks(const metadata::Snapshot& snapshot,
-                                                 const OperationFilter& filter) {
+std::vector<metadata::LockId> ListJobLocks(const metadata::Snapshot& snapshot,
+                                           const JobFilter& filter) {
   std::set<TableId> table_ids;
-  for (const catalog::PendingOperation& operation : snapshot.catalog->data().pending_operations()) {
-    if (filter(operation))
-      table_ids.insert(operation.table_ids().begin(), operation.table_ids().end());
+  for (const catalog::SchemaJob& job : snapshot.catalog->data().schema_jobs()) {
+    if (filter(job)) table_ids.insert(job.table_ids().begin(), job.table_ids().end());
   }
   std::vector<metadata::LockId> lock_ids;
   for (const auto& lock : snapshot.locks) {

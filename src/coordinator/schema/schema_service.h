@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/schema_job.h"
 #include "common/config.h"
 #include "common/status.h"
 #include "coordinator/schema/shard_runner.h"
@@ -29,7 +30,7 @@ enum class FenceScope { kAll, kPrepared };
 
 class ReferenceWorkspace;
 
-// What the schema transactions of one SQL loop share. It also resolves the pending operations whose
+// What the schema transactions of one SQL loop share. It also resolves the schema jobs whose
 // drivers are gone.
 class SchemaService {
  public:
@@ -67,23 +68,19 @@ class SchemaService {
   // `table_ids`, only the transactions that have written one of them count.
   Task<Status> FenceGroup(ShardRunner& runner, ColocationId group_id,
                           const std::set<TableId>& table_ids, FenceScope scope);
+  Task<Status> FenceShards(ShardRunner& runner, std::vector<ShardId> shard_ids,
+                           const rpc::Statement& fence);
 
-  // Removes a pending operation, if it still exists, and applies its commit or rollback changes.
-  Task<Status> EndOperation(uint64_t operation_id, bool commits);
-  void RollBackInBackground(uint64_t operation_id);
-  // Ends an operation whose driver is gone or does not know the outcome of its cascade. Requires a
-  // schema lock on one of its tables. Returns whether this call found it committed.
-  Task<Result<bool>> ResolveOperation(ShardRunner& runner, uint64_t operation_id);
-  // Resolves every operation but `own_operation_id` on the tables, whose schema locks the caller
+  // See RollBackJob.
+  void RollBackInBackground(uint64_t job_id);
+  // Resolves every job but `own_job_id` on the tables, whose schema locks the caller
   // holds.
-  Task<Status> ResolveOperations(ShardRunner& runner, std::set<TableId> table_ids,
-                                 uint64_t own_operation_id = 0);
+  Task<Status> ResolveJobs(ShardRunner& runner, std::set<TableId> table_ids,
+                           uint64_t own_job_id = 0);
 
  private:
   Task<> RunRecovery();
-  Task<> RecoverOperation(uint64_t operation_id, TableId table_id);
-  Task<Result<bool>> FindCommittedCascade(ShardRunner& runner, catalog::PendingOperation operation);
-  Task<Result<bool>> FindCommitRecord(ShardRunner& runner, catalog::PendingOperation operation);
+  Task<> RecoverJob(uint64_t job_id, TableId table_id);
   Task<Status> ClearUnwrittenFlag(TableId table_id);
 
   EventLoop& loop_;
@@ -94,23 +91,25 @@ class SchemaService {
   std::unique_ptr<storage::Database> constant_database_;
   std::map<TableId, std::shared_ptr<ReferenceWorkspace>> workspaces_;
   std::set<TableId> marking_table_ids_;
-  std::set<uint64_t> recovering_operation_ids_;
+  std::set<uint64_t> recovering_job_ids_;
   TaskScope tasks_;
 };
 
 // Returns the command that replaces `old_catalog` with `new_data` and migrates the shards. It also
-// raises the schema version of the groups of every pending operation that it adds or changes.
+// raises the schema version of the groups of every schema job that it adds or changes.
 metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
                                         catalog::CatalogData new_data,
                                         const sql::ddl::MigrationOptions& options = {});
 
-const catalog::PendingOperation* FindOperation(const catalog::CatalogData& data, uint64_t id);
-void RemoveOperation(uint64_t id, catalog::CatalogData* data);
+// The shards that recovery needs for a job in JOB_DECIDING.
+std::vector<ShardId> ListJobParticipants(const metadata::Snapshot& snapshot,
+                                         const catalog::SchemaJob& job);
+void RemoveJob(uint64_t id, catalog::CatalogData* data);
 
-using OperationFilter = std::function<bool(const catalog::PendingOperation&)>;
-// Returns the schema locks whose owners drive or resolve the operations that pass `filter`.
-std::vector<metadata::LockId> ListOperationLocks(const metadata::Snapshot& snapshot,
-                                                 const OperationFilter& filter);
+using JobFilter = std::function<bool(const catalog::SchemaJob&)>;
+// Returns the schema locks whose owners drive or resolve the jobs that pass `filter`.
+std::vector<metadata::LockId> ListJobLocks(const metadata::Snapshot& snapshot,
+                                           const JobFilter& filter);
 
 // For a command that is only a stage of a transaction, which its failure leaves unapplied: turns an
 // unknown outcome and a lost lock into 40001.

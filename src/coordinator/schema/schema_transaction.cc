@@ -264,7 +264,7 @@ sql::ddl::EditContext SchemaTransaction::Implementation::MakeEditContext(
 
 EditedCatalog SchemaTransaction::Implementation::StartEditing() const {
   EditedCatalog edited{.base = GetPublishedCatalog()};
-  edited.draft.catalog = MakeEditBase(*edited.base, stage_.operation_id());
+  edited.draft.catalog = MakeEditBase(*edited.base, stage_.job_id());
   return edited;
 }
 
@@ -326,9 +326,9 @@ Status SchemaTransaction::Implementation::Rebase() {
   const EditedCatalog& previous = *GetState().edited_catalog;
   EditedCatalog edited = StartEditing();
   edited.edits = previous.edits;
-  ASSIGN_OR_RETURN(edited.allocated_ids,
-                   ReplayEdits(edited.edits, MakeEditBase(*previous.base, stage_.operation_id()),
-                               &edited.draft));
+  ASSIGN_OR_RETURN(
+      edited.allocated_ids,
+      ReplayEdits(edited.edits, MakeEditBase(*previous.base, stage_.job_id()), &edited.draft));
   edited.draft.recreated_constraint_ids.clear();
   const ObjectIdMap new_ids = MapShiftedIds(previous.allocated_ids, edited.allocated_ids);
   if (UsesShiftedIds(new_ids)) return MakeConcurrentSchemaChangeError();
@@ -384,9 +384,7 @@ bool SchemaTransaction::IsCatalogCurrent() const {
              service_.metadata().snapshot()->catalog->version();
 }
 
-uint64_t SchemaTransaction::GetOperationId() const {
-  return implementation_->stage().operation_id();
-}
+uint64_t SchemaTransaction::GetJobId() const { return implementation_->stage().job_id(); }
 
 Task<Result<DdlResult>> SchemaTransaction::ExecuteDdl(sql::ParsedStatement statement,
                                                       DdlContext context) {

@@ -94,8 +94,8 @@ class SchemaTransaction {
       std::shared_ptr<const storage::ReferenceSnapshot> base) const;
   // Whether the private catalog, if any, includes all published changes.
   bool IsCatalogCurrent() const;
-  // The pending operation whose locked tables this transaction may use, or zero.
-  uint64_t operation_id() const { return implementation_ == nullptr ? 0 : GetOperationId(); }
+  // The schema job whose locked tables this transaction may use, or zero.
+  uint64_t job_id() const { return implementation_ == nullptr ? 0 : GetJobId(); }
 
   // Requires sql::IsDdlStatement. Violations by existing rows are reported by Commit.
   Task<Result<DdlResult>> ExecuteDdl(sql::ParsedStatement statement, DdlContext context);
@@ -163,7 +163,7 @@ class SchemaTransaction {
   class Implementation;
 
   Implementation& GetImplementation();
-  uint64_t GetOperationId() const;
+  uint64_t GetJobId() const;
 
   SchemaService& service_;
   SessionShards* shards_ = nullptr;

@@ -37,9 +37,9 @@ bool IsCopy(const sql::Plan& plan) {
 }
 
 bool HasUniquenessTrigger(const catalog::Catalog& catalog, TableId table_id) {
-  for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
-    const auto table = std::ranges::find(operation.staged_tables(), table_id, &catalog::Table::id);
-    if (table == operation.staged_tables().end()) continue;
+  for (const catalog::SchemaJob& job : catalog.data().schema_jobs()) {
+    const auto table = std::ranges::find(job.staged_tables(), table_id, &catalog::Table::id);
+    if (table == job.staged_tables().end()) continue;
     return std::ranges::any_of(table->indexes(), &catalog::Index::has_uniqueness_trigger);
   }
   return false;
@@ -326,7 +326,7 @@ Task<Status> SchemaTransaction::Implementation::SkipWorkIfEmpty(TableId table_id
 Task<Status> SchemaTransaction::Implementation::PrepareShardWrites(std::set<TableId> table_ids) {
   for (const TableId id : table_ids) {
     CO_RETURN_IF_ERROR(co_await service_.MarkTableWritten(id));
-    // The operation waits for open transactions, so the guard triggers refuse those instead.
+    // The job waits for open transactions, so the guard triggers refuse those instead.
     if (owner_.has_shard_writes_ || owner_.has_shard_locks_ || stage_.has_begun()) continue;
     CO_RETURN_IF_ERROR(co_await locks_.WaitUntilWritable(id));
   }

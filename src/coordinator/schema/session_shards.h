@@ -61,8 +61,8 @@ class SessionShards : public ShardRunner {
   virtual int32_t GetProcessId() const = 0;
   // For the session's requests outside its transaction.
   virtual ShardRunner& GetLoopRunner() const = 0;
-  // Records that the session waits for the end of these operations. Null clears that.
-  virtual void SetAwaitedOperations(OperationFilter filter) = 0;
+  // Records that the session waits for the end of these jobs. Null clears that.
+  virtual void SetAwaitedJobs(JobFilter filter) = 0;
 };
 
 }  // namespace kintsugi::coordinator

@@ -5,6 +5,7 @@
 
 #include "common/probe.h"
 #include "coordinator/schema/dry_run.h"
+#include "coordinator/schema/job_runner.h"
 #include "coordinator/schema/migration_space.h"
 #include "coordinator/schema/pending_commit.h"
 #include "io/future.h"
@@ -19,31 +20,29 @@ namespace ddl = sql::ddl;
 // An exclusive lock that takes longer may be waiting for statements that wait for this transaction.
 constexpr int64_t kDrainDelayUs = 50 * kMicrosecondsPerMillisecond;
 
-void AddGroupId(ColocationId group_id, catalog::PendingOperation& operation) {
-  if (group_id != 0 && !ddl::Contains(operation.colocation_ids(), group_id)) {
-    operation.add_colocation_ids(group_id);
+void AddGroupId(ColocationId group_id, catalog::SchemaJob& job) {
+  if (group_id != 0 && !ddl::Contains(job.colocation_ids(), group_id)) {
+    job.add_colocation_ids(group_id);
   }
 }
 
 // No other transaction chooses the group, since it is not a default one.
-void AddNewGroup(const catalog::ColocationGroup& group, catalog::PendingOperation& operation,
+void AddNewGroup(const catalog::ColocationGroup& group, catalog::SchemaJob& job,
                  catalog::CatalogData* data) {
   if (std::ranges::count(data->groups(), group.id(), &catalog::ColocationGroup::id) != 0) return;
   (*data->add_groups() = group).clear_is_default();
-  AddGroupId(group.id(), operation);
+  AddGroupId(group.id(), job);
 }
 
-// Makes MakeSchemaChange raise the schema versions of the operation's groups.
-void RaiseSchemaVersions(catalog::PendingOperation& operation) {
-  operation.set_attempt(operation.attempt() + 1);
-}
+// Makes MakeSchemaChange raise the schema versions of the job's groups.
+void RaiseSchemaVersions(catalog::SchemaJob& job) { job.set_attempt(job.attempt() + 1); }
 
 Task<Status> AwaitStatus(Future<Status> future) { co_return co_await future; }
 
 }  // namespace
 
 TransactionStage::~TransactionStage() {
-  if (operation_id_ != 0 && !is_committing_) service_.RollBackInBackground(operation_id_);
+  if (job_id_ != 0 && !is_committing_) service_.RollBackInBackground(job_id_);
 }
 
 std::map<TableId, catalog::ColumnId> TransactionStage::GetLastColumnIds() const {
@@ -55,12 +54,11 @@ std::map<TableId, catalog::ColumnId> TransactionStage::GetLastColumnIds() const 
 }
 
 Status TransactionStage::CheckIntact() const {
-  if (operation_id_ == 0 ||
-      FindOperation(service_.metadata().snapshot()->catalog->data(), operation_id_) != nullptr) {
+  if (job_id_ == 0 ||
+      catalog::FindJob(service_.metadata().snapshot()->catalog->data(), job_id_) != nullptr) {
     return failure_;
   }
-  return MakeError(sqlstate::kSerializationFailure,
-                   "the transaction was rolled back after it lost its schema locks");
+  return MakeLostJobError();
 }
 
 bool TransactionStage::IsEmpty(TableId table_id, const std::set<TableId>& written_table_ids) const {
@@ -90,7 +88,7 @@ catalog::CatalogPtr TransactionStage::MakeValidatedCatalog(
 
 Task<Status> TransactionStage::Begin(std::set<TableId> table_ids) {
   if (HasParticipants() || !shards_.ListLockedTables().empty()) table_ids.clear();
-  // This lock shows that the operation has a driver, even if all its tables are new.
+  // This lock shows that the job has a driver, even if all its tables are new.
   table_ids.insert(locks_.DrawPseudoTableId());
   CO_RETURN_IF_ERROR(co_await interruption_.Run(locks_.Acquire(std::move(table_ids))));
   has_begun_ = true;
@@ -120,13 +118,13 @@ Task<Status> TransactionStage::LockTables(std::set<TableId> table_ids, LockPurpo
   CO_RETURN_IF_ERROR(co_await AcquireSchemaLocks(table_ids));
   const Status drain_status = co_await DrainTables(table_ids, purpose);
   const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
-  Task<Status> update = UpdateOperation([&](catalog::PendingOperation& operation) {
-    operation.clear_draining_table_ids();
+  Task<Status> update = UpdateJob([&](catalog::SchemaJob& job) {
+    job.clear_draining_table_ids();
     if (!drain_status.ok()) return;
-    RaiseSchemaVersions(operation);
+    RaiseSchemaVersions(job);
     for (const TableId id : table_ids) {
-      if (!locked_table_ids_.contains(id)) operation.add_locked_table_ids(id);
-      if (const auto* table = catalog->FindTable(id)) AddGroupId(table->colocation_id(), operation);
+      if (!locked_table_ids_.contains(id)) job.add_locked_table_ids(id);
+      if (const auto* table = catalog->FindTable(id)) AddGroupId(table->colocation_id(), job);
     }
   });
   const Status status = co_await update;
@@ -183,12 +181,12 @@ Task<Status> TransactionStage::DrainTables(std::set<TableId> table_ids, LockPurp
     // The new schema version returns the writes that wait for this transaction's row locks to their
     // coordinators, where they release these tables.
     KINTSUGI_PROBE("schema.tables_draining");
-    Task<Status> update = UpdateOperation([&](catalog::PendingOperation& operation) {
-      operation.mutable_draining_table_ids()->Assign(table_ids.begin(), table_ids.end());
-      RaiseSchemaVersions(operation);
+    Task<Status> update = UpdateJob([&](catalog::SchemaJob& job) {
+      job.mutable_draining_table_ids()->Assign(table_ids.begin(), table_ids.end());
+      RaiseSchemaVersions(job);
       for (const ShardId id : shards_.ListParticipants()) {
         const metadata::Shard* shard = service_.metadata().snapshot()->FindShard(id);
-        if (shard != nullptr) AddGroupId(shard->colocation_id, operation);
+        if (shard != nullptr) AddGroupId(shard->colocation_id, job);
       }
     });
     CO_RETURN_IF_ERROR(co_await update);
@@ -230,13 +228,13 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
   catalog::CatalogData data = catalog->data();
   data.set_last_object_id(edited->draft.catalog.last_object_id());
   data.set_last_colocation_id(edited->draft.catalog.last_colocation_id());
-  catalog::PendingOperation& operation = EditOperation(&data);
+  catalog::SchemaJob& job = EditJob(&data);
   std::map<TableId, catalog::Table> validated_tables = validated_tables_;
   for (const catalog::Table& table : tables) {
-    ddl::PutTable(table, operation.mutable_staged_tables());
-    AddGroupId(table.colocation_id(), operation);
+    ddl::PutTable(table, job.mutable_staged_tables());
+    AddGroupId(table.colocation_id(), job);
     if (const auto* group = edited->result->FindGroup(table.colocation_id())) {
-      AddNewGroup(*group, operation, &data);
+      AddNewGroup(*group, job, &data);
     }
     if (const catalog::Table* published_table = catalog->FindTable(table.id())) {
       validated_tables.try_emplace(table.id(), *published_table);
@@ -290,19 +288,15 @@ Task<Status> TransactionStage::WriteRecord() {
   if (shard == nullptr) {
     co_return MakeError(sqlstate::kSerializationFailure, "shard {} was dropped", record_shard_id_);
   }
-  Task<Status> update =
-      UpdateOperation([group_id = shard->colocation_id](catalog::PendingOperation& operation) {
-        AddGroupId(group_id, operation);
-        catalog::StagedObject& table = *operation.add_objects();
-        table.set_colocation_id(group_id);
-        table.set_name(GetRecordTableName(operation.id()));
-        table.set_create_sql("CREATE TABLE " + table.name() + " (is_committed)");
-      });
+  Task<Status> update = UpdateJob([group_id = shard->colocation_id](catalog::SchemaJob& job) {
+    AddGroupId(group_id, job);
+    catalog::AddRecordTable(group_id, job);
+  });
   CO_RETURN_IF_ERROR(co_await update);
   rpc::Statement insert;
-  insert.set_sql("INSERT INTO " + GetRecordTableName(operation_id_) + " VALUES (1)");
+  insert.set_sql(catalog::RenderRecordInsert(job_id_));
   const Result<std::string> rows =
-      co_await shards_.WriteInTransaction(record_shard_id_, std::move(insert), operation_id_);
+      co_await shards_.WriteInTransaction(record_shard_id_, std::move(insert), job_id_);
   has_record_ = rows.ok();
   co_return rows.status();
 }
@@ -315,40 +309,39 @@ Task<Result<bool>> TransactionStage::AnnounceCommit(catalog::CatalogPtr catalog,
   // The record precedes this command, so a resolver's search waits for the transaction's end.
   KINTSUGI_CHECK(has_record_);
   catalog::CatalogData data = catalog->data();
-  RemoveOperation(validation_id, &data);
-  catalog::PendingOperation& operation = EditOperation(&data);
-  if (const auto* validation = FindOperation(catalog->data(), validation_id)) {
-    operation.mutable_objects()->MergeFrom(validation->objects());
-    for (const ColocationId id : validation->colocation_ids()) AddGroupId(id, operation);
+  RemoveJob(validation_id, &data);
+  catalog::SchemaJob& job = EditJob(&data);
+  if (const auto* validation = catalog::FindJob(catalog->data(), validation_id)) {
+    job.mutable_objects()->MergeFrom(validation->objects());
+    for (const ColocationId id : validation->colocation_ids()) AddGroupId(id, job);
   }
-  for (const auto& group : new_data.groups()) AddNewGroup(group, operation, &data);
-  for (const ShardId id : shards_.ListParticipants()) commit.add_shard_ids(id);
-  KINTSUGI_CHECK(commit.shard_ids(0) == record_shard_id_);
-  new_data.clear_pending_operations();
+  for (const auto& group : new_data.groups()) AddNewGroup(group, job, &data);
+  catalog::BeginDecision(shards_.ListParticipants(), job);
+  KINTSUGI_CHECK(job.decision_record().shard_ids(0) == record_shard_id_);
+  new_data.clear_schema_jobs();
   commit.set_catalog(new_data.SerializeAsString());
-  *operation.mutable_commit() = std::move(commit);
+  *job.mutable_commit() = std::move(commit);
   co_return co_await TryPublish(std::move(catalog), std::move(data), std::move(conditions));
 }
 
-Task<Status> TransactionStage::Commit() {
+Task<Status> TransactionStage::CommitShards() {
   KINTSUGI_PROBE("schema.commit_announced");
   is_committing_ = true;
   const Status status = co_await shards_.CommitDurably();
   KINTSUGI_PROBE("schema.commit_decided");
-  if (status.HasCode(sqlstate::kOutcomeUnknown)) co_return status;
-  const Status end_status = co_await service_.EndOperation(operation_id_, status.ok());
-  if (!status.ok() || end_status.ok()) co_return status;
-  co_return MakeError(sqlstate::kOutcomeUnknown, "the transaction is not published yet: {}",
-                      end_status.error().message);
+  co_return status;
 }
 
-catalog::PendingOperation& TransactionStage::EditOperation(catalog::CatalogData* data) const {
-  auto& operations = *data->mutable_pending_operations();
-  const auto found = std::ranges::find(operations, operation_id_, &catalog::PendingOperation::id);
-  catalog::PendingOperation& operation = found != operations.end() ? *found : *operations.Add();
-  if (operation.id() == 0) operation.set_id(data->version());
-  operation.mutable_table_ids()->Assign(locks_.table_ids().begin(), locks_.table_ids().end());
-  return operation;
+catalog::SchemaJob& TransactionStage::EditJob(catalog::CatalogData* data) const {
+  auto& jobs = *data->mutable_schema_jobs();
+  const auto found = std::ranges::find(jobs, job_id_, &catalog::SchemaJob::id);
+  catalog::SchemaJob& job = found != jobs.end() ? *found : *jobs.Add();
+  if (job.id() == 0) {
+    job.set_id(data->version());
+    job.set_phase(catalog::JOB_PREPARING);
+  }
+  job.mutable_table_ids()->Assign(locks_.table_ids().begin(), locks_.table_ids().end());
+  return job;
 }
 
 Task<Result<bool>> TransactionStage::TryPublish(catalog::CatalogPtr catalog,
@@ -363,21 +356,20 @@ Task<Result<bool>> TransactionStage::TryPublish(catalog::CatalogPtr catalog,
   Task<std::optional<Status>> commit = interruption_.RunWithGracePeriod(
       service_.metadata().CommitSchemaChange(std::move(change)), kCancellationGraceUs);
   const std::optional<Status> outcome = co_await commit;
-  // The change may still be applied. Recovery removes an operation whose id is not known here.
+  // The change may still be applied. Recovery removes a job whose id is not known here.
   if (!outcome.has_value()) co_return Fail(interruption_.reason());
   const Status& status = *outcome;
   if (status.HasCode(metadata::kCatalogVersionConflict)) co_return false;
   if (!status.ok()) co_return Fail(ConvertStageError(status));
-  if (operation_id_ == 0) locks_.set_own_operation_id(operation_id_ = catalog->version());
+  if (job_id_ == 0) locks_.set_own_job_id(job_id_ = catalog->version());
   co_return true;
 }
 
-Task<Status> TransactionStage::UpdateOperation(
-    std::function<void(catalog::PendingOperation&)> update) {
+Task<Status> TransactionStage::UpdateJob(std::function<void(catalog::SchemaJob&)> update) {
   while (true) {
     const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
     catalog::CatalogData data = catalog->data();
-    update(EditOperation(&data));
+    update(EditJob(&data));
     CO_ASSIGN_OR_RETURN(const bool is_published,
                         co_await TryPublish(catalog, std::move(data), metadata::SchemaChange()));
     if (is_published) co_return Status();

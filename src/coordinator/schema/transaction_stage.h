@@ -17,27 +17,27 @@
 
 namespace kintsugi::coordinator {
 
-// The pending operation of a transaction that changes both the metadata and rows on shards.
+// The schema job of a transaction that changes both the metadata and rows on shards.
 //
 // - Its staged tables give shards the transaction's private definitions, so that its statements run
 //   as any others do. It locks these tables against all other transactions.
 // - To commit, the transaction locks the tables that it wrote, writes a record on one participant,
-//   and stores its metadata changes in the operation. The commit on shards is the decision. Whoever
-//   ends the operation publishes those changes if the record exists.
+//   and stores its metadata changes in the job. The commit on shards is the decision. Whoever
+//   ends the job publishes those changes if the record exists.
 //
-// The locks are part of the operation, so they outlast a dead coordinator until it is resolved.
+// The locks are part of the job, so they outlast a dead coordinator until it is resolved.
 class TransactionStage {
  public:
   TransactionStage(SchemaService& service, SchemaLocks& locks, SessionShards& shards,
                    Interruption& interruption)
       : service_(service), locks_(locks), shards_(shards), interruption_(interruption) {}
   TransactionStage(const TransactionStage&) = delete;
-  // Rolls the operation back in the background, unless its commit has begun.
+  // Rolls the job back in the background, unless its commit has begun.
   ~TransactionStage();
 
   bool has_begun() const { return has_begun_; }
   // Zero until something is published.
-  uint64_t operation_id() const { return operation_id_; }
+  uint64_t job_id() const { return job_id_; }
   // The tables that the transaction's writes on shards have used.
   const std::set<TableId>& used_table_ids() const { return used_table_ids_; }
   void AddUsedTable(TableId table_id) { used_table_ids_.insert(table_id); }
@@ -65,7 +65,7 @@ class TransactionStage {
   // exclusive lock would wait, with schema locks.
   Task<Status> AcquireSchemaLocks(std::set<TableId> table_ids);
   bool HasLocked(const std::set<TableId>& table_ids, LockPurpose purpose) const;
-  // Keeps all other transactions off these published tables until the operation ends. After
+  // Keeps all other transactions off these published tables until the job ends. After
   // LockPurpose::kRows, a change of their definitions needs another call.
   Task<Status> LockTables(std::set<TableId> table_ids, LockPurpose purpose);
   // LockTables for a transaction that will use the rows. It also awaits the writes that have
@@ -84,23 +84,23 @@ class TransactionStage {
   bool has_record() const { return has_record_; }
   // Requires a participant. No shard may become one afterwards.
   Task<Status> WriteRecord();
-  // Stores `commit` in the operation, which absorbs the operation `validation_id`, if any. Returns
+  // Stores `commit` in the job, which absorbs the job `validation_id`, if any. Returns
   // false, and changes nothing, if `catalog` is no longer current. The command also has the fields
   // of `conditions`.
   Task<Result<bool>> AnnounceCommit(catalog::CatalogPtr catalog, catalog::CatalogData new_data,
                                     catalog::PendingCommit commit, uint64_t validation_id,
                                     metadata::SchemaChange conditions);
-  // Commits on shards, and ends the operation.
-  Task<Status> Commit();
+  // See JobDriver::CommitShards.
+  Task<Status> CommitShards();
 
  private:
-  // Adds the operation to `data` if necessary.
-  catalog::PendingOperation& EditOperation(catalog::CatalogData* data) const;
+  // Adds the job to `data` if necessary.
+  catalog::SchemaJob& EditJob(catalog::CatalogData* data) const;
   // Replaces `catalog` with `data`. Returns false if `catalog` is no longer current.
   Task<Result<bool>> TryPublish(catalog::CatalogPtr catalog, catalog::CatalogData data,
                                 metadata::SchemaChange conditions,
                                 const rpc::SpaceReservation* reservation = nullptr);
-  Task<Status> UpdateOperation(std::function<void(catalog::PendingOperation&)> update);
+  Task<Status> UpdateJob(std::function<void(catalog::SchemaJob&)> update);
   Task<Status> DrainTables(std::set<TableId> table_ids, LockPurpose purpose);
   // Estimates what shards add when `tables` are staged.
   std::vector<sql::ddl::SizeEstimate> EstimateStaging(
@@ -115,7 +115,7 @@ class TransactionStage {
   Interruption& interruption_;
 
   bool has_begun_ = false;
-  uint64_t operation_id_ = 0;
+  uint64_t job_id_ = 0;
   std::set<TableId> used_table_ids_;
   std::set<TableId> locked_table_ids_;
   std::set<TableId> alterable_table_ids_;  // Those that are locked for LockPurpose::kDefinitions.

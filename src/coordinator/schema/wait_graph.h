@@ -10,7 +10,7 @@ namespace kintsugi::coordinator {
 // above every process id.
 using WaitVertex = int64_t;
 
-// Owns the locks and requests with which any SQL loop resolves abandoned operations.
+// Owns the locks and requests with which any SQL loop resolves abandoned jobs.
 inline constexpr int32_t kRecoveryProcessId = -1;
 
 inline void AddWaitEdge(WaitVertex source, WaitVertex target, rpc::WaitGraph& graph,

@@ -32,7 +32,7 @@ void SequenceLocks::Acquire(const sql::Plan& plan) {
     if (step.route != sql::Route::kNextSequenceValue) continue;
     const sql::TableAccess access{.table_id = step.sequence_id};
     // Nothing takes an exclusive lock on a sequence.
-    std::ignore = context_.table_locks().TryAcquire({&access, 1}, holder_, /*own_operation_id=*/0,
+    std::ignore = context_.table_locks().TryAcquire({&access, 1}, holder_, /*own_job_id=*/0,
                                                     /*uses_snapshot=*/false);
   }
 }
@@ -61,7 +61,7 @@ Task<Result<bool>> SequenceLocks::DrainAlteredSequences(std::vector<catalog::Obj
   scope.Spawn(
       ForwardResult(DrainSequences(context_.metadata(), std::move(ids), is_drained), finished));
   const Status wait_status = co_await WaitForSignal(finished, &cancellation);
-  std::ignore = context_.table_locks().TryAcquire(own_accesses, holder_, /*own_operation_id=*/0,
+  std::ignore = context_.table_locks().TryAcquire(own_accesses, holder_, /*own_job_id=*/0,
                                                   /*uses_snapshot=*/false);
   CO_RETURN_IF_ERROR(wait_status);
   co_return is_drained;

@@ -21,13 +21,13 @@ namespace {
 class ChangePlanner {
  public:
   ChangePlanner(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
-                const Draft& draft, const std::set<TableId>& written_table_ids,
-                uint64_t operation_id)
+                const Draft& draft, const std::set<TableId>& written_table_ids, uint64_t job_id)
       : old_catalog_(old_catalog),
         new_catalog_(new_catalog),
         draft_(draft),
         written_table_ids_(written_table_ids) {
-    plan_.operation.set_id(operation_id);
+    plan_.job.set_id(job_id);
+    plan_.job.set_phase(catalog::JOB_PREPARING);
   }
 
   ChangePlan Run() {
@@ -51,7 +51,7 @@ class ChangePlanner {
         PlanForeignKey(ForeignKey(new_catalog_, *table, constraint));
       }
     }
-    for (ColocationId id : group_ids_) plan_.operation.add_colocation_ids(id);
+    for (ColocationId id : group_ids_) plan_.job.add_colocation_ids(id);
     return std::move(plan_);
   }
 
@@ -83,7 +83,7 @@ class ChangePlanner {
   }
 
   std::string GetStagedName(const catalog::Table& table) const {
-    return fmt::format("staged{}_{}", plan_.operation.id(), table.id());
+    return fmt::format("staged{}_{}", plan_.job.id(), table.id());
   }
 
   bool IsRewritten(const catalog::Table& table) const {
@@ -153,11 +153,11 @@ class ChangePlanner {
   }
 
   std::string MakeObjectName(std::string_view prefix) const {
-    return fmt::format("{}{}_{}", prefix, plan_.operation.id(), plan_.operation.objects_size());
+    return fmt::format("{}{}_{}", prefix, plan_.job.id(), plan_.job.objects_size());
   }
 
   void AddStagedObject(ColocationId group_id, const SchemaObject& object) {
-    catalog::StagedObject* staged = plan_.operation.add_objects();
+    catalog::StagedObject* staged = plan_.job.add_objects();
     staged->set_colocation_id(group_id);
     staged->set_name(object.name);
     *(object.kind == SchemaObject::Kind::kHiddenIndex ? staged->mutable_hidden_index()
@@ -169,9 +169,9 @@ class ChangePlanner {
 
   // Statements wait on their coordinators. The guards stop cascades and open transactions.
   void BlockWrites(const catalog::Table& table) {
-    const auto& blocked_ids = plan_.operation.blocked_table_ids();
+    const auto& blocked_ids = plan_.job.blocked_table_ids();
     if (std::find(blocked_ids.begin(), blocked_ids.end(), table.id()) != blocked_ids.end()) return;
-    plan_.operation.add_blocked_table_ids(table.id());
+    plan_.job.add_blocked_table_ids(table.id());
     for (std::string_view event : {"INSERT", "UPDATE", "DELETE"}) AddGuard(table, event, "");
   }
 
@@ -521,8 +521,8 @@ bool ChangePlan::IsSameWork(const ChangePlan& other) const {
 
 ChangePlan PlanChange(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
                       const Draft& draft, const std::set<TableId>& written_table_ids,
-                      uint64_t operation_id) {
-  return ChangePlanner(old_catalog, new_catalog, draft, written_table_ids, operation_id).Run();
+                      uint64_t job_id) {
+  return ChangePlanner(old_catalog, new_catalog, draft, written_table_ids, job_id).Run();
 }
 
 LockSet GetLockSet(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,

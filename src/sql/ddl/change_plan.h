@@ -93,8 +93,8 @@ struct IndexBuild {
 };
 
 struct ChangePlan {
-  // Whether shards take part: `operation` must be published first.
-  bool is_staged() const { return !operation.colocation_ids().empty(); }
+  // Whether shards take part: `job` must be published first.
+  bool is_staged() const { return !job.colocation_ids().empty(); }
   bool HasWork() const {
     return !moves.empty() || !validations.empty() || !index_builds.empty() ||
            !size_estimates.empty();
@@ -102,7 +102,7 @@ struct ChangePlan {
   bool IsSameWork(const ChangePlan& other) const;
 
   // Its guard triggers refuse, with 40001, the writes that would invalidate the work below.
-  catalog::PendingOperation operation;
+  catalog::SchemaJob job;
   std::vector<TableMove> moves;
   std::vector<Validation> validations;   // Run after the moves.
   std::vector<IndexBuild> index_builds;  // Run after the validations.
@@ -116,7 +116,7 @@ struct ChangePlan {
 // `written_table_ids` are the tables whose rows the transaction may have changed.
 ChangePlan PlanChange(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
                       const Draft& draft, const std::set<TableId>& written_table_ids,
-                      uint64_t operation_id);
+                      uint64_t job_id);
 
 // Returns the validations of the rules that `plan` has and `previous_plan` lacks, which can run
 // before any other work of `plan`.

@@ -194,8 +194,8 @@ Status CheckForeignKeyDistribution(const catalog::Catalog& catalog) {
 void RemoveUnusedGroups(catalog::CatalogData* catalog) {
   std::set<ColocationId> used_ids = {catalog::kPlainColocationId};
   for (const catalog::Table& table : catalog->tables()) used_ids.insert(table.colocation_id());
-  for (const catalog::PendingOperation& operation : catalog->pending_operations()) {
-    used_ids.insert(operation.colocation_ids().begin(), operation.colocation_ids().end());
+  for (const catalog::SchemaJob& job : catalog->schema_jobs()) {
+    used_ids.insert(job.colocation_ids().begin(), job.colocation_ids().end());
   }
   auto* groups = catalog->mutable_groups();
   RemoveIf(groups, [&](const auto& group) { return !used_ids.contains(group.id()); });

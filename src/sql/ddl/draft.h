@@ -94,7 +94,7 @@ Result<std::vector<Error>> ApplyDistribution(const DistributionRequest& request,
 // final catalog, so that it can distribute related tables in any order.
 Status CheckForeignKeyDistribution(const catalog::Catalog& catalog);
 
-// Removes the groups that neither a table nor a pending operation uses, and sorts the rest.
+// Removes the groups that neither a table nor a schema job uses, and sorts the rest.
 void RemoveUnusedGroups(catalog::CatalogData* catalog);
 
 // Makes later columns of the table, if it exists, get ids above `last_column_id`.

@@ -106,8 +106,8 @@ class GroupMigration {
   // Everything but the catalog's own tables.
   std::vector<SchemaObject> ListObjects(const catalog::Catalog& catalog) const {
     std::vector<SchemaObject> objects;
-    for (const catalog::PendingOperation& operation : catalog.data().pending_operations()) {
-      for (const catalog::StagedObject& object : operation.objects()) {
+    for (const catalog::SchemaJob& job : catalog.data().schema_jobs()) {
+      for (const catalog::StagedObject& object : job.objects()) {
         if (object.colocation_id() != group_id_) continue;
         if (!object.hidden_index().empty()) {
           objects.push_back({Kind::kHiddenIndex, object.name(), object.hidden_index()});
@@ -226,8 +226,8 @@ std::set<TableId> FindMigratedTables(const catalog::Catalog& old_catalog,
         AddRelatedTables(*catalog, *table, &table_ids);
       }
     }
-    for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
-      for (catalog::ObjectId id : operation.cascading_constraint_ids()) {
+    for (const catalog::SchemaJob& job : catalog->data().schema_jobs()) {
+      for (catalog::ObjectId id : job.cascading_constraint_ids()) {
         if (const catalog::Table* table = catalog->FindConstraint(id).table) {
           table_ids.insert(table->id());
         }
@@ -402,8 +402,7 @@ std::optional<std::vector<std::string>> FindDeferrableColumns(const catalog::Cat
                                                               const catalog::Catalog& new_catalog,
                                                               const MigrationOptions& options) {
   if (!options.truncated_table_ids.empty() || !options.conversions.empty() ||
-      !old_catalog.data().pending_operations().empty() ||
-      !new_catalog.data().pending_operations().empty()) {
+      !old_catalog.data().schema_jobs().empty() || !new_catalog.data().schema_jobs().empty()) {
     return std::nullopt;
   }
   std::vector<std::string> names;
@@ -430,9 +429,9 @@ std::vector<std::string> GenerateDryRuns(const catalog::Catalog& old_catalog,
   // The migrated tables' triggers and the staged objects name further tables.
   std::set<TableId> written_ids = FindMigratedTables(old_catalog, new_catalog, options);
   for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
-    for (const catalog::PendingOperation& operation : catalog->data().pending_operations()) {
-      written_ids.insert(operation.table_ids().begin(), operation.table_ids().end());
-      for (const catalog::Table& table : operation.staged_tables()) written_ids.insert(table.id());
+    for (const catalog::SchemaJob& job : catalog->data().schema_jobs()) {
+      written_ids.insert(job.table_ids().begin(), job.table_ids().end());
+      for (const catalog::Table& table : job.staged_tables()) written_ids.insert(table.id());
     }
   }
   std::set<TableId> table_ids = written_ids;

@@ -11,7 +11,7 @@
 #include "sql/ddl/draft.h"
 #include "sql/ddl/triggers.h"
 
-// A group's SQLite schema is a function of the catalog, pending operations included. A migration is
+// A group's SQLite schema is a function of the catalog, schema jobs included. A migration is
 // the difference between two of them, and cannot fail on data that has been validated.
 namespace kintsugi::sql::ddl {
 

@@ -94,13 +94,13 @@ void PutTable(const catalog::Table& table,
 }
 
 catalog::CatalogPtr OverlayStagedTables(const catalog::Catalog& catalog) {
-  const auto& operations = catalog.data().pending_operations();
-  if (std::ranges::none_of(operations, &catalog::PendingOperation::staged_tables_size)) {
+  const auto& jobs = catalog.data().schema_jobs();
+  if (std::ranges::none_of(jobs, &catalog::SchemaJob::staged_tables_size)) {
     return nullptr;
   }
   catalog::CatalogData data = catalog.data();
-  for (const catalog::PendingOperation& operation : operations) {
-    for (const catalog::Table& table : operation.staged_tables()) {
+  for (const catalog::SchemaJob& job : jobs) {
+    for (const catalog::Table& table : job.staged_tables()) {
       PutTable(table, data.mutable_tables());
     }
   }

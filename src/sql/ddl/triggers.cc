@@ -135,8 +135,8 @@ std::string RenderDeferral(const std::string& sql, const Key& arguments) {
 }
 
 bool HasPendingCascade(const catalog::Catalog& catalog, const catalog::Constraint& constraint) {
-  return std::ranges::any_of(catalog.data().pending_operations(), [&](const auto& operation) {
-    return Contains(operation.cascading_constraint_ids(), constraint.id());
+  return std::ranges::any_of(catalog.data().schema_jobs(), [&](const auto& job) {
+    return Contains(job.cascading_constraint_ids(), constraint.id());
   });
 }
 
@@ -391,10 +391,6 @@ std::optional<rpc::InsertChecks> GenerateInsertChecks(const catalog::Catalog& ca
   }
   checks.set_trigger_digest(digest);
   return checks;
-}
-
-std::string GetCascadeTableName(uint64_t operation_id) {
-  return fmt::format("cascade{}", operation_id);
 }
 
 }  // namespace kintsugi::sql::ddl

@@ -42,7 +42,4 @@ std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,
 std::optional<rpc::InsertChecks> GenerateInsertChecks(const catalog::Catalog& catalog,
                                                       const catalog::Table& table);
 
-// The table in which a pending reference write records its cascade on a shard.
-std::string GetCascadeTableName(uint64_t operation_id);
-
 }  // namespace kintsugi::sql::ddl
