@@ -35,7 +35,7 @@ void EditMemory::AddCatalog(const std::shared_ptr<const EditedCatalog>& edited) 
   catalogs_.push_back({edited});
 }
 
-Status EditMemory::ReplaceReferences(const SchemaTransaction::State& current,
+Status EditMemory::ReplaceReferences(const PrivateState& current,
                                      const storage::ReferenceSnapshot& next) {
   if (current.references == nullptr) return {};
   // After ROLLBACK TO, the current version already has an entry.

@@ -22,8 +22,7 @@ class EditMemory {
   void AddCatalog(const std::shared_ptr<const EditedCatalog>& edited);
   // Counts the rows that `next` replaces, for as long as a savepoint keeps `current.references`.
   // Fails like CheckLimits() for those of earlier writes.
-  Status ReplaceReferences(const SchemaTransaction::State& current,
-                           const storage::ReferenceSnapshot& next);
+  Status ReplaceReferences(const PrivateState& current, const storage::ReferenceSnapshot& next);
 
   // Fails with 53200. `current` counts only toward the node's limit, so a large catalog can always
   // be changed.

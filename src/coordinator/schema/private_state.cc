@@ -114,4 +114,18 @@ void EditedCatalog::PinIds() const {
   for (size_t i = 0; i < edits.size(); ++i) *edits[i].pinned_ids = allocated_ids.at(i);
 }
 
+catalog::CatalogPtr PrivateState::GetPrivateCatalog() const {
+  return edited_catalog == nullptr || edited_catalog->HasOnlyTruncations() ? nullptr
+                                                                           : edited_catalog->result;
+}
+
+bool PrivateState::IsPrivateSequence(catalog::ObjectId sequence_id) const {
+  if (edited_catalog == nullptr) return false;
+  const EditedCatalog& edited = *edited_catalog;
+  const auto found = sequences.find(sequence_id);
+  return edited.result->FindSequence(sequence_id) != nullptr &&
+         (edited.draft.sequence_restarts.contains(sequence_id) ||
+          (found != sequences.end() && found->second->used_id != 0));
+}
+
 }  // namespace kintsugi::coordinator

@@ -10,7 +10,6 @@
 #include "coordinator/reference/workspace.h"
 #include "coordinator/schema/private_sequence.h"
 #include "coordinator/schema/schema_edit.h"
-#include "coordinator/schema/schema_transaction.h"
 #include "sql/ddl/draft.h"
 #include "sql/plan.h"
 
@@ -45,7 +44,16 @@ struct EditedCatalog {
   catalog::CatalogPtr result;  // With a private version.
 };
 
-struct SchemaTransaction::State {
+// An immutable version of what a transaction has changed. A savepoint keeps one.
+struct PrivateState {
+  // See the methods of SchemaTransaction.
+  catalog::CatalogPtr GetPrivateCatalog() const;
+  bool IsPrivateSequence(catalog::ObjectId sequence_id) const;
+  bool IsBasedOn(const catalog::Catalog& published_catalog) const {
+    return edited_catalog == nullptr ||
+           edited_catalog->base->version() == published_catalog.version();
+  }
+
   std::shared_ptr<const EditedCatalog> edited_catalog;  // Null without edits.
 
   // The reference writes are this many of the transaction's effects.

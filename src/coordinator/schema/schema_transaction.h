@@ -40,6 +40,7 @@ struct DdlContext {
 };
 
 struct PrivateSequence;
+struct PrivateState;
 
 struct DdlResult {
   std::string command_tag;
@@ -64,9 +65,13 @@ struct ReferenceWriteResult {
 // half-finished commit is resolved by SchemaService.
 class SchemaTransaction {
  public:
-  // An immutable copy of the private state.
-  struct State;
-  using Savepoint = std::shared_ptr<const State>;
+  using Savepoint = std::shared_ptr<const PrivateState>;
+
+  // What the transaction's statements have done, also before it became active.
+  struct ShardUse {
+    bool has_writes = false;
+    bool has_locks = false;  // Of a locking read.
+  };
 
   struct Admission {
     // The catalog has changed: compile the statement again, and repeat the admission.
@@ -168,9 +173,7 @@ class SchemaTransaction {
   SchemaService& service_;
   SessionShards* shards_ = nullptr;
   Savepoint state_;
-  bool has_shard_writes_ = false;
-  // A locking read may hold shard locks while has_shard_writes_ is false.
-  bool has_shard_locks_ = false;
+  ShardUse shard_use_;
   int64_t lock_timeout_ms_ = 0;
   std::unique_ptr<Implementation> implementation_;  // Created on first use.
 };

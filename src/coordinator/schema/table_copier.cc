@@ -1,13 +1,11 @@
-// Copies the tables whose stored rows do not fit their private definitions: see
-// sql/ddl/table_copy.h.
+#include "coordinator/schema/table_copier.h"
 
-#include <map>
+#include <algorithm>
 #include <utility>
 
 #include "common/memory_account.h"
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
-#include "coordinator/schema/schema_transaction_implementation.h"
 #include "io/long_work.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/staged_tables.h"
@@ -143,59 +141,22 @@ catalog::ObjectId GetCurrentId(const ObjectIdMap& replaced_ids, catalog::ObjectI
 
 }  // namespace
 
-rpc::DeferredCheck SchemaTransaction::RenumberCheck(rpc::DeferredCheck check) const {
-  if (!is_active() || !state_->replaced_ids.contains(check.constraint_id())) return check;
-  ddl::Replacements names;
-  for (const auto& entry : state_->replaced_ids) {
-    names[catalog::GetPhysicalTableName(entry.first)] =
-        catalog::GetPhysicalTableName(GetCurrentId(state_->replaced_ids, entry.first));
-  }
-  check.set_constraint_id(GetCurrentId(state_->replaced_ids, check.constraint_id()));
-  check.set_sql(ddl::ReplaceIdentifiers(check.sql(), names));
-  return check;
-}
-
-bool SchemaTransaction::Implementation::NeedsCopy(TableId table_id,
-                                                  const catalog::Catalog& stored_catalog) const {
-  const EditedCatalog& edited = *GetState().edited_catalog;
+bool TableCopier::NeedsCopy(TableId table_id, const catalog::Catalog& stored_catalog) const {
+  const EditedCatalog& edited = *metadata_.GetState().edited_catalog;
   const catalog::Table* table = edited.result->FindTable(table_id);
   const catalog::Table* stored_table = stored_catalog.FindTable(table_id);
-  if (table == nullptr || IsEmpty(table_id)) return false;
+  if (table == nullptr || metadata_.IsEmpty(table_id)) return false;
   return !ddl::HasSameStorage(stored_table != nullptr ? *stored_table : *table, *table,
                               edited.draft) ||
          (edited.draft.truncated_table_ids.contains(table_id) &&
           !edited.CanTruncateByDelete(table_id));
 }
 
-TableId SchemaTransaction::Implementation::FindTableToCopy(const sql::Plan& plan) const {
-  if (GetState().edited_catalog == nullptr) return 0;
-  std::set<TableId> table_ids;
-  for (const sql::TableAccess& access : plan.tables) {
-    if (!IsKnownWritable(access.table_id)) table_ids.insert(access.table_id);
-  }
-  if (table_ids.empty()) return 0;
-  const EditedCatalog& edited = *GetState().edited_catalog;
-  const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
-  const auto is_ready = [&](TableId id) {
-    return IsReadable(id, *stored_catalog) && !NeedsCopy(id, *stored_catalog);
-  };
-  if (UsesTruncatedTable(plan)) {
-    table_ids.insert(edited.draft.truncated_table_ids.begin(),
-                     edited.draft.truncated_table_ids.end());
-  } else if (std::ranges::none_of(plan.steps, &sql::Step::IsWrite) &&
-             std::ranges::all_of(table_ids, is_ready)) {
-    return 0;
-  }
-  for (const TableId id : ddl::FindConnectedTables(*stored_catalog, *edited.result, table_ids)) {
-    if (NeedsCopy(id, *stored_catalog)) return id;
-  }
-  return 0;
-}
-
-TableId SchemaTransaction::Implementation::FindUnmigratableTable() const {
-  const EditedCatalog& edited = *GetState().edited_catalog;
+TableId TableCopier::FindUnmigratableTable() const {
+  const EditedCatalog& edited = *metadata_.GetState().edited_catalog;
   for (const auto& [id, columns] : edited.draft.conversions) {
-    const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
+    const catalog::CatalogPtr stored_catalog =
+        ddl::GetStoredCatalog(metadata_.GetPublishedCatalog());
     if (!NeedsCopy(id, *stored_catalog)) continue;
     const catalog::Table& table = *edited.result->FindTable(id);
     if (table.kind() == catalog::TABLE_REFERENCE || NeedsTwoTimeZones(table, edited.draft))
@@ -213,10 +174,12 @@ TableId SchemaTransaction::Implementation::FindUnmigratableTable() const {
   return 0;
 }
 
-Task<Status> SchemaTransaction::Implementation::RecreateTruncatedTables() {
+Task<Status> TableCopier::RecreateTruncatedTables() {
   while (true) {
-    const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
-    const std::set<TableId> table_ids = GetState().edited_catalog->draft.truncated_table_ids;
+    const catalog::CatalogPtr stored_catalog =
+        ddl::GetStoredCatalog(metadata_.GetPublishedCatalog());
+    const std::set<TableId> table_ids =
+        metadata_.GetState().edited_catalog->draft.truncated_table_ids;
     const auto id = std::ranges::find_if(
         table_ids, [&](TableId table_id) { return NeedsCopy(table_id, *stored_catalog); });
     if (id == table_ids.end()) co_return Status();
@@ -224,18 +187,55 @@ Task<Status> SchemaTransaction::Implementation::RecreateTruncatedTables() {
   }
 }
 
-std::set<catalog::ObjectId> SchemaTransaction::Implementation::ListDeferredConstraints() const {
-  std::set<catalog::ObjectId> ids = ListDeferredReferenceConstraints();
-  for (const catalog::ObjectId id : owner_.shards_->ListDeferredConstraints()) {
-    ids.insert(GetCurrentId(GetState().replaced_ids, id));
+Task<Status> TableCopier::CopyTable(TableId table_id) {
+  KINTSUGI_PROBE("schema.table_copied");
+  // The copy's foreign keys have other ids than the removals.
+  CO_RETURN_IF_ERROR(co_await remover_.ApplyRemovals());
+  const catalog::CatalogPtr old_catalog = ddl::GetStoredCatalog(metadata_.GetPublishedCatalog());
+  const std::set<TableId> table_ids = {table_id};
+  CO_RETURN_IF_ERROR(co_await context_.stage.LockAndFenceTables(
+      ddl::FindInteractingTables(*old_catalog, table_ids)));
+  CO_RETURN_IF_ERROR(co_await stager_.PinIds());
+  const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(metadata_.GetPublishedCatalog());
+  if (!NeedsCopy(table_id, *stored_catalog)) co_return Status();
+  CO_RETURN_IF_ERROR(CheckDeferredChecksSurvive(table_id));
+  const std::shared_ptr<const EditedCatalog> edited = metadata_.GetState().edited_catalog;
+  const catalog::Table& table = *edited->result->FindTable(table_id);
+  const bool is_truncated = edited->draft.truncated_table_ids.contains(table_id);
+  ddl::Conversions conversions = edited->draft.conversions;
+  if (edited->draft.required_empty_tables.contains(table_id)) {
+    conversions[table_id][table.columns(0).id()] =
+        ddl::RenderRaise(ddl::MakeUnusableTableError(table, edited->draft).error());
   }
-  return ids;
+  metadata_.AdjustDraft(std::bind_front(ddl::RenumberTable, table_id));
+  context_.shards.RenumberConstraintModes(
+      MapConstraintIds(*edited->result, *metadata_.GetCatalog()));
+  if (is_truncated) co_return Status();
+  CO_RETURN_IF_ERROR(co_await stager_.PinIds());
+  RecordReplacedIds(*edited, *stored_catalog, table_id);
+  const catalog::Table target =
+      ddl::MakeCopyTarget(*metadata_.GetCatalog()->FindTable(table.name()));
+
+  const catalog::Table* stored_table = stored_catalog->FindTable(table_id);
+  if (stored_table == nullptr || stored_table->kind() == catalog::TABLE_REFERENCE ||
+      metadata_.GetState().written_table_ids.contains(table_id)) {
+    CO_ASSIGN_OR_RETURN(
+        const std::string rows,
+        co_await ConvertReferenceRows(context_.service.loop(), table, metadata_.GetReferences(),
+                                      edited->draft, conversions));
+    co_return references_.AddReferenceRows(target, rows);
+  }
+  Task<Status> copy =
+      CopyShardRows(stored_table->colocation_id(), target,
+                    ddl::RenderConvertedRows(*stored_table, table, edited->draft, conversions));
+  const Status status = co_await copy;
+  co_return sql::TranslateUniqueViolation(ConvertStageError(status), *metadata_.GetCatalog());
 }
 
-Task<Status> SchemaTransaction::Implementation::CopyAndValidateTable(
-    std::string table_name, catalog::CatalogPtr old_catalog,
-    std::set<catalog::ObjectId> recreated_ids) {
-  catalog::CatalogPtr catalog = GetCatalog();
+Task<Status> TableCopier::CopyAndValidateTable(std::string table_name,
+                                               catalog::CatalogPtr old_catalog,
+                                               std::set<catalog::ObjectId> recreated_ids) {
+  catalog::CatalogPtr catalog = metadata_.GetCatalog();
   const std::set<catalog::ObjectId> deferred_ids = ListDeferredConstraints();
   // By the names of the table and the key, which the copy keeps: whether a check is deferred.
   std::map<std::pair<std::string, std::string>, bool> changed_keys;
@@ -246,11 +246,11 @@ Task<Status> SchemaTransaction::Implementation::CopyAndValidateTable(
     }
   }
   if (const TableId id = FindUnmigratableTable()) CO_RETURN_IF_ERROR(co_await CopyTable(id));
-  CO_RETURN_IF_ERROR(Rebase());
-  catalog = GetCatalog();
+  CO_RETURN_IF_ERROR(metadata_.Rebase());
+  catalog = metadata_.GetCatalog();
   const catalog::Table* table = catalog->FindTable(table_name);
   if (table == nullptr) co_return MakeConcurrentSchemaChangeError();
-  ddl::Draft draft = GetState().edited_catalog->draft;
+  ddl::Draft draft = metadata_.GetState().edited_catalog->draft;
   std::set<catalog::ObjectId> object_ids = {table->id()};
   for (const catalog::Index& index : table->indexes()) object_ids.insert(index.id());
   for (const catalog::Constraint& constraint : table->constraints()) {
@@ -262,17 +262,18 @@ Task<Status> SchemaTransaction::Implementation::CopyAndValidateTable(
     object_ids.insert(key->id());
     if (entry->second) draft.revalidated_constraint_ids.insert(key->id());
   }
-  Task<Result<bool>> validation = ValidateObjects(
-      service_, locks_, interruption, MakeCommitRequest(), std::move(draft), std::move(object_ids));
+  Task<Result<bool>> validation =
+      ValidateObjects(context_.service, context_.locks, context_.interruption,
+                      metadata_.MakeCommitRequest(), std::move(draft), std::move(object_ids));
   const Result<bool> is_validated = co_await validation;
   co_return is_validated.status();
 }
 
 // The commit validates the other foreign keys of a copied table.
-Status SchemaTransaction::Implementation::CheckDeferredChecksSurvive(TableId table_id) const {
-  const EditedCatalog& edited = *GetState().edited_catalog;
-  const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
-  const std::set<catalog::ObjectId> reference_ids = ListDeferredReferenceConstraints();
+Status TableCopier::CheckDeferredChecksSurvive(TableId table_id) const {
+  const EditedCatalog& edited = *metadata_.GetState().edited_catalog;
+  const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(metadata_.GetPublishedCatalog());
+  const std::set<catalog::ObjectId> reference_ids = metadata_.ListDeferredReferenceConstraints();
   const std::set<catalog::ObjectId> deferred_ids = ListDeferredConstraints();
   for (const catalog::TableConstraint& key : ListForeignKeys(*edited.result, table_id)) {
     const catalog::ObjectId id = key.constraint->id();
@@ -288,11 +289,10 @@ Status SchemaTransaction::Implementation::CheckDeferredChecksSurvive(TableId tab
   return {};
 }
 
-void SchemaTransaction::Implementation::RecordReplacedIds(const EditedCatalog& edited,
-                                                          const catalog::Catalog& stored_catalog,
-                                                          TableId table_id) {
-  const catalog::CatalogPtr catalog = GetCatalog();
-  State state = GetState();
+void TableCopier::RecordReplacedIds(const EditedCatalog& edited,
+                                    const catalog::Catalog& stored_catalog, TableId table_id) {
+  const catalog::CatalogPtr catalog = metadata_.GetCatalog();
+  PrivateState state = metadata_.GetState();
   state.replaced_ids[table_id] =
       catalog->FindTable(edited.result->FindTable(table_id)->name())->id();
   for (const catalog::TableConstraint& key : ListForeignKeys(*edited.result, table_id)) {
@@ -304,77 +304,46 @@ void SchemaTransaction::Implementation::RecordReplacedIds(const EditedCatalog& e
       state.replaced_ids[key.constraint->id()] = new_key->id();
     }
   }
-  SetState(std::move(state));
+  metadata_.SetState(std::move(state));
 }
 
-Task<Status> SchemaTransaction::Implementation::CopyTable(TableId table_id) {
-  KINTSUGI_PROBE("schema.table_copied");
-  // The copy's foreign keys have other ids than the removals.
-  CO_RETURN_IF_ERROR(co_await ApplyRemovals());
-  const catalog::CatalogPtr old_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
-  const std::set<TableId> table_ids = {table_id};
-  CO_RETURN_IF_ERROR(
-      co_await stage_.LockAndFenceTables(ddl::FindInteractingTables(*old_catalog, table_ids)));
-  CO_RETURN_IF_ERROR(co_await PinIds());
-  const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(GetPublishedCatalog());
-  if (!NeedsCopy(table_id, *stored_catalog)) co_return Status();
-  CO_RETURN_IF_ERROR(CheckDeferredChecksSurvive(table_id));
-  const std::shared_ptr<const EditedCatalog> edited = GetState().edited_catalog;
-  const catalog::Table& table = *edited->result->FindTable(table_id);
-  const bool is_truncated = edited->draft.truncated_table_ids.contains(table_id);
-  ddl::Conversions conversions = edited->draft.conversions;
-  if (edited->draft.required_empty_tables.contains(table_id)) {
-    conversions[table_id][table.columns(0).id()] =
-        ddl::RenderRaise(ddl::MakeUnusableTableError(table, edited->draft).error());
+std::set<catalog::ObjectId> TableCopier::ListDeferredConstraints() const {
+  std::set<catalog::ObjectId> ids = metadata_.ListDeferredReferenceConstraints();
+  for (const catalog::ObjectId id : context_.shards.ListDeferredConstraints()) {
+    ids.insert(GetCurrentId(metadata_.GetState().replaced_ids, id));
   }
-  AdjustDraft(std::bind_front(ddl::RenumberTable, table_id));
-  owner_.shards_->RenumberConstraintModes(MapConstraintIds(*edited->result, *GetCatalog()));
-  if (is_truncated) co_return Status();
-  CO_RETURN_IF_ERROR(co_await PinIds());
-  RecordReplacedIds(*edited, *stored_catalog, table_id);
-  const catalog::Table target = ddl::MakeCopyTarget(*GetCatalog()->FindTable(table.name()));
-
-  const catalog::Table* stored_table = stored_catalog->FindTable(table_id);
-  if (stored_table == nullptr || stored_table->kind() == catalog::TABLE_REFERENCE ||
-      GetState().written_table_ids.contains(table_id)) {
-    CO_ASSIGN_OR_RETURN(const std::string rows,
-                        co_await ConvertReferenceRows(service_.loop(), table, GetReferences(),
-                                                      edited->draft, conversions));
-    co_return AddReferenceRows(target, rows);
-  }
-  Task<Status> copy =
-      CopyShardRows(stored_table->colocation_id(), target,
-                    ddl::RenderConvertedRows(*stored_table, table, edited->draft, conversions));
-  const Status status = co_await copy;
-  co_return sql::TranslateUniqueViolation(ConvertStageError(status), *GetCatalog());
+  return ids;
 }
 
-Task<Status> SchemaTransaction::Implementation::CopyShardRows(ColocationId source_group_id,
-                                                              catalog::Table target,
-                                                              std::string query) {
+Task<Status> TableCopier::CopyShardRows(ColocationId source_group_id, catalog::Table target,
+                                        std::string query) {
   std::string rows;
   if (source_group_id != target.colocation_id()) {
-    CO_RETURN_IF_ERROR(co_await interruption.Run(locks_.FenceGroup(source_group_id)));
+    CO_RETURN_IF_ERROR(
+        co_await context_.interruption.Run(context_.locks.FenceGroup(source_group_id)));
     rpc::Statement read;
     read.set_sql(ddl::RenderAllColumnIds(target, query));
     CO_ASSIGN_OR_RETURN(rows,
-                        co_await owner_.shards_->Read(metadata::kPlainShardId, std::move(read)));
+                        co_await context_.shards.Read(metadata::kPlainShardId, std::move(read)));
   }
-  if (target.kind() == catalog::TABLE_REFERENCE) co_return AddReferenceRows(target, rows);
+  if (target.kind() == catalog::TABLE_REFERENCE)
+    co_return references_.AddReferenceRows(target, rows);
   const std::vector<catalog::Table> staged_tables = {target};
-  while (!stage_.GetLastColumnIds().contains(target.id())) {
-    CO_RETURN_IF_ERROR(Rebase());
-    CO_RETURN_IF_ERROR(co_await stage_.AdvanceStaging(GetState().edited_catalog, staged_tables,
-                                                      GetState().written_shard_table_ids));
+  while (!context_.stage.GetLastColumnIds().contains(target.id())) {
+    CO_RETURN_IF_ERROR(metadata_.Rebase());
+    CO_RETURN_IF_ERROR(
+        co_await context_.stage.AdvanceStaging(metadata_.GetState().edited_catalog, staged_tables,
+                                               metadata_.GetState().written_shard_table_ids));
   }
-  CO_RETURN_IF_ERROR(Rebase());
-  State state = GetState();
+  CO_RETURN_IF_ERROR(metadata_.Rebase());
+  PrivateState state = metadata_.GetState();
   state.written_shard_table_ids.insert(target.id());
-  SetState(std::move(state));
-  stage_.AddUsedTable(target.id());
+  metadata_.SetState(std::move(state));
+  context_.stage.AddUsedTable(target.id());
 
   std::map<ShardId, rpc::Statement> inserts;
-  const metadata::Group& group = *service_.metadata().snapshot()->FindGroup(target.colocation_id());
+  const metadata::Group& group =
+      *context_.service.metadata().snapshot()->FindGroup(target.colocation_id());
   if (source_group_id != group.id) {
     CO_ASSIGN_OR_RETURN(inserts, PartitionRows(target, group, rows));
   } else {
@@ -383,22 +352,23 @@ Task<Status> SchemaTransaction::Implementation::CopyShardRows(ColocationId sourc
   std::vector<ShardId> shard_ids;
   shard_ids.reserve(inserts.size());
   for (const auto& entry : inserts) shard_ids.push_back(entry.first);
-  Task<Status> visit = service_.VisitShards(std::move(shard_ids), [&](ShardId id) {
-    return WriteShard(owner_.shards_, id, std::move(inserts[id]));
+  Task<Status> visit = context_.service.VisitShards(std::move(shard_ids), [&](ShardId id) {
+    return WriteShard(&context_.shards, id, std::move(inserts[id]));
   });
-  co_return co_await interruption.Run(std::move(visit));
+  co_return co_await context_.interruption.Run(std::move(visit));
 }
 
-Status SchemaTransaction::Implementation::AddReferenceRows(const catalog::Table& table,
-                                                           std::string_view rows) {
-  std::string change;
-  uint64_t row_id = 0;
-  for (types::RowReader reader(rows); !reader.at_end();) {
-    ASSIGN_OR_RETURN(const std::string_view values,
-                     ReadEncodedValues(reader, table.last_column_id()));
-    storage::AppendUpsertedRow({++row_id, values, table.id()}, &change);
+rpc::DeferredCheck RenumberDeferredCheck(const ObjectIdMap& replaced_ids,
+                                         rpc::DeferredCheck check) {
+  if (!replaced_ids.contains(check.constraint_id())) return check;
+  ddl::Replacements names;
+  for (const auto& entry : replaced_ids) {
+    names[catalog::GetPhysicalTableName(entry.first)] =
+        catalog::GetPhysicalTableName(GetCurrentId(replaced_ids, entry.first));
   }
-  return AddPaddedRows(table, std::move(change));
+  check.set_constraint_id(GetCurrentId(replaced_ids, check.constraint_id()));
+  check.set_sql(ddl::ReplaceIdentifiers(check.sql(), names));
+  return check;
 }
 
 }  // namespace kintsugi::coordinator
