@@ -36,6 +36,8 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [measurements-ef9f7c7.md](measurements-ef9f7c7.md) | Measurements before thread priorities and send pacing |
 | [metadata.md](metadata.md) | Metadata, locks and repair scheduling |
 | [migrations-and-prepared-transactions.md](migrations-and-prepared-transactions.md) | Migrating a shard that has a prepared transaction |
+| [schema-job.md](schema-job.md) | One commit protocol for schema changes and reference writes |
+| [schema-change-cost.md](schema-change-cost.md) | The CPU time of loading a large schema |
 | [mixed-transactions.md](mixed-transactions.md) | Schema changes and writes in one transaction |
 | [multi-shard-writes.md](multi-shard-writes.md) | Multi-shard writes, COPY and commit on the coordinator |
 | [operator-trial.md](operator-trial.md) | A trial as a new operator |

@@ -31,11 +31,22 @@ typename Map::mapped_type GetOrDefault(const Map& map, const typename Map::key_t
 }
 
 template <typename Element>
-std::span<const Element> GetSpan(const std::unordered_map<uint32_t, std::vector<Element>>& map,
+std::span<const Element> GetSpan(const absl::flat_hash_map<uint32_t, std::vector<Element>>& map,
                                  uint32_t key) {
   auto match = map.find(key);
   if (match == map.end()) return {};
   return match->second;
+}
+
+template <typename Message>
+void BorrowElements(const SharedList<Message>& owner, List<Message>& list) {
+  list.Reserve(static_cast<int>(owner.size()));
+  for (const Message& element : owner) list.UnsafeArenaAddAllocated(const_cast<Message*>(&element));
+}
+
+template <typename Message>
+void ReturnElements(List<Message>& list) {
+  list.UnsafeArenaExtractSubrange(0, list.size(), nullptr);
 }
 
 }  // namespace
@@ -111,76 +122,85 @@ bool IsMemberOfRole(const CatalogData& data, RoleId role_id, RoleId group_role_i
   return false;
 }
 
-namespace {
-
-// SpaceUsedLong() would visit each field by reflection.
-size_t EstimateMemoryBytes(const CatalogData& data) {
-  // The strings, submessages and hash table entries of one definition.
-  constexpr size_t kOverheadBytes = 128;
-  size_t size_bytes = data.ByteSizeLong();
-  const auto add_definitions = [&](const auto& definitions) {
-    size_bytes += definitions.size() * (sizeof(definitions[0]) + kOverheadBytes);
-  };
-  add_definitions(data.sequences());
-  add_definitions(data.roles());
-  for (const auto* tables : {&data.tables(), &data.views()}) {
-    add_definitions(*tables);
-    for (const Table& table : *tables) {
-      add_definitions(table.columns());
-      add_definitions(table.indexes());
-      add_definitions(table.constraints());
-    }
-  }
-  return size_bytes;
-}
-
-}  // namespace
-
-Catalog::Catalog(CatalogData data) : data_(std::move(data)), memory_(EstimateMemoryBytes(data_)) {
-  for (const Table& table : data_.tables()) tables_[table.id()] = &table;
-  for (const Table& table : data_.tables()) IndexTable(table);
-  for (const Sequence& sequence : data_.sequences()) relation_ids_[sequence.name()] = sequence.id();
-  for (const Table& view : data_.views()) relation_ids_[view.name()] = view.id();
-  for (const Role& role : data_.roles()) roles_by_name_[role.name()] = &role;
-  for (auto& [group_id, table_ids] : referenced_reference_tables_) {
-    std::sort(table_ids.begin(), table_ids.end());
-    table_ids.erase(std::unique(table_ids.begin(), table_ids.end()), table_ids.end());
-  }
-  for (auto& [table_id, constraints] : referencing_constraints_) {
-    std::sort(constraints.begin(), constraints.end(), [](const auto& left, const auto& right) {
-      return left.constraint->id() < right.constraint->id();
-    });
+Catalog::Catalog(Definitions definitions)
+    : definitions_(std::move(definitions)),
+      size_(definitions_.Measure()),
+      header_memory_(EstimateHeaderBytes(definitions_.header)),
+      data_(definitions_.header) {
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  BorrowElements(definitions_.tables, *data_.mutable_tables());
+  BorrowElements(definitions_.views, *data_.mutable_views());
+  BorrowElements(definitions_.sequences, *data_.mutable_sequences());
+  tables_.reserve(data_.tables_size());
+  for (const Table& table : data_.tables()) {
+    tables_[table.id()] = &table;
+    group_tables_[table.colocation_id()].push_back(&table);
   }
 }
 
-void Catalog::IndexTable(const Table& table) {
-  relation_ids_[table.name()] = table.id();
-  group_tables_[table.colocation_id()].push_back(&table);
-  for (const Index& index : table.indexes()) {
-    relation_ids_[index.name()] = index.id();
-    indexes_[index.id()] = {&table, &index};
-  }
-  for (const Constraint& constraint : table.constraints()) {
-    constraints_[constraint.id()] = {&table, &constraint};
-    const Table* referenced_table = FindTable(constraint.referenced_table_id());
-    if (referenced_table == nullptr) continue;
-    referencing_constraints_[referenced_table->id()].push_back({&table, &constraint});
-    if (referenced_table->kind() == TABLE_REFERENCE) {
-      referenced_reference_tables_[table.colocation_id()].push_back(referenced_table->id());
+Catalog::~Catalog() {
+  ReturnElements(*data_.mutable_tables());
+  ReturnElements(*data_.mutable_views());
+  ReturnElements(*data_.mutable_sequences());
+}
+
+const Catalog::ObjectIndex& Catalog::GetObjectIndex() const {
+  absl::call_once(object_index_flag_, [this] {
+    const ThrowingAllocationScope scope(/*may_throw=*/false);
+    auto& [relation_ids, roles_by_name, indexes, constraints] = object_index_;
+    for (const Table& table : data_.tables()) {
+      relation_ids[table.name()] = table.id();
+      for (const Index& index : table.indexes()) {
+        relation_ids[index.name()] = index.id();
+        indexes[index.id()] = {&table, &index};
+      }
+      for (const Constraint& constraint : table.constraints()) {
+        constraints[constraint.id()] = {&table, &constraint};
+      }
     }
-  }
+    for (const Sequence& sequence : data_.sequences())
+      relation_ids[sequence.name()] = sequence.id();
+    for (const Table& view : data_.views()) relation_ids[view.name()] = view.id();
+    for (const Role& role : data_.roles()) roles_by_name[role.name()] = &role;
+  });
+  return object_index_;
+}
+
+const Catalog::ForeignKeyIndex& Catalog::GetForeignKeyIndex() const {
+  absl::call_once(foreign_key_index_flag_, [this] {
+    const ThrowingAllocationScope scope(/*may_throw=*/false);
+    auto& [reference_tables, referencing_constraints] = foreign_key_index_;
+    for (const Table& table : data_.tables()) {
+      for (const Constraint& constraint : table.constraints()) {
+        const Table* referenced_table = FindTable(constraint.referenced_table_id());
+        if (referenced_table == nullptr) continue;
+        referencing_constraints[referenced_table->id()].push_back({&table, &constraint});
+        if (referenced_table->kind() == TABLE_REFERENCE) {
+          reference_tables[table.colocation_id()].push_back(referenced_table->id());
+        }
+      }
+    }
+    for (auto& [group_id, table_ids] : reference_tables) {
+      std::sort(table_ids.begin(), table_ids.end());
+      table_ids.erase(std::unique(table_ids.begin(), table_ids.end()), table_ids.end());
+    }
+    for (auto& [table_id, constraints] : referencing_constraints) {
+      std::ranges::sort(constraints, {}, [](const auto& entry) { return entry.constraint->id(); });
+    }
+  });
+  return foreign_key_index_;
 }
 
 const Table* Catalog::FindTable(TableId id) const { return GetOrDefault(tables_, id); }
 
 const Table* Catalog::FindTable(std::string_view name) const {
-  return FindTable(GetOrDefault(relation_ids_, name));
+  return FindTable(GetOrDefault(GetObjectIndex().relation_ids, name));
 }
 
 const Table* Catalog::FindView(ObjectId id) const { return FindById(data_.views(), id); }
 
 const Table* Catalog::FindView(std::string_view name) const {
-  return FindView(GetOrDefault(relation_ids_, name));
+  return FindView(GetOrDefault(GetObjectIndex().relation_ids, name));
 }
 
 const Table* Catalog::FindTableOrView(ObjectId id) const {
@@ -188,26 +208,28 @@ const Table* Catalog::FindTableOrView(ObjectId id) const {
   return table != nullptr ? table : FindView(id);
 }
 
-TableIndex Catalog::FindIndex(ObjectId id) const { return GetOrDefault(indexes_, id); }
+TableIndex Catalog::FindIndex(ObjectId id) const {
+  return GetOrDefault(GetObjectIndex().indexes, id);
+}
 
 TableIndex Catalog::FindIndex(std::string_view name) const {
-  return FindIndex(GetOrDefault(relation_ids_, name));
+  return FindIndex(GetOrDefault(GetObjectIndex().relation_ids, name));
 }
 
 TableConstraint Catalog::FindConstraint(ObjectId id) const {
-  return GetOrDefault(constraints_, id);
+  return GetOrDefault(GetObjectIndex().constraints, id);
 }
 
 const Sequence* Catalog::FindSequence(ObjectId id) const { return FindById(data_.sequences(), id); }
 
 const Sequence* Catalog::FindSequence(std::string_view name) const {
-  return FindSequence(GetOrDefault(relation_ids_, name));
+  return FindSequence(GetOrDefault(GetObjectIndex().relation_ids, name));
 }
 
 const Role* Catalog::FindRole(RoleId id) const { return FindById(data_.roles(), id); }
 
 const Role* Catalog::FindRole(std::string_view name) const {
-  return GetOrDefault(roles_by_name_, name);
+  return GetOrDefault(GetObjectIndex().roles_by_name, name);
 }
 
 const ColocationGroup* Catalog::FindGroup(ColocationId id) const {
@@ -219,11 +241,11 @@ std::span<const Table* const> Catalog::GetGroupTables(ColocationId id) const {
 }
 
 std::span<const TableId> Catalog::GetReferencedReferenceTables(ColocationId id) const {
-  return GetSpan(referenced_reference_tables_, id);
+  return GetSpan(GetForeignKeyIndex().referenced_reference_tables, id);
 }
 
 std::span<const TableConstraint> Catalog::GetReferencingConstraints(TableId id) const {
-  return GetSpan(referencing_constraints_, id);
+  return GetSpan(GetForeignKeyIndex().referencing_constraints, id);
 }
 
 bool IsSuperuser(const CatalogData& data, RoleId role_id) {

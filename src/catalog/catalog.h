@@ -1,14 +1,17 @@
 #pragma once
 
+#include <absl/base/call_once.h>
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "catalog/catalog.pb.h"
+#include "catalog/definitions.h"
 #include "common/ids.h"
 #include "common/memory_account.h"
 
@@ -69,13 +72,17 @@ struct TableConstraint {
 // null if there is no match, and valid as long as the Catalog.
 class Catalog {
  public:
-  explicit Catalog(CatalogData data);
+  explicit Catalog(Definitions definitions);
+  explicit Catalog(CatalogData data) : Catalog(Definitions::FromData(std::move(data))) {}
+  ~Catalog();
   Catalog(const Catalog&) = delete;
   Catalog& operator=(const Catalog&) = delete;
 
   const CatalogData& data() const { return data_; }
+  const Definitions& definitions() const { return definitions_; }
   uint64_t version() const { return data_.version(); }
-  int64_t memory_bytes() const { return memory_.size_bytes(); }
+  int64_t memory_bytes() const { return size_.memory_bytes; }
+  size_t serialized_bytes() const { return size_.serialized_bytes; }
 
   const Table* FindTable(TableId id) const;
   const Table* FindTable(std::string_view name) const;
@@ -107,19 +114,32 @@ class Catalog {
   }
 
  private:
-  void IndexTable(const Table& table);
+  struct ObjectIndex {
+    // Tables, views, indexes and sequences share one name space.
+    absl::flat_hash_map<std::string_view, ObjectId> relation_ids;
+    absl::flat_hash_map<std::string_view, const Role*> roles_by_name;
+    absl::flat_hash_map<ObjectId, TableIndex> indexes;
+    absl::flat_hash_map<ObjectId, TableConstraint> constraints;
+  };
+  struct ForeignKeyIndex {
+    absl::flat_hash_map<ColocationId, std::vector<TableId>> referenced_reference_tables;
+    absl::flat_hash_map<TableId, std::vector<TableConstraint>> referencing_constraints;
+  };
 
-  const CatalogData data_;
-  const MetadataMemoryCharge memory_;
-  // Tables, views, indexes and sequences share one name space.
-  std::unordered_map<std::string_view, ObjectId> relation_ids_;
-  std::unordered_map<std::string_view, const Role*> roles_by_name_;
-  std::unordered_map<TableId, const Table*> tables_;
-  std::unordered_map<ObjectId, TableIndex> indexes_;
-  std::unordered_map<ObjectId, TableConstraint> constraints_;
-  std::unordered_map<ColocationId, std::vector<const Table*>> group_tables_;
-  std::unordered_map<ColocationId, std::vector<TableId>> referenced_reference_tables_;
-  std::unordered_map<TableId, std::vector<TableConstraint>> referencing_constraints_;
+  // Built on first use, since most versions of a series of schema changes serve no query.
+  const ObjectIndex& GetObjectIndex() const;
+  const ForeignKeyIndex& GetForeignKeyIndex() const;
+
+  const Definitions definitions_;
+  const DefinitionSize size_;
+  const MetadataMemoryCharge header_memory_;
+  CatalogData data_;  // Its tables, views and sequences belong to `definitions_`.
+  absl::flat_hash_map<TableId, const Table*> tables_;
+  absl::flat_hash_map<ColocationId, std::vector<const Table*>> group_tables_;
+  mutable absl::once_flag object_index_flag_;
+  mutable ObjectIndex object_index_;
+  mutable absl::once_flag foreign_key_index_flag_;
+  mutable ForeignKeyIndex foreign_key_index_;
 };
 
 using CatalogPtr = std::shared_ptr<const Catalog>;

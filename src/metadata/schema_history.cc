@@ -95,6 +95,10 @@ size_t MeasureLiveDefinitions(SchemaHistory history) {
   for (size_t age = std::min(history.size(), kUncompactedVersionCount); age > 0; --age) {
     RemoveDroppedDefinitions(history.size() - age, history);
   }
+  return MeasureDefinitions(history);
+}
+
+size_t MeasureDefinitions(const SchemaHistory& history) {
   size_t size_bytes = 0;
   for (const auto& change : history) {
     for (const SchemaStep& step : change->steps()) {

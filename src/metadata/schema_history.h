@@ -17,5 +17,7 @@ void AppendToHistory(rpc::SchemaChange change, SchemaHistory& history);
 
 // Returns the bytes of the definitions that stay in `history` until more objects are dropped.
 size_t MeasureLiveDefinitions(SchemaHistory history);
+// The same with the recently dropped ones, which takes less time.
+size_t MeasureDefinitions(const SchemaHistory& history);
 
 }  // namespace kintsugi::metadata

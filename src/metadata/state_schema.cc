@@ -161,8 +161,10 @@ void StateMachine::ApplyReferenceChange(const std::string& serialized_change) {
 }
 
 void StateMachine::InstallCatalog(const SchemaChange& change) {
-  catalog::CatalogData data = change.catalog();
-  data.set_version(change.expected_catalog_version() + 1);
+  catalog::Definitions data;
+  if (change.has_catalog_delta()) data = state_.catalog->definitions();
+  data.ApplyDelta(change.catalog_delta(), change.catalog());
+  data.header.set_version(change.expected_catalog_version() + 1);
   catalog::CatalogPtr previous =
       std::exchange(state_.catalog, std::make_shared<const catalog::Catalog>(std::move(data)));
   const catalog::Catalog& current = *state_.catalog;

@@ -5,9 +5,9 @@
 namespace kintsugi::coordinator {
 namespace {
 
-// The draft and the result each have a copy of the catalog.
+// A replay may give the draft and the result their own copies of the catalog.
 int64_t MeasureBytes(const EditedCatalog& edited) {
-  return static_cast<int64_t>(2 * edited.draft.catalog.SpaceUsedLong() +
+  return static_cast<int64_t>(2 * edited.draft.catalog.Measure().memory_bytes +
                               edited.edits.capacity() * sizeof(SchemaEdit));
 }
 
@@ -17,8 +17,8 @@ void RemoveExpiredEntries(auto& entries) {
 
 }  // namespace
 
-Status CheckCatalogSize(const catalog::CatalogData& data) {
-  const size_t size_bytes = data.ByteSizeLong();
+Status CheckCatalogSize(const catalog::Definitions& data) {
+  const size_t size_bytes = data.Measure().serialized_bytes;
   if (size_bytes <= metadata::kMaxCommandBytes) return {};
   return MakeError(sqlstate::kProgramLimitExceeded,
                    "the definitions of all objects are limited to {} bytes, and would have {}",
@@ -46,9 +46,9 @@ Status EditMemory::ReplaceReferences(const PrivateState& current,
   return {};
 }
 
-Status EditMemory::ReserveCopies(const catalog::CatalogData& catalog) {
+Status EditMemory::ReserveCopies(const catalog::Definitions& catalog) {
   constexpr size_t kCopyCount = 10;
-  const size_t size_bytes = kCopyCount * catalog.SpaceUsedLong();
+  const size_t size_bytes = kCopyCount * catalog.Measure().memory_bytes;
   const Status status = copies_charge_.Resize(size_bytes);
   if (status.ok()) return {};
   Error error = status.error();

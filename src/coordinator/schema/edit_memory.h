@@ -11,7 +11,7 @@
 namespace kintsugi::coordinator {
 
 // Fails with 54000 if no metadata command could hold the catalog.
-Status CheckCatalogSize(const catalog::CatalogData& data);
+Status CheckCatalogSize(const catalog::Definitions& data);
 
 // The memory that one transaction keeps for its edits: their statements, and the private catalogs
 // and reference rows of its savepoints. It has the limits of one statement.
@@ -28,7 +28,7 @@ class EditMemory {
   // be changed.
   Status CheckLimits(const EditedCatalog* current);
   // Charges the node for the copies that editing and committing `catalog` take. Fails with 53200.
-  Status ReserveCopies(const catalog::CatalogData& catalog);
+  Status ReserveCopies(const catalog::Definitions& catalog);
 
  private:
   template <typename Object>

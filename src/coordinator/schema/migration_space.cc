@@ -194,7 +194,8 @@ int64_t SumRootPageBytes(const catalog::Catalog& catalog, ColocationId group_id,
                          const sql::ddl::MigrationOptions& options) {
   const auto needs_page = [&](const catalog::Index& index) {
     return !index.is_primary() &&
-           !options.hidden_index_names.contains(catalog::GetPhysicalIndexName(index.id()));
+           (options.hidden_index_names.empty() ||
+            !options.hidden_index_names.contains(catalog::GetPhysicalIndexName(index.id())));
   };
   int64_t page_count = 0;
   for (const catalog::Table* table : catalog.GetGroupTables(group_id))

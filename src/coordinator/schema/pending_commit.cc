@@ -38,10 +38,10 @@ metadata::SchemaChange MakeTransactionCommit(const catalog::Catalog& catalog,
 
 metadata::SchemaChange MakeTransactionRollback(const catalog::Catalog& catalog,
                                                const catalog::SchemaJob& job) {
-  catalog::CatalogData data = catalog.data();
+  catalog::Definitions data = catalog.definitions();
   // The guard triggers of the transaction's validation, which has the same locks, may name its
   // staged tables.
-  sql::ddl::RemoveIf(data.mutable_schema_jobs(), [&](const auto& other) {
+  sql::ddl::RemoveIf(data.header.mutable_schema_jobs(), [&](const auto& other) {
     return sql::ddl::Contains(other.table_ids(), *job.table_ids().rbegin());
   });
   // Shards keep the staged columns, as they keep dropped ones.
@@ -95,17 +95,18 @@ void AddCommitEffects(const catalog::PendingCommit& commit, metadata::SchemaChan
   }
 }
 
-catalog::CatalogData MakeCommittedCatalog(const catalog::Catalog& catalog,
+catalog::Definitions MakeCommittedCatalog(const catalog::Catalog& catalog,
                                           const catalog::SchemaJob& job) {
-  catalog::CatalogData data;
-  KINTSUGI_CHECK(data.ParseFromString(job.commit().catalog()));
+  catalog::CatalogData stored_data;
+  KINTSUGI_CHECK(stored_data.ParseFromString(job.commit().catalog()));
+  auto data = catalog::Definitions::FromData(std::move(stored_data));
   // Whoever changes another part of the catalog meanwhile changes the stored one too.
-  *data.mutable_schema_jobs() = catalog.data().schema_jobs();
-  for (catalog::Table& table : *data.mutable_tables()) {
-    const catalog::Table* published_table = catalog.FindTable(table.id());
+  *data.header.mutable_schema_jobs() = catalog.data().schema_jobs();
+  for (catalog::Table* table : data.tables.EditAll()) {
+    const catalog::Table* published_table = catalog.FindTable(table->id());
     if (published_table == nullptr) continue;
-    if (!published_table->is_unwritten()) table.clear_is_unwritten();
-    table.set_last_column_id(std::max(table.last_column_id(), published_table->last_column_id()));
+    if (!published_table->is_unwritten()) table->clear_is_unwritten();
+    table->set_last_column_id(std::max(table->last_column_id(), published_table->last_column_id()));
   }
   RemoveJob(job.id(), &data);
   return data;
@@ -115,7 +116,7 @@ metadata::SchemaChange MakeJobEnd(const catalog::Catalog& catalog, const catalog
                                   bool commits) {
   if (commits && job.has_commit()) return MakeTransactionCommit(catalog, job);
   if (!job.staged_tables().empty()) return MakeTransactionRollback(catalog, job);
-  catalog::CatalogData data = catalog.data();
+  catalog::Definitions data = catalog.definitions();
   RemoveJob(job.id(), &data);
   metadata::SchemaChange change = MakeSchemaChange(catalog, std::move(data));
   const std::string& rows = commits ? job.commit_changes() : job.rollback_changes();

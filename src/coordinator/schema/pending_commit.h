@@ -18,7 +18,7 @@ catalog::RowMigration SerializeMigrationOptions(const sql::ddl::MigrationOptions
 void AddCommitEffects(const catalog::PendingCommit& commit, metadata::SchemaChange* change);
 
 // Returns `catalog` as it will be if the commit of `job` is published.
-catalog::CatalogData MakeCommittedCatalog(const catalog::Catalog& catalog,
+catalog::Definitions MakeCommittedCatalog(const catalog::Catalog& catalog,
                                           const catalog::SchemaJob& job);
 
 // Returns the command that removes `job` from `catalog`, and publishes its stored result or undoes

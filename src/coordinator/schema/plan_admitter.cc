@@ -211,7 +211,7 @@ Task<Status> PlanAdmitter::ValidateChecksBeforeWrite(const sql::Plan& plan) {
     co_return Status();
   }
   const auto mark_validated = [names](ddl::Draft* draft) {
-    for (const catalog::Table& table : draft->catalog.tables()) {
+    for (const catalog::Table& table : draft->catalog.tables) {
       for (const catalog::Constraint& check : table.constraints()) {
         if (names.contains({table.name(), check.name()})) draft->check_contexts.erase(check.id());
       }

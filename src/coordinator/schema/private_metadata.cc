@@ -50,8 +50,8 @@ EditedCatalog PrivateMetadata::StartEditing() const {
 }
 
 std::shared_ptr<const EditedCatalog> PrivateMetadata::Seal(EditedCatalog edited) {
-  catalog::CatalogData data = edited.draft.catalog;
-  data.set_version(context_.service.AllocatePrivateCatalogVersion());
+  catalog::Definitions data = edited.draft.catalog;
+  data.header.set_version(context_.service.AllocatePrivateCatalogVersion());
   edited.result = std::make_shared<const catalog::Catalog>(std::move(data));
   auto sealed = std::make_shared<const EditedCatalog>(std::move(edited));
   context_.edit_memory.AddCatalog(sealed);
@@ -109,10 +109,8 @@ void PrivateMetadata::RollBackTo(SchemaTransaction::Savepoint savepoint) {
 
 SchemaCommitRequest PrivateMetadata::MakeCommitRequest() {
   const PrivateState& state = GetState();
-  return {.edits = state.edited_catalog->edits,
-          .base_catalog = state.edited_catalog->base,
+  return {.edited = state.edited_catalog,
           .effects = GetEffects(),
-          .private_catalog = state.edited_catalog->result,
           .sequences = state.sequences,
           .stage = context_.stage.has_begun() ? &context_.stage : nullptr,
           .written_shard_table_ids = state.written_shard_table_ids};

@@ -58,8 +58,8 @@ bool IsInForeignKeyCycle(const catalog::Catalog& catalog, TableId table_id) {
 
 }  // namespace
 
-catalog::CatalogData MakeEditBase(const catalog::Catalog& published_catalog, uint64_t job_id) {
-  catalog::CatalogData data = published_catalog.data();
+catalog::Definitions MakeEditBase(const catalog::Catalog& published_catalog, uint64_t job_id) {
+  catalog::Definitions data = published_catalog.definitions();
   RemoveJob(job_id, &data);
   sql::ddl::RemoveUnusedGroups(&data);
   return data;

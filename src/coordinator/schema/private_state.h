@@ -16,7 +16,7 @@
 namespace kintsugi::coordinator {
 
 // Returns the catalog that the edits of the transaction with the job `job_id` apply to.
-catalog::CatalogData MakeEditBase(const catalog::Catalog& published_catalog, uint64_t job_id);
+catalog::Definitions MakeEditBase(const catalog::Catalog& published_catalog, uint64_t job_id);
 
 // A transaction's edits, applied to one published catalog.
 struct EditedCatalog {

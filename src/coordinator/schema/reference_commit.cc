@@ -84,10 +84,10 @@ class ReferenceCommit final : public JobDriver {
   // The commit and its timestamp then follow this command on every coordinator, so a statement that
   // may follow the cascade knows to wait for the reference rows.
   Task<Result<bool>> Announce() override {
-    catalog::CatalogData data = snapshot_->catalog->data();
+    catalog::Definitions data = snapshot_->catalog->definitions();
     catalog::BeginDecision(
         actions_->ListReferencingShards(),
-        *std::ranges::find(*data.mutable_schema_jobs(), job_id_, &catalog::SchemaJob::id));
+        *std::ranges::find(*data.header.mutable_schema_jobs(), job_id_, &catalog::SchemaJob::id));
     return StoreJob(MakeSchemaChange(*snapshot_->catalog, std::move(data)));
   }
 
@@ -124,8 +124,8 @@ class ReferenceCommit final : public JobDriver {
   // Marks the rows that unwritten tables reference too: those may be written during the job.
   metadata::SchemaChange MakeRetirement(const metadata::Snapshot& snapshot) {
     const catalog::Catalog& catalog = *snapshot.catalog;
-    catalog::CatalogData data = catalog.data();
-    catalog::SchemaJob& job = *data.add_schema_jobs();
+    catalog::Definitions data = catalog.definitions();
+    catalog::SchemaJob& job = *data.header.add_schema_jobs();
     job.set_id(catalog.version());
     job.set_phase(catalog::JOB_PREPARING);
     job.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());

@@ -103,12 +103,10 @@ class SchemaCommit final : public JobDriver {
     AnalyzeDraft();
     ddl::ChangePlan plan = MakePlan();
     if (plan.moves.empty()) return plan;
-    for (catalog::Table& table : *draft_.catalog.mutable_tables()) {
-      const catalog::Table* stored_table = snapshot_->catalog->FindTable(table.id());
-      if (stored_table == nullptr ||
-          std::ranges::count(plan.moves, table.id(), &ddl::TableMove::table_id) == 0) {
-        continue;
-      }
+    for (const ddl::TableMove& move : plan.moves) {
+      const catalog::Table* stored_table = snapshot_->catalog->FindTable(move.table_id);
+      if (stored_table == nullptr) continue;
+      catalog::Table& table = *draft_.catalog.tables.Edit(move.table_id);
       table.set_kind(stored_table->kind());
       table.set_colocation_id(stored_table->colocation_id());
       table.clear_distribution_column_id();
@@ -145,13 +143,13 @@ class SchemaCommit final : public JobDriver {
       const catalog::Table* before = snapshot_->catalog->FindTable(id);
       const catalog::Table* after = current.FindTable(id);
       if (before == nullptr || after == nullptr) return before == after;
-      return before->SerializeAsString() == after->SerializeAsString();
+      return catalog::IsSameDefinition(*before, *after);
     });
   }
 
-  // Replays the edits, and does the first thing that the result still needs.
+  // Rebases the edits, and does the first thing that the result still needs.
   Task<Status> RunStep() {
-    CO_RETURN_IF_ERROR(Replay());
+    CO_RETURN_IF_ERROR(Rebase());
     if (!locks_.Covers(lock_set_.schema_table_ids)) co_return co_await AcquireSchemaLocks();
     if (HasPendingCommit(*snapshot_->catalog) &&
         KINTSUGI_SAFETY_RULE("ddl_awaits_pending_commit") && !PassPendingCommit()) {
@@ -190,17 +188,23 @@ class SchemaCommit final : public JobDriver {
     co_return Status();
   }
 
-  Status Replay() {
+  Status Rebase() {
     snapshot_ = service_.metadata().snapshot();
     if (job_id_ != 0 && !OwnsJob()) return MakeLostJobError();
     if (stage_ != nullptr) RETURN_IF_ERROR(stage_->CheckIntact());
+    // The statements have resolved their names in this catalog.
+    if (snapshot_->catalog->version() == request_.edited->base->version()) {
+      draft_ = request_.edited->draft;
+      AnalyzeDraft();
+      return {};
+    }
     const uint64_t stage_id = stage_ != nullptr ? stage_->job_id() : 0;
     draft_ = {.catalog = MakeEditBase(*snapshot_->catalog, stage_id),
               .reserved_colocation_ids = reserved_group_ids_};
     RemoveJob(job_id_, &draft_.catalog);
     ddl::RemoveUnusedGroups(&draft_.catalog);
     RETURN_IF_ERROR(
-        ReplayEdits(request_.edits, MakeEditBase(*request_.base_catalog, stage_id), &draft_)
+        ReplayEdits(request_.edited->edits, MakeEditBase(*request_.edited->base, stage_id), &draft_)
             .status());
     AnalyzeDraft();
     return {};
@@ -216,14 +220,14 @@ class SchemaCommit final : public JobDriver {
     };
     const catalog::Catalog& catalog = *snapshot_->catalog;
     std::optional<CommutingEdits> result = ApplyCommutingEdits(
-        request_.edits, catalog.data(),
+        request_.edited->edits, catalog.definitions(),
         MakeCommittedCatalog(catalog, *find_commit(catalog.data().schema_jobs())));
     if (!result.has_value()) return false;
     draft_ = std::move(result->draft);
-    result->successor.clear_schema_jobs();
-    find_commit(*draft_.catalog.mutable_schema_jobs())
+    result->successor.header.clear_schema_jobs();
+    find_commit(*draft_.catalog.header.mutable_schema_jobs())
         ->mutable_commit()
-        ->set_catalog(result->successor.SerializeAsString());
+        ->set_catalog(result->successor.ToData().SerializeAsString());
     AnalyzeDraft();
     const ddl::ChangePlan plan = MakePlan();
     if (plan.is_staged() || plan.HasWork() || !locks_.Covers(lock_set_.schema_table_ids))
@@ -234,8 +238,11 @@ class SchemaCommit final : public JobDriver {
 
   void AnalyzeDraft() {
     ddl::RemoveUnusedGroups(&draft_.catalog);
-    for (catalog::Table& table : *draft_.catalog.mutable_tables()) {
-      if (request_.written_shard_table_ids.contains(table.id())) table.clear_is_unwritten();
+    const auto is_affected = [&](const catalog::Table& table) {
+      return table.is_unwritten() && request_.written_shard_table_ids.contains(table.id());
+    };
+    for (catalog::Table* table : draft_.catalog.tables.EditIf(is_affected)) {
+      table->clear_is_unwritten();
     }
     new_catalog_ = std::make_shared<const catalog::Catalog>(draft_.catalog);
     lock_set_ = ddl::GetLockSet(*snapshot_->catalog, *new_catalog_, draft_);
@@ -283,10 +290,10 @@ class SchemaCommit final : public JobDriver {
       return MakeConcurrentSchemaChangeError();
     }
     for (TableId id : written_table_ids_) {
-      const catalog::Table* expected = request_.private_catalog->FindTable(id);
+      const catalog::Table* expected = request_.edited->result->FindTable(id);
       const catalog::Table* actual = new_catalog_->FindTable(id);
       if ((expected == nullptr) != (actual == nullptr) ||
-          (actual != nullptr && actual->SerializeAsString() != expected->SerializeAsString())) {
+          (actual != nullptr && !catalog::IsSameDefinition(*actual, *expected))) {
         return MakeConcurrentSchemaChangeError();
       }
     }
@@ -337,15 +344,15 @@ class SchemaCommit final : public JobDriver {
     co_return Status();
   }
 
-  catalog::CatalogData MakeStagedCatalog() const {
-    catalog::CatalogData data = snapshot_->catalog->data();
-    catalog::SchemaJob& job = *data.add_schema_jobs();
+  catalog::Definitions MakeStagedCatalog() const {
+    catalog::Definitions data = snapshot_->catalog->definitions();
+    catalog::SchemaJob& job = *data.header.add_schema_jobs();
     job = plan_.job;
     job.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());
-    data.set_last_colocation_id(draft_.catalog.last_colocation_id());
+    data.header.set_last_colocation_id(draft_.catalog.header.last_colocation_id());
     for (ColocationId id : job.colocation_ids()) {
       if (snapshot_->catalog->FindGroup(id) != nullptr) continue;
-      catalog::ColocationGroup& group = *data.add_groups();
+      catalog::ColocationGroup& group = *data.header.add_groups();
       group = *new_catalog_->FindGroup(id);
       group.clear_is_default();
     }
@@ -503,7 +510,7 @@ class SchemaCommit final : public JobDriver {
   const std::string written_rows_;
   std::set<TableId> written_table_ids_;
 
-  // The latest replay.
+  // The result of the last Rebase.
   metadata::SnapshotPtr snapshot_;
   uint64_t dry_run_catalog_version_ = 0;
   ddl::Draft draft_;

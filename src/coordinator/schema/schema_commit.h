@@ -15,18 +15,15 @@
 namespace kintsugi::coordinator {
 
 struct SchemaCommitRequest {
-  std::span<const SchemaEdit> edits;
-  catalog::CatalogPtr base_catalog;  // The published catalog to which they were last applied.
-  // The transaction's reference writes, and the private catalog that it ended with.
+  std::shared_ptr<const EditedCatalog> edited;
   std::span<const ReferenceEffect> effects;
-  catalog::CatalogPtr private_catalog;
   PrivateSequences sequences;
   // Null unless the transaction has begun it. Its key removals are then already applied.
   TransactionStage* stage = nullptr;
   std::set<TableId> written_shard_table_ids;
 };
 
-// Publishes a transaction's schema edits in one command, by replaying them on the current catalog:
+// Publishes a transaction's schema edits in one command:
 //
 // 1. It takes the schema locks of the tables that the result changes or depends on, and tries
 //    the migration on empty tables.
@@ -36,8 +33,8 @@ struct SchemaCommitRequest {
 // 3. It takes the exclusive locks, and swaps the catalog. With writes on shards, the
 //    TransactionStage does that.
 //
-// Any concurrent catalog change causes another replay, which repeats step 2 only if the work
-// differs.
+// A catalog change since the last statement causes a replay of the edits, which repeats step 2 only
+// if the work differs.
 Task<Status> CommitSchemaEdits(SchemaService& service, SchemaLocks& locks,
                                Interruption& interruption, SchemaCommitRequest request);
 

@@ -17,7 +17,8 @@ Result<std::vector<AllocatedIds>> ApplyEdits(std::span<const SchemaEdit> edits, 
 }
 
 // Removes the fields that change without a schema change, or whose values no statement depends on.
-catalog::CatalogData RemoveBookkeeping(catalog::CatalogData data) {
+catalog::CatalogData RemoveBookkeeping(const catalog::Definitions& definitions) {
+  catalog::CatalogData data = definitions.ToData();
   data.clear_version();
   data.clear_last_object_id();
   data.clear_last_colocation_id();
@@ -30,10 +31,10 @@ catalog::CatalogData RemoveBookkeeping(catalog::CatalogData data) {
 }
 
 // Makes edits of `*old_base` draw the ids that they draw on `new_base`.
-void CopyIdCounters(const catalog::CatalogData& new_base, catalog::CatalogData* old_base) {
-  old_base->set_last_object_id(new_base.last_object_id());
-  old_base->set_last_colocation_id(new_base.last_colocation_id());
-  for (const catalog::Table& table : new_base.tables()) {
+void CopyIdCounters(const catalog::Definitions& new_base, catalog::Definitions* old_base) {
+  old_base->header.set_last_object_id(new_base.header.last_object_id());
+  old_base->header.set_last_colocation_id(new_base.header.last_colocation_id());
+  for (const catalog::Table& table : new_base.tables) {
     sql::ddl::ReserveColumnIds(table.id(), table.last_column_id(), old_base);
   }
 }
@@ -48,8 +49,8 @@ bool HaveSameRowEffects(const Draft& left, const Draft& right) {
 
 // Whether `new_draft`, the result of `edits` on `new_base`, has every change that they make to
 // `old_base`, and no other change of theirs.
-bool HasSameEffect(std::span<const SchemaEdit> edits, catalog::CatalogData old_base,
-                   const catalog::CatalogData& new_base, const Draft& new_draft) {
+bool HasSameEffect(std::span<const SchemaEdit> edits, catalog::Definitions old_base,
+                   const catalog::Definitions& new_base, const Draft& new_draft) {
   if (RemoveBookkeeping(old_base).SerializeAsString() ==
       RemoveBookkeeping(new_base).SerializeAsString()) {
     return true;
@@ -62,7 +63,7 @@ bool HasSameEffect(std::span<const SchemaEdit> edits, catalog::CatalogData old_b
   }
   // Until shards have a table, any default group with the requested shards is equivalent.
   const bool may_be_staged = edits.front().pinned_ids->has_value();
-  const auto normalize = [may_be_staged](const catalog::CatalogData& original) {
+  const auto normalize = [may_be_staged](const catalog::Definitions& original) {
     catalog::CatalogData data = RemoveBookkeeping(original);
     data.clear_groups();
     for (catalog::Table& table : *data.mutable_tables()) {
@@ -87,12 +88,12 @@ bool HasSameEffect(std::span<const SchemaEdit> edits, catalog::CatalogData old_b
 
 Result<std::vector<Error>> SchemaEdit::ApplyTo(sql::ddl::Draft* draft,
                                                std::vector<AllocatedIds>* ids) const {
-  catalog::CatalogData& data = draft->catalog;
-  const AllocatedIds counters{data.last_object_id(), data.last_colocation_id()};
+  catalog::Definitions& data = draft->catalog;
+  const AllocatedIds counters{data.header.last_object_id(), data.header.last_colocation_id()};
   const bool is_pinned = pinned_ids->has_value();
   AllocatedIds& allocated = ids->emplace_back(is_pinned ? **pinned_ids : counters);
-  data.set_last_object_id(allocated.previous_object_id);
-  data.set_last_colocation_id(allocated.previous_colocation_id);
+  data.header.set_last_object_id(allocated.previous_object_id);
+  data.header.set_last_colocation_id(allocated.previous_colocation_id);
   const size_t old_group_count = draft->created_colocation_ids.size();
 
   std::vector<Error> notices;
@@ -103,46 +104,53 @@ Result<std::vector<Error>> SchemaEdit::ApplyTo(sql::ddl::Draft* draft,
                                   ? sql::ddl::ApplyStatement(*statement, context, draft)
                                   : sql::ddl::ApplyDistribution(distribution, context, draft));
   }
-  allocated.object_count = data.last_object_id() - allocated.previous_object_id;
+  allocated.object_count = data.header.last_object_id() - allocated.previous_object_id;
   allocated.group_count = draft->created_colocation_ids.size() - old_group_count;
   if (!is_pinned) return notices;
 
   if (allocated != **pinned_ids) return MakeConcurrentSchemaChangeError();
-  data.set_last_object_id(std::max(data.last_object_id(), counters.previous_object_id));
-  data.set_last_colocation_id(std::max(data.last_colocation_id(), counters.previous_colocation_id));
-  sql::ddl::SortById(data.mutable_tables());
-  for (catalog::Table& table : *data.mutable_tables()) {
-    sql::ddl::SortById(table.mutable_indexes());
-    sql::ddl::SortById(table.mutable_constraints());
+  data.header.set_last_object_id(
+      std::max(data.header.last_object_id(), counters.previous_object_id));
+  data.header.set_last_colocation_id(
+      std::max(data.header.last_colocation_id(), counters.previous_colocation_id));
+  data.tables.SortById();
+  const auto is_unsorted = [](const catalog::Table& table) {
+    return !std::ranges::is_sorted(table.indexes(), {}, &catalog::Index::id) ||
+           !std::ranges::is_sorted(table.constraints(), {}, &catalog::Constraint::id);
+  };
+  for (catalog::Table* table : data.tables.EditIf(is_unsorted)) {
+    sql::ddl::SortById(table->mutable_indexes());
+    sql::ddl::SortById(table->mutable_constraints());
   }
-  sql::ddl::SortById(data.mutable_sequences());
-  sql::ddl::SortById(data.mutable_views());
-  sql::ddl::SortById(data.mutable_roles());
-  sql::ddl::SortById(data.mutable_groups());
+  data.sequences.SortById();
+  data.views.SortById();
+  sql::ddl::SortById(data.header.mutable_roles());
+  sql::ddl::SortById(data.header.mutable_groups());
   return notices;
 }
 
 Result<std::vector<AllocatedIds>> ReplayEdits(std::span<const SchemaEdit> edits,
-                                              catalog::CatalogData old_base,
+                                              catalog::Definitions old_base,
                                               sql::ddl::Draft* draft) {
   // A statement outside a transaction block has returned nothing yet.
   const bool is_observed = std::ranges::any_of(edits, [](const SchemaEdit& edit) {
     return edit.context.is_in_transaction_block || edit.pinned_ids->has_value();
   });
   if (!is_observed) return ApplyEdits(edits, draft);
-  const catalog::CatalogData new_base = draft->catalog;
+  const catalog::Definitions new_base = draft->catalog;
   ASSIGN_OR_RETURN(std::vector<AllocatedIds> ids, ApplyEdits(edits, draft));
   if (HasSameEffect(edits, std::move(old_base), new_base, *draft)) return ids;
   return MakeConcurrentSchemaChangeError();
 }
 
 std::optional<CommutingEdits> ApplyCommutingEdits(std::span<const SchemaEdit> edits,
-                                                  catalog::CatalogData base,
-                                                  catalog::CatalogData successor) {
-  for (catalog::CatalogData* data : {&base, &successor}) {
-    data->set_last_object_id(std::max(base.last_object_id(), successor.last_object_id()));
-    data->set_last_colocation_id(
-        std::max(base.last_colocation_id(), successor.last_colocation_id()));
+                                                  catalog::Definitions base,
+                                                  catalog::Definitions successor) {
+  for (catalog::Definitions* data : {&base, &successor}) {
+    data->header.set_last_object_id(
+        std::max(base.header.last_object_id(), successor.header.last_object_id()));
+    data->header.set_last_colocation_id(
+        std::max(base.header.last_colocation_id(), successor.header.last_colocation_id()));
     sql::ddl::RemoveUnusedGroups(data);
   }
   Draft draft{.catalog = base};
@@ -153,7 +161,7 @@ std::optional<CommutingEdits> ApplyCommutingEdits(std::span<const SchemaEdit> ed
   }
   sql::ddl::RemoveUnusedGroups(&draft.catalog);
   sql::ddl::RemoveUnusedGroups(&later_draft.catalog);
-  const auto diff = [](const catalog::CatalogData& left, const catalog::CatalogData& right) {
+  const auto diff = [](const catalog::Definitions& left, const catalog::Definitions& right) {
     return DiffCatalogs(RemoveBookkeeping(left), RemoveBookkeeping(right));
   };
   const CatalogDiff changes = diff(base, draft.catalog);

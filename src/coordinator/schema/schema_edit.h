@@ -52,18 +52,18 @@ struct SchemaEdit {
 // succeed. Fails with 40001 if they now have another effect, since names may resolve to other
 // objects.
 Result<std::vector<AllocatedIds>> ReplayEdits(std::span<const SchemaEdit> edits,
-                                              catalog::CatalogData old_base,
+                                              catalog::Definitions old_base,
                                               sql::ddl::Draft* draft);
 
 // `base` will be replaced by `successor` or stay as it is. If `edits` change the two in the same
 // way, and only in what they have in common, returns both results, with ids that neither has used.
 struct CommutingEdits {
   sql::ddl::Draft draft;
-  catalog::CatalogData successor;
+  catalog::Definitions successor;
 };
 std::optional<CommutingEdits> ApplyCommutingEdits(std::span<const SchemaEdit> edits,
-                                                  catalog::CatalogData base,
-                                                  catalog::CatalogData successor);
+                                                  catalog::Definitions base,
+                                                  catalog::Definitions successor);
 
 Status MakeConcurrentSchemaChangeError();
 

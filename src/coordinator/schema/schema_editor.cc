@@ -28,7 +28,7 @@ Task<Result<DdlResult>> SchemaEditor::ApplyEdit(SchemaEdit edit, DdlContext cont
   if (edit.statement.has_value()) {
     CO_RETURN_IF_ERROR(context_.shards.AdmitSchemaChange(*edit.statement->node, *old_catalog));
   }
-  CO_RETURN_IF_ERROR(context_.edit_memory.ReserveCopies(old_catalog->data()));
+  CO_RETURN_IF_ERROR(context_.edit_memory.ReserveCopies(old_catalog->definitions()));
   edit.context = MakeEditContext(context);
   PrivateState state = metadata_.GetState();
   EditedCatalog edited =
@@ -117,7 +117,7 @@ sql::ddl::EditContext SchemaEditor::MakeEditContext(const DdlContext& context) c
 Status SchemaEditor::StartCounters(const sql::ddl::Draft& draft, PrivateSequences* counters,
                                    DdlResult* result) const {
   const catalog::CatalogPtr old_catalog = metadata_.GetCatalog();
-  for (const catalog::Sequence& sequence : draft.catalog.sequences()) {
+  for (const catalog::Sequence& sequence : draft.catalog.sequences) {
     const catalog::ObjectId id = sequence.id();
     const catalog::Sequence* old_sequence = old_catalog->FindSequence(id);
     const metadata::SequenceCounter* published =
@@ -125,9 +125,8 @@ Status SchemaEditor::StartCounters(const sql::ddl::Draft& draft, PrivateSequence
                                 : nullptr;
     const bool is_restarted = draft.sequence_restarts.contains(id);
     const bool is_configured = draft.configured_sequences.contains(id);
-    const bool is_altered =
-        published != nullptr &&
-        (is_configured || old_sequence->SerializeAsString() != sequence.SerializeAsString());
+    const bool is_altered = published != nullptr &&
+                            (is_configured || !catalog::IsSameDefinition(*old_sequence, sequence));
     if (is_altered) result->altered_sequence_ids.push_back(id);
     if (is_restarted || is_configured) result->uncached_sequence_ids.push_back(id);
     const bool starts_counter = is_restarted ||

@@ -67,18 +67,18 @@ TableId FindAbandonedTable(const metadata::Snapshot& snapshot, const catalog::Sc
 }
 
 // Marks the groups of `old_catalog` that `data` does not use as dropped.
-void MarkDroppedGroups(const catalog::Catalog& old_catalog, catalog::CatalogData* data) {
+void MarkDroppedGroups(const catalog::Catalog& old_catalog, catalog::Definitions* data) {
   sql::ddl::RemoveUnusedGroups(data);
   std::set<ColocationId> used_ids;
-  for (catalog::ColocationGroup& group : *data->mutable_groups()) {
+  for (catalog::ColocationGroup& group : *data->header.mutable_groups()) {
     // A commit that repeats its validation stages the same group again.
     group.clear_is_dropped();
     used_ids.insert(group.id());
   }
   for (const catalog::ColocationGroup& group : old_catalog.data().groups()) {
-    if (!used_ids.contains(group.id())) (*data->add_groups() = group).set_is_dropped(true);
+    if (!used_ids.contains(group.id())) (*data->header.add_groups() = group).set_is_dropped(true);
   }
-  auto& groups = *data->mutable_groups();
+  auto& groups = *data->header.mutable_groups();
   std::sort(groups.pointer_begin(), groups.pointer_end(),
             [](const auto* left, const auto* right) { return left->id() < right->id(); });
 }
@@ -136,13 +136,10 @@ Task<Status> SchemaService::ClearUnwrittenFlag(TableId table_id) {
     const catalog::CatalogPtr catalog = metadata_.snapshot()->catalog;
     const catalog::Table* current_table = catalog->FindTable(table_id);
     if (current_table == nullptr || !current_table->is_unwritten()) co_return Status();
+    catalog::Definitions data = catalog->definitions();
+    data.tables.Edit(table_id)->clear_is_unwritten();
     metadata::Command command;
-    metadata::SchemaChange& change = *command.mutable_schema_change();
-    change.set_expected_catalog_version(catalog->version());
-    *change.mutable_catalog() = catalog->data();
-    for (catalog::Table& table : *change.mutable_catalog()->mutable_tables()) {
-      if (table.id() == table_id) table.clear_is_unwritten();
-    }
+    *command.mutable_schema_change() = MakeCatalogChange(*catalog, data);
     // Other coordinators need not have applied it: a schema change that relied on the flag fails
     // its compare-and-swap.
     const Result<metadata::CommandResult> result = co_await metadata_.Propose(std::move(command));
@@ -228,8 +225,17 @@ Task<> SchemaService::RecoverJob(uint64_t job_id, TableId table_id) {
   recovering_job_ids_.erase(job_id);
 }
 
+metadata::SchemaChange MakeCatalogChange(const catalog::Catalog& old_catalog,
+                                         const catalog::Definitions& new_data) {
+  metadata::SchemaChange change;
+  change.set_expected_catalog_version(old_catalog.version());
+  *change.mutable_catalog_delta() =
+      new_data.MakeDelta(old_catalog.definitions(), change.mutable_catalog());
+  return change;
+}
+
 metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
-                                        catalog::CatalogData new_data,
+                                        catalog::Definitions new_data,
                                         const sql::ddl::MigrationOptions& options) {
   MarkDroppedGroups(old_catalog, &new_data);
   const catalog::Catalog new_catalog(std::move(new_data));
@@ -242,9 +248,7 @@ metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
     if (previous != nullptr && previous->attempt() == job.attempt()) continue;
     for (ColocationId group_id : job.colocation_ids()) migrations.try_emplace(group_id);
   }
-  metadata::SchemaChange change;
-  change.set_expected_catalog_version(old_catalog.version());
-  *change.mutable_catalog() = new_catalog.data();
+  metadata::SchemaChange change = MakeCatalogChange(old_catalog, new_catalog.definitions());
   const auto added_columns = sql::ddl::FindDeferrableColumns(old_catalog, new_catalog, options);
   for (auto& [group_id, steps] : migrations) {
     metadata::GroupChange* group_change = change.add_group_changes();
@@ -275,8 +279,8 @@ std::vector<ShardId> ListJobParticipants(const metadata::Snapshot& snapshot,
   return shard_ids;
 }
 
-void RemoveJob(uint64_t id, catalog::CatalogData* data) {
-  auto& jobs = *data->mutable_schema_jobs();
+void RemoveJob(uint64_t id, catalog::Definitions* data) {
+  auto& jobs = *data->header.mutable_schema_jobs();
   jobs.erase(
       std::remove_if(jobs.begin(), jobs.end(), [id](const auto& job) { return job.id() == id; }),
       jobs.end());

@@ -95,16 +95,19 @@ class SchemaService {
   TaskScope tasks_;
 };
 
-// Returns the command that replaces `old_catalog` with `new_data` and migrates the shards. It also
+// Returns the command that replaces `old_catalog` with `new_data`.
+metadata::SchemaChange MakeCatalogChange(const catalog::Catalog& old_catalog,
+                                         const catalog::Definitions& new_data);
+// The same with the migration of the shards. It also
 // raises the schema version of the groups of every schema job that it adds or changes.
 metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
-                                        catalog::CatalogData new_data,
+                                        catalog::Definitions new_data,
                                         const sql::ddl::MigrationOptions& options = {});
 
 // The shards that recovery needs for a job in JOB_DECIDING.
 std::vector<ShardId> ListJobParticipants(const metadata::Snapshot& snapshot,
                                          const catalog::SchemaJob& job);
-void RemoveJob(uint64_t id, catalog::CatalogData* data);
+void RemoveJob(uint64_t id, catalog::Definitions* data);
 
 using JobFilter = std::function<bool(const catalog::SchemaJob&)>;
 // Returns the schema locks whose owners drive or resolve the jobs that pass `filter`.

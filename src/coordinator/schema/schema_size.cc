@@ -56,6 +56,18 @@ TableSize MeasureTable(const catalog::Catalog& catalog, const catalog::Table& ta
       .closed_bytes = kTextCopyCount * std::max<int64_t>(std::ssize(script) - ordinary_bytes, 0)};
 }
 
+// An upper bound of MeasureTable, without expressions.
+int64_t ComputeSizeBound(const catalog::Table& table) {
+  constexpr int64_t kMaxDefinitionBytes = 16 << 10;
+  constexpr int64_t kMaxKeyColumnBytes = 256 << 10;  // With the referenced table's triggers.
+  int64_t size_bytes = kMaxDefinitionBytes * (4 + table.columns_size() + table.indexes_size());
+  for (const catalog::Constraint& constraint : table.constraints()) {
+    size_bytes +=
+        kMaxDefinitionBytes + kMaxKeyColumnBytes * constraint.referenced_column_ids_size();
+  }
+  return size_bytes;
+}
+
 // MeasureTable, with a cache by the hash of the definitions. Thread-safe.
 TableSize GetTableSize(const catalog::Catalog& catalog, const catalog::Table& table) {
   struct Cache {
@@ -85,14 +97,34 @@ int64_t EstimateConversionBytes(std::string_view text) {
   return kConversionCopyCount * std::ssize(text) + kOperandBytes * operand_count;
 }
 
+int64_t CountPlacementsPerWorker(const catalog::ColocationGroup& group, int64_t worker_count) {
+  const int64_t shard_count = group.shard_count();
+  return std::min(shard_count, (2 * shard_count + worker_count - 1) / worker_count);
+}
+
+// An upper bound of EstimateWorkerBytes without conversions, which needs no SQLite connection.
+int64_t ComputeWorkerBound(const catalog::Catalog& catalog, int64_t worker_count) {
+  // Each byte of an expression may be a node of a parse tree.
+  constexpr int64_t kMaxExpansionFactor = 256;
+  int64_t total_bytes = 0;
+  int64_t max_placement_count = 0;
+  for (const catalog::ColocationGroup& group : catalog.data().groups()) {
+    const int64_t placement_count = CountPlacementsPerWorker(group, worker_count);
+    max_placement_count = std::max(max_placement_count, placement_count);
+    for (const catalog::Table* table : catalog.GetGroupTables(group.id())) {
+      total_bytes += placement_count * ComputeSizeBound(*table);
+    }
+  }
+  return total_bytes + max_placement_count * kMaxExpansionFactor *
+                           static_cast<int64_t>(catalog.serialized_bytes());
+}
+
 int64_t EstimateWorkerBytes(const catalog::Catalog& catalog,
                             const sql::ddl::Conversions& conversions, int64_t worker_count,
                             int64_t max_open_shard_count) {
   int64_t total_bytes = 0;
   for (const catalog::ColocationGroup& group : catalog.data().groups()) {
-    const int64_t shard_count = group.shard_count();
-    const int64_t placement_count =
-        std::min(shard_count, (2 * shard_count + worker_count - 1) / worker_count);
+    const int64_t placement_count = CountPlacementsPerWorker(group, worker_count);
     const int64_t open_count = std::min(placement_count, max_open_shard_count);
     for (const catalog::Table* table : catalog.GetGroupTables(group.id())) {
       const TableSize size = GetTableSize(catalog, *table);
@@ -104,6 +136,14 @@ int64_t EstimateWorkerBytes(const catalog::Catalog& catalog,
     }
   }
   return total_bytes;
+}
+
+int64_t ComputeHistoryBound(const metadata::Snapshot& snapshot) {
+  size_t size_bytes = 0;
+  snapshot.groups.Visit([&](const metadata::Group& group) {
+    size_bytes += metadata::MeasureDefinitions(*group.schema_history);
+  });
+  return static_cast<int64_t>(size_bytes);
 }
 
 int64_t MeasureHistoryBytes(const metadata::Snapshot& snapshot) {
@@ -145,10 +185,11 @@ Status CheckShardSchemaGrowth(const metadata::Snapshot& snapshot,
     worker_count += node.role == NodeRole::kWorker && !node.IsForgotten() ? 1 : 0;
   });
   worker_count = std::max<int64_t>(worker_count, 1);
+  const int64_t max_bytes = 2 * std::min(GetNodeMemoryLimitBytes(), INT64_MAX / 2);
+  if (conversions.empty() && ComputeWorkerBound(new_catalog, worker_count) <= max_bytes) return {};
   const int64_t size_bytes =
       EstimateWorkerBytes(new_catalog, conversions, worker_count, max_open_shard_count);
-  const Status status = CheckSize("the schemas of one worker's shards", size_bytes,
-                                  2 * std::min(GetNodeMemoryLimitBytes(), INT64_MAX / 2));
+  const Status status = CheckSize("the schemas of one worker's shards", size_bytes, max_bytes);
   const bool is_admitted =
       status.ok() ||
       size_bytes <= EstimateWorkerBytes(old_catalog, {}, worker_count, max_open_shard_count);
@@ -159,15 +200,17 @@ Status CheckSchemaGrowth(const metadata::Snapshot& snapshot, const catalog::Cata
                          const catalog::Catalog& new_catalog,
                          const sql::ddl::MigrationOptions& options, int64_t max_open_shard_count) {
   const int64_t node_bytes = GetNodeMemoryLimitBytes();
-  const size_t catalog_bytes = new_catalog.data().ByteSizeLong();
-  if (catalog_bytes > old_catalog.data().ByteSizeLong()) {
+  const size_t catalog_bytes = new_catalog.serialized_bytes();
+  if (catalog_bytes > old_catalog.serialized_bytes()) {
     RETURN_IF_ERROR(CheckSize("the definitions of all objects", static_cast<int64_t>(catalog_bytes),
                               node_bytes / kMetadataDivisor));
   }
   RETURN_IF_ERROR(CheckShardSchemaGrowth(snapshot, old_catalog, new_catalog, options.conversions,
                                          max_open_shard_count));
-  const Status status = CheckSize("the history of schema changes", MeasureHistoryBytes(snapshot),
-                                  std::min(node_bytes / kMetadataDivisor, kMaxHistoryBytes));
+  const int64_t max_history_bytes = std::min(node_bytes / kMetadataDivisor, kMaxHistoryBytes);
+  if (ComputeHistoryBound(snapshot) <= max_history_bytes) return {};
+  const Status status =
+      CheckSize("the history of schema changes", MeasureHistoryBytes(snapshot), max_history_bytes);
   return status.ok() || !EnlargesHistory(old_catalog, new_catalog, options) ? Status() : status;
 }
 

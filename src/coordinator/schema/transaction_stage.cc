@@ -28,9 +28,10 @@ void AddGroupId(ColocationId group_id, catalog::SchemaJob& job) {
 
 // No other transaction chooses the group, since it is not a default one.
 void AddNewGroup(const catalog::ColocationGroup& group, catalog::SchemaJob& job,
-                 catalog::CatalogData* data) {
-  if (std::ranges::count(data->groups(), group.id(), &catalog::ColocationGroup::id) != 0) return;
-  (*data->add_groups() = group).clear_is_default();
+                 catalog::Definitions* data) {
+  if (std::ranges::count(data->header.groups(), group.id(), &catalog::ColocationGroup::id) != 0)
+    return;
+  (*data->header.add_groups() = group).clear_is_default();
   AddGroupId(group.id(), job);
 }
 
@@ -72,7 +73,7 @@ catalog::CatalogPtr TransactionStage::MakeValidatedCatalog(
     const catalog::Catalog& new_catalog, const std::set<TableId>& written_table_ids) const {
   const catalog::CatalogPtr& published_catalog = service_.metadata().snapshot()->catalog;
   if (validated_tables_.empty()) return published_catalog;
-  catalog::CatalogData data = published_catalog->data();
+  catalog::Definitions data = published_catalog->definitions();
   for (auto [id, table] : validated_tables_) {
     const catalog::Table* new_table = new_catalog.FindTable(id);
     // A rollback to a savepoint has undone create_reference_table.
@@ -81,7 +82,7 @@ catalog::CatalogPtr TransactionStage::MakeValidatedCatalog(
       table = *new_table;
     }
     table.set_is_unwritten(IsEmpty(id, written_table_ids));
-    ddl::PutTable(table, data.mutable_tables());
+    data.tables.Put(table);
   }
   return std::make_shared<const catalog::Catalog>(std::move(data));
 }
@@ -225,9 +226,9 @@ Task<Status> TransactionStage::AdvanceStaging(std::shared_ptr<const EditedCatalo
     co_return Status();
   }
 
-  catalog::CatalogData data = catalog->data();
-  data.set_last_object_id(edited->draft.catalog.last_object_id());
-  data.set_last_colocation_id(edited->draft.catalog.last_colocation_id());
+  catalog::Definitions data = catalog->definitions();
+  data.header.set_last_object_id(edited->draft.catalog.header.last_object_id());
+  data.header.set_last_colocation_id(edited->draft.catalog.header.last_colocation_id());
   catalog::SchemaJob& job = EditJob(&data);
   std::map<TableId, catalog::Table> validated_tables = validated_tables_;
   for (const catalog::Table& table : tables) {
@@ -302,24 +303,24 @@ Task<Status> TransactionStage::WriteRecord() {
 }
 
 Task<Result<bool>> TransactionStage::AnnounceCommit(catalog::CatalogPtr catalog,
-                                                    catalog::CatalogData new_data,
+                                                    catalog::Definitions new_data,
                                                     catalog::PendingCommit commit,
                                                     uint64_t validation_id,
                                                     metadata::SchemaChange conditions) {
   // The record precedes this command, so a resolver's search waits for the transaction's end.
   KINTSUGI_CHECK(has_record_);
-  catalog::CatalogData data = catalog->data();
+  catalog::Definitions data = catalog->definitions();
   RemoveJob(validation_id, &data);
   catalog::SchemaJob& job = EditJob(&data);
   if (const auto* validation = catalog::FindJob(catalog->data(), validation_id)) {
     job.mutable_objects()->MergeFrom(validation->objects());
     for (const ColocationId id : validation->colocation_ids()) AddGroupId(id, job);
   }
-  for (const auto& group : new_data.groups()) AddNewGroup(group, job, &data);
+  for (const auto& group : new_data.header.groups()) AddNewGroup(group, job, &data);
   catalog::BeginDecision(shards_.ListParticipants(), job);
   KINTSUGI_CHECK(job.decision_record().shard_ids(0) == record_shard_id_);
-  new_data.clear_schema_jobs();
-  commit.set_catalog(new_data.SerializeAsString());
+  new_data.header.clear_schema_jobs();
+  commit.set_catalog(new_data.ToData().SerializeAsString());
   *job.mutable_commit() = std::move(commit);
   co_return co_await TryPublish(std::move(catalog), std::move(data), std::move(conditions));
 }
@@ -332,12 +333,12 @@ Task<Status> TransactionStage::CommitShards() {
   co_return status;
 }
 
-catalog::SchemaJob& TransactionStage::EditJob(catalog::CatalogData* data) const {
-  auto& jobs = *data->mutable_schema_jobs();
+catalog::SchemaJob& TransactionStage::EditJob(catalog::Definitions* data) const {
+  auto& jobs = *data->header.mutable_schema_jobs();
   const auto found = std::ranges::find(jobs, job_id_, &catalog::SchemaJob::id);
   catalog::SchemaJob& job = found != jobs.end() ? *found : *jobs.Add();
   if (job.id() == 0) {
-    job.set_id(data->version());
+    job.set_id(data->header.version());
     job.set_phase(catalog::JOB_PREPARING);
   }
   job.mutable_table_ids()->Assign(locks_.table_ids().begin(), locks_.table_ids().end());
@@ -345,7 +346,7 @@ catalog::SchemaJob& TransactionStage::EditJob(catalog::CatalogData* data) const 
 }
 
 Task<Result<bool>> TransactionStage::TryPublish(catalog::CatalogPtr catalog,
-                                                catalog::CatalogData data,
+                                                catalog::Definitions data,
                                                 metadata::SchemaChange conditions,
                                                 const rpc::SpaceReservation* reservation) {
   CO_RETURN_IF_ERROR(CheckIntact());
@@ -368,7 +369,7 @@ Task<Result<bool>> TransactionStage::TryPublish(catalog::CatalogPtr catalog,
 Task<Status> TransactionStage::UpdateJob(std::function<void(catalog::SchemaJob&)> update) {
   while (true) {
     const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
-    catalog::CatalogData data = catalog->data();
+    catalog::Definitions data = catalog->definitions();
     update(EditJob(&data));
     CO_ASSIGN_OR_RETURN(const bool is_published,
                         co_await TryPublish(catalog, std::move(data), metadata::SchemaChange()));

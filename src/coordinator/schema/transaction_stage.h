@@ -87,7 +87,7 @@ class TransactionStage {
   // Stores `commit` in the job, which absorbs the job `validation_id`, if any. Returns
   // false, and changes nothing, if `catalog` is no longer current. The command also has the fields
   // of `conditions`.
-  Task<Result<bool>> AnnounceCommit(catalog::CatalogPtr catalog, catalog::CatalogData new_data,
+  Task<Result<bool>> AnnounceCommit(catalog::CatalogPtr catalog, catalog::Definitions new_data,
                                     catalog::PendingCommit commit, uint64_t validation_id,
                                     metadata::SchemaChange conditions);
   // See JobDriver::CommitShards.
@@ -95,9 +95,9 @@ class TransactionStage {
 
  private:
   // Adds the job to `data` if necessary.
-  catalog::SchemaJob& EditJob(catalog::CatalogData* data) const;
+  catalog::SchemaJob& EditJob(catalog::Definitions* data) const;
   // Replaces `catalog` with `data`. Returns false if `catalog` is no longer current.
-  Task<Result<bool>> TryPublish(catalog::CatalogPtr catalog, catalog::CatalogData data,
+  Task<Result<bool>> TryPublish(catalog::CatalogPtr catalog, catalog::Definitions data,
                                 metadata::SchemaChange conditions,
                                 const rpc::SpaceReservation* reservation = nullptr);
   Task<Status> UpdateJob(std::function<void(catalog::SchemaJob&)> update);

@@ -99,12 +99,16 @@ class TableAlteration {
       case pg_query::AT_ResetRelOptions:
         ResetTableOptions(table_, command.def().list().items());
         return {};
-      case pg_query::AT_SetLogged:
+      case pg_query::AT_SetLogged: {
         table_->clear_is_unlogged();
-        for (catalog::Sequence& sequence : *editor_.data().mutable_sequences()) {
-          if (sequence.owner_table_id() == table_->id()) sequence.clear_is_unlogged();
+        const auto is_affected = [&](const catalog::Sequence& sequence) {
+          return sequence.owner_table_id() == table_->id();
+        };
+        for (catalog::Sequence* sequence : editor_.data().sequences.EditIf(is_affected)) {
+          sequence->clear_is_unlogged();
         }
         return {};
+      }
       default:
         return MakeUnsupportedError("the ALTER TABLE action " +
                                     DescribeAlterTableAction(command.subtype()));

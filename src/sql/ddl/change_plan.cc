@@ -476,20 +476,6 @@ class ChangePlanner {
   ChangePlan plan_;
 };
 
-// The foreign keys of `table` that `other`, another version of it, does not have in the same state.
-void AddParentsOfChangedKeys(const catalog::Table* table, const catalog::Table* other,
-                             std::set<TableId>* table_ids) {
-  if (table == nullptr) return;
-  for (const catalog::Constraint& constraint : table->constraints()) {
-    if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
-    const catalog::Constraint* match =
-        other != nullptr ? catalog::FindConstraint(*other, constraint.id()) : nullptr;
-    if (match == nullptr || match->is_not_valid() != constraint.is_not_valid()) {
-      table_ids->insert(constraint.referenced_table_id());
-    }
-  }
-}
-
 std::vector<Validation> ListValidations(const ChangePlan& plan) {
   std::vector<Validation> validations = plan.cross_group_validations;
   validations.insert(validations.end(), plan.validations.begin(), plan.validations.end());

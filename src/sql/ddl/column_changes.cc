@@ -199,7 +199,7 @@ Status ChangeIdentityType(Editor& editor, const catalog::Column& column, types::
 }
 
 Status CheckAllForeignKeyTypes(Editor& editor) {
-  for (const catalog::Table& table : editor.data().tables()) {
+  for (const catalog::Table& table : editor.data().tables) {
     for (const catalog::Constraint& constraint : table.constraints()) {
       if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
       RETURN_IF_ERROR(CheckForeignKeyTypes(table, constraint,
@@ -210,7 +210,7 @@ Status CheckAllForeignKeyTypes(Editor& editor) {
 }
 
 void RecordRecreatedForeignKeys(Editor& editor, TableId table_id, catalog::ColumnId column_id) {
-  for (const catalog::Table& table : editor.data().tables()) {
+  for (const catalog::Table& table : editor.data().tables) {
     for (const catalog::Constraint& key : table.constraints()) {
       if ((table.id() == table_id && Contains(key.column_ids(), column_id)) ||
           (key.referenced_table_id() == table_id &&

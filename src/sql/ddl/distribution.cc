@@ -25,12 +25,12 @@ Result<catalog::Table*> ResolveRegclass(Editor& editor, const std::string& text)
 ColocationId AddGroup(Editor& editor, int64_t shard_count, types::Oid type, bool is_default) {
   Draft& draft = editor.draft();
   const size_t created_count = draft.created_colocation_ids.size();
-  catalog::ColocationGroup* group = editor.data().add_groups();
+  catalog::ColocationGroup* group = editor.data().header.add_groups();
   if (created_count < draft.reserved_colocation_ids.size()) {
     group->set_id(draft.reserved_colocation_ids[created_count]);
   } else {
-    editor.data().set_last_colocation_id(editor.data().last_colocation_id() + 1);
-    group->set_id(editor.data().last_colocation_id());
+    editor.data().header.set_last_colocation_id(editor.data().header.last_colocation_id() + 1);
+    group->set_id(editor.data().header.last_colocation_id());
   }
   group->set_shard_count(shard_count);
   group->set_distribution_type_oid(type);
@@ -74,16 +74,17 @@ Result<ColocationId> ChooseGroup(Editor& editor, const DistributionRequest& requ
                      "{} is outside the valid range for parameter \"shard_count\" (1 .. {})",
                      shard_count, kMaxShardCount);
   }
-  for (const catalog::ColocationGroup& group : editor.data().groups()) {
-    const bool was_dumped_group = request.dumped_group_id != 0 &&
-                                  request.dumped_group_id == GetDumpedGroupId(editor.data(), group);
+  for (const catalog::ColocationGroup& group : editor.data().header.groups()) {
+    const bool was_dumped_group =
+        request.dumped_group_id != 0 &&
+        request.dumped_group_id == GetDumpedGroupId(editor.data().header, group);
     if (is_default == group.is_default() && (is_default || was_dumped_group) &&
         group.shard_count() == shard_count && group.distribution_type_oid() == type) {
       return group.id();
     }
   }
   const ColocationId id = AddGroup(editor, shard_count, type, is_default);
-  editor.data().mutable_groups()->rbegin()->set_dumped_id(request.dumped_group_id);
+  editor.data().header.mutable_groups()->rbegin()->set_dumped_id(request.dumped_group_id);
   return id;
 }
 
@@ -191,13 +192,13 @@ Status CheckForeignKeyDistribution(const catalog::Catalog& catalog) {
   return {};
 }
 
-void RemoveUnusedGroups(catalog::CatalogData* catalog) {
+void RemoveUnusedGroups(catalog::Definitions* catalog) {
   std::set<ColocationId> used_ids = {catalog::kPlainColocationId};
-  for (const catalog::Table& table : catalog->tables()) used_ids.insert(table.colocation_id());
-  for (const catalog::SchemaJob& job : catalog->schema_jobs()) {
+  for (const catalog::Table& table : catalog->tables) used_ids.insert(table.colocation_id());
+  for (const catalog::SchemaJob& job : catalog->header.schema_jobs()) {
     used_ids.insert(job.colocation_ids().begin(), job.colocation_ids().end());
   }
-  auto* groups = catalog->mutable_groups();
+  auto* groups = catalog->header.mutable_groups();
   RemoveIf(groups, [&](const auto& group) { return !used_ids.contains(group.id()); });
   std::sort(groups->pointer_begin(), groups->pointer_end(),
             [](const auto* left, const auto* right) { return left->id() < right->id(); });

@@ -38,7 +38,7 @@ inline bool IsTimeZoneUtc(const rpc::StatementContext& context) {
 
 // The edited catalog, and the effects on data that a comparison with the original does not show.
 struct Draft {
-  catalog::CatalogData catalog;
+  catalog::Definitions catalog;
   std::set<TableId> truncated_table_ids;
   std::set<TableId> altered_table_ids;  // Named by ALTER TABLE, which may have had no effect.
   // Tables whose change is supported only if they are empty, with the name of the construct.
@@ -95,15 +95,16 @@ Result<std::vector<Error>> ApplyDistribution(const DistributionRequest& request,
 Status CheckForeignKeyDistribution(const catalog::Catalog& catalog);
 
 // Removes the groups that neither a table nor a schema job uses, and sorts the rest.
-void RemoveUnusedGroups(catalog::CatalogData* catalog);
+void RemoveUnusedGroups(catalog::Definitions* catalog);
 
 // Makes later columns of the table, if it exists, get ids above `last_column_id`.
 inline void ReserveColumnIds(TableId table_id, catalog::ColumnId last_column_id,
-                             catalog::CatalogData* catalog) {
-  for (catalog::Table& table : *catalog->mutable_tables()) {
-    if (table.id() != table_id) continue;
-    table.set_last_column_id(std::max(table.last_column_id(), last_column_id));
-  }
+                             catalog::Definitions* catalog) {
+  const auto is_affected = [&](const catalog::Table& table) {
+    return table.id() == table_id && table.last_column_id() < last_column_id;
+  };
+  for (catalog::Table* table : catalog->tables.EditIf(is_affected))
+    table->set_last_column_id(last_column_id);
 }
 
 template <typename Message>

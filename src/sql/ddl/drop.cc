@@ -30,7 +30,7 @@ class Removal {
     for (const catalog::Constraint& constraint : table.constraints()) {
       if (Contains(constraint.column_ids(), column_id)) ids_.insert(constraint.id());
     }
-    for (const catalog::Sequence& sequence : editor_.data().sequences()) {
+    for (const catalog::Sequence& sequence : editor_.data().sequences) {
       if (sequence.owner_table_id() == table.id() && sequence.owner_column_id() == column_id) {
         ids_.insert(sequence.id());
       }
@@ -60,16 +60,29 @@ class Removal {
       editor_.AddNotice(fmt::format("drop cascades to {} other objects", dependents.size()));
     }
     const auto is_removed = [this](const auto& object) { return ids_.contains(object.id()); };
-    RemoveIf(editor_.data().mutable_tables(), is_removed);
-    RemoveIf(editor_.data().mutable_views(), is_removed);
-    RemoveIf(editor_.data().mutable_sequences(), is_removed);
-    for (catalog::Table& table : *editor_.data().mutable_tables()) {
-      RemoveIf(table.mutable_indexes(), is_removed);
-      RemoveIf(table.mutable_constraints(), is_removed);
-      RemoveIf(table.mutable_columns(), [&](const catalog::Column& column) {
-        return columns_.contains({table.id(), column.id()});
+    editor_.data().tables.RemoveIf(is_removed);
+    editor_.data().views.RemoveIf(is_removed);
+    editor_.data().sequences.RemoveIf(is_removed);
+    const auto is_affected = [&](const catalog::Table& table) {
+      return std::ranges::any_of(table.indexes(), is_removed) ||
+             std::ranges::any_of(table.constraints(), is_removed) ||
+             std::ranges::any_of(table.columns(), [&](const auto& column) {
+               return columns_.contains({table.id(), column.id()}) ||
+                      ids_.contains(column.sequence_id());
+             });
+    };
+    for (catalog::Table* table : editor_.data().tables.EditIf(is_affected)) {
+      RemoveIf(table->mutable_indexes(), is_removed);
+      RemoveIf(table->mutable_constraints(), is_removed);
+      RemoveIf(table->mutable_columns(), [&](const catalog::Column& column) {
+        return columns_.contains({table->id(), column.id()});
       });
-      SuspendExpiryWithoutIndex(editor_, &table);
+      for (catalog::Column& column : *table->mutable_columns()) {
+        if (!ids_.contains(column.sequence_id())) continue;
+        column.clear_sequence_id();
+        column.clear_default_value();
+      }
+      SuspendExpiryWithoutIndex(editor_, table);
     }
     for (catalog::ObjectId id : ids_) editor_.draft().sequence_restarts.erase(id);
     return {};
@@ -99,7 +112,7 @@ class Removal {
   void RemoveDependentViews(std::vector<std::string>* descriptions) {
     for (size_t previous_count = SIZE_MAX; previous_count != ids_.size();) {
       previous_count = ids_.size();
-      for (const catalog::Table& view : editor_.data().views()) {
+      for (const catalog::Table& view : editor_.data().views) {
         if (DependsOnRemovedObject(view.query()) && ids_.insert(view.id()).second) {
           descriptions->push_back("view " + view.name());
         }
@@ -110,7 +123,7 @@ class Removal {
   // Returns their descriptions.
   std::vector<std::string> RemoveDependents() {
     std::vector<std::string> dependents;
-    for (catalog::Table& table : *editor_.data().mutable_tables()) {
+    for (const catalog::Table& table : editor_.data().tables) {
       if (ids_.contains(table.id())) continue;
       for (const catalog::Constraint& constraint : table.constraints()) {
         if (constraint.kind() == catalog::CONSTRAINT_FOREIGN_KEY &&
@@ -119,13 +132,11 @@ class Removal {
               fmt::format("constraint {} on table {}", constraint.name(), table.name()));
         }
       }
-      for (catalog::Column& column : *table.mutable_columns()) {
+      for (const catalog::Column& column : table.columns()) {
         if (!ids_.contains(column.sequence_id()) || columns_.contains({table.id(), column.id()})) {
           continue;
         }
         has_late_bound_default_ |= IsLateBoundDefault(column.default_value().source());
-        column.clear_sequence_id();
-        column.clear_default_value();
         dependents.push_back(
             fmt::format("default value for column {} of table {}", column.name(), table.name()));
       }

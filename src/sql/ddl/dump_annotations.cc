@@ -63,9 +63,9 @@ Status ApplyExpiryFields(Editor& editor, catalog::Table* table, const std::strin
   return {};
 }
 
-uint32_t CountReferencingKeys(const catalog::CatalogData& catalog, TableId table_id) {
+uint32_t CountReferencingKeys(const catalog::Definitions& catalog, TableId table_id) {
   uint32_t count = 0;
-  for (const catalog::Table& table : catalog.tables()) {
+  for (const catalog::Table& table : catalog.tables) {
     for (const catalog::Constraint& constraint : table.constraints()) {
       if (constraint.referenced_table_id() == table_id) ++count;
     }
@@ -78,11 +78,11 @@ bool ChangesRows(catalog::ReferentialAction action) {
 }
 
 // Counts the keys that reference the table, or one whose rows their actions change, and so on.
-uint32_t CountReachableKeys(const catalog::CatalogData& catalog, TableId table_id) {
+uint32_t CountReachableKeys(const catalog::Definitions& catalog, TableId table_id) {
   std::vector<TableId> reached_ids{table_id};
   uint32_t count = 0;
   for (size_t index = 0; index < reached_ids.size(); ++index) {
-    for (const catalog::Table& table : catalog.tables()) {
+    for (const catalog::Table& table : catalog.tables) {
       for (const catalog::Constraint& key : table.constraints()) {
         if (key.referenced_table_id() != reached_ids[index]) continue;
         ++count;
@@ -131,7 +131,7 @@ std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog:
                                       {.interval_style = types::IntervalStyle::kIso8601}),
                     table.has_expiry() ? catalog.GetReferencingConstraints(table.id()).size()
                                        : table.pending_expiry().foreign_key_count(),
-                    table.has_expiry() ? CountReachableKeys(catalog.data(), table.id())
+                    table.has_expiry() ? CountReachableKeys(catalog.definitions(), table.id())
                                        : table.pending_expiry().reachable_key_count());
     if (table.has_expiry()) fields += " expiry_state=active";
   }
@@ -168,23 +168,28 @@ Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement) {
   return {};
 }
 
-void ActivatePendingExpiries(const EditContext& context, catalog::CatalogData* catalog) {
-  for (catalog::Table& table : *catalog->mutable_tables()) {
-    RemoveProvisionalIndex(&table);
-    if (!table.has_pending_expiry()) continue;
-    if (!table.has_expiry() &&
-        CountReferencingKeys(*catalog, table.id()) >= table.pending_expiry().foreign_key_count() &&
-        CountReachableKeys(*catalog, table.id()) >= table.pending_expiry().reachable_key_count()) {
-      *table.mutable_expiry() = table.pending_expiry().expiry();
-      if (table.pending_expiry().reachable_key_count() <
-          table.pending_expiry().foreign_key_count()) {
-        table.mutable_expiry()->set_restore_backend_pid(context.backend_pid);
-        table.mutable_expiry()->set_restore_time_us(context.evaluation.statement_timestamp +
-                                                    types::kEpochUnixMicroseconds);
+void ActivatePendingExpiries(const EditContext& context, catalog::Definitions* catalog) {
+  const auto is_affected = [&](const catalog::Table& table) {
+    return table.has_pending_expiry() || table.expiry().provisional_index_id() != 0;
+  };
+  for (catalog::Table* table : catalog->tables.EditIf(is_affected)) {
+    RemoveProvisionalIndex(table);
+    if (!table->has_pending_expiry()) continue;
+    if (!table->has_expiry() &&
+        CountReferencingKeys(*catalog, table->id()) >=
+            table->pending_expiry().foreign_key_count() &&
+        CountReachableKeys(*catalog, table->id()) >=
+            table->pending_expiry().reachable_key_count()) {
+      *table->mutable_expiry() = table->pending_expiry().expiry();
+      if (table->pending_expiry().reachable_key_count() <
+          table->pending_expiry().foreign_key_count()) {
+        table->mutable_expiry()->set_restore_backend_pid(context.backend_pid);
+        table->mutable_expiry()->set_restore_time_us(context.evaluation.statement_timestamp +
+                                                     types::kEpochUnixMicroseconds);
       }
-      if (!CheckExpiry(table).ok()) table.clear_expiry();
+      if (!CheckExpiry(*table).ok()) table->clear_expiry();
     }
-    if (table.has_expiry()) table.clear_pending_expiry();
+    if (table->has_expiry()) table->clear_pending_expiry();
   }
 }
 

@@ -52,44 +52,34 @@ void Editor::AddNotice(std::string message, std::string_view code) {
 }
 
 catalog::ObjectId Editor::AllocateId() {
-  data().set_last_object_id(data().last_object_id() + 1);
-  return data().last_object_id();
+  data().header.set_last_object_id(data().header.last_object_id() + 1);
+  return data().header.last_object_id();
 }
 
 Relation Editor::FindRelation(const QualifiedName& name) {
   if (!IsPublicSchema(name.schema)) return {};
   if (name.schema.empty() && !context_.evaluation.is_public_in_search_path) return {};
-  for (catalog::Table& table : *data().mutable_tables()) {
-    if (table.name() == name.name) return {.table = &table};
-    for (catalog::Index& index : *table.mutable_indexes()) {
-      if (index.name() == name.name) return {.table = &table, .index = &index};
+  const auto has_name = [&](const auto& object) { return object.name() == name.name; };
+  for (const catalog::Table& table : data().tables) {
+    if (has_name(table)) return {.table = FindTable(table.id())};
+    for (int index = 0; index < table.indexes_size(); ++index) {
+      if (!has_name(table.indexes(index))) continue;
+      catalog::Table* owner = FindTable(table.id());
+      return {.table = owner, .index = owner->mutable_indexes(index)};
     }
   }
-  for (catalog::Sequence& sequence : *data().mutable_sequences()) {
-    if (sequence.name() == name.name) return {.sequence = &sequence};
-  }
-  for (catalog::Table& view : *data().mutable_views()) {
-    if (view.name() == name.name) return {.view = &view};
-  }
+  if (const auto found = data().sequences.EditIf(has_name); !found.empty())
+    return {.sequence = found[0]};
+  if (const auto found = data().views.EditIf(has_name); !found.empty()) return {.view = found[0]};
   return {};
 }
 
-catalog::Table* Editor::FindTable(TableId id) {
-  for (catalog::Table& table : *data().mutable_tables()) {
-    if (table.id() == id) return &table;
-  }
-  return nullptr;
-}
+catalog::Table* Editor::FindTable(TableId id) { return data().tables.Edit(id); }
 
-catalog::Sequence* Editor::FindSequence(catalog::ObjectId id) {
-  for (catalog::Sequence& sequence : *data().mutable_sequences()) {
-    if (sequence.id() == id) return &sequence;
-  }
-  return nullptr;
-}
+catalog::Sequence* Editor::FindSequence(catalog::ObjectId id) { return data().sequences.Edit(id); }
 
 catalog::Role* Editor::FindRole(std::string_view name) {
-  for (catalog::Role& role : *data().mutable_roles()) {
+  for (catalog::Role& role : *data().header.mutable_roles()) {
     if (role.name() == name) return &role;
   }
   return nullptr;
@@ -142,7 +132,7 @@ Result<catalog::Role*> Editor::ResolveRole(const pg_query::RoleSpec& role, bool 
   const catalog::RoleId id = role.roletype() == pg_query::ROLESPEC_SESSION_USER
                                  ? context_.session_role_id
                                  : context_.role_id;
-  for (catalog::Role& candidate : *data().mutable_roles()) {
+  for (catalog::Role& candidate : *data().header.mutable_roles()) {
     if (candidate.id() == id) return &candidate;
   }
   return MakeError(sqlstate::kUndefinedObject, "invalid role OID: {}", id);
@@ -156,7 +146,7 @@ Result<bool> Editor::CheckCreation(const pg_query::RangeVar& relation, bool if_n
   if (name.schema.empty() && !context_.evaluation.is_public_in_search_path) {
     return MakeError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
   }
-  if (!HasPrivileges(data().schema_access(), catalog::PRIVILEGE_CREATE)) {
+  if (!HasPrivileges(data().header.schema_access(), catalog::PRIVILEGE_CREATE)) {
     return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for schema public");
   }
   if (if_not_exists && FindRelation(name).exists()) {
@@ -165,8 +155,8 @@ Result<bool> Editor::CheckCreation(const pg_query::RangeVar& relation, bool if_n
     return false;
   }
   RETURN_IF_ERROR(CheckRelationNameIsFree(name.name));
-  if (std::ranges::find(data().roles(), context_.role_id, &catalog::Role::id) ==
-      data().roles().end()) {
+  if (std::ranges::find(data().header.roles(), context_.role_id, &catalog::Role::id) ==
+      data().header.roles().end()) {
     return MakeError(sqlstate::kUndefinedObject, "role {} was concurrently dropped",
                      context_.role_id);
   }
@@ -179,14 +169,15 @@ Status Editor::CheckRelationNameIsFree(const std::string& name) {
 }
 
 bool Editor::HasPrivileges(const catalog::AccessControl& access, uint32_t privileges) const {
-  return catalog::HasPrivileges(draft_.catalog, context_.role_id, access, privileges);
+  return catalog::HasPrivileges(draft_.catalog.header, context_.role_id, access, privileges);
 }
 
 Status Editor::CheckOwnership(const Relation& relation) const {
   const catalog::AccessControl& access = relation.sequence != nullptr ? relation.sequence->access()
                                          : relation.view != nullptr   ? relation.view->access()
                                                                       : relation.table->access();
-  if (catalog::HasPrivilegesOfRole(draft_.catalog, context_.role_id, access.owner_role_id())) {
+  if (catalog::HasPrivilegesOfRole(draft_.catalog.header, context_.role_id,
+                                   access.owner_role_id())) {
     return {};
   }
   const std::string object = relation.sequence != nullptr ? "sequence " + relation.sequence->name()
@@ -197,7 +188,7 @@ Status Editor::CheckOwnership(const Relation& relation) const {
 }
 
 bool Editor::IsConstraintNameUsed(const std::string& name) const {
-  const auto& tables = draft_.catalog.tables();
+  const auto& tables = draft_.catalog.tables;
   return std::any_of(tables.begin(), tables.end(), [&](const catalog::Table& table) {
     return catalog::FindConstraint(table, name) != nullptr;
   });

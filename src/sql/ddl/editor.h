@@ -43,7 +43,7 @@ class Editor {
   Editor(Draft* draft, const EditContext& context) : draft_(*draft), context_(context) {}
 
   Draft& draft() { return draft_; }
-  catalog::CatalogData& data() { return draft_.catalog; }
+  catalog::Definitions& data() { return draft_.catalog; }
   const EditContext& context() const { return context_; }
 
   void AddNotice(std::string message, std::string_view code = "00000");
@@ -79,7 +79,7 @@ class Editor {
   Result<bool> CheckCreation(const pg_query::RangeVar& relation, bool if_not_exists);
   Status CheckRelationNameIsFree(const std::string& name);
 
-  bool IsSuperuser() const { return catalog::IsSuperuser(draft_.catalog, context_.role_id); }
+  bool IsSuperuser() const { return catalog::IsSuperuser(draft_.catalog.header, context_.role_id); }
   bool HasPrivileges(const catalog::AccessControl& access, uint32_t privileges) const;
   Status CheckOwnership(const Relation& relation) const;
 

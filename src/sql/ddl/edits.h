@@ -20,7 +20,7 @@ Status CheckVacuum(Editor& editor, const pg_query::VacuumStmt& statement);
 // views.cc
 Status CreateView(Editor& editor, const ParsedStatement& parsed);
 Status AlterView(Editor& editor, catalog::Table* view, const NodeList& commands);
-bool IsColumnUsedByView(const catalog::CatalogData& catalog, TableId table_id,
+bool IsColumnUsedByView(const catalog::Definitions& catalog, TableId table_id,
                         catalog::ColumnId column_id);
 
 // distribution.cc

@@ -46,7 +46,7 @@ Result<std::vector<Target>> ResolveTargets(Editor& editor, const pg_query::Grant
   if (type == pg_query::OBJECT_SCHEMA) {
     RETURN_IF_ERROR(CheckSchemaNames(statement.objects()));
     targets.push_back(
-        {"schema", "public", editor.data().mutable_schema_access(), kSchemaPrivileges});
+        {"schema", "public", editor.data().header.mutable_schema_access(), kSchemaPrivileges});
   } else if (type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_SEQUENCE) {
     return MakeUnsupportedError("a privilege on a " + DescribeObjectType(type));
   } else if (statement.targtype() == pg_query::ACL_TARGET_OBJECT) {
@@ -61,16 +61,16 @@ Result<std::vector<Target>> ResolveTargets(Editor& editor, const pg_query::Grant
     }
   } else if (type == pg_query::OBJECT_TABLE) {
     RETURN_IF_ERROR(CheckSchemaNames(statement.objects()));
-    for (catalog::Table& table : *editor.data().mutable_tables()) {
-      targets.push_back(MakeTarget(&table));
+    for (catalog::Table* table : editor.data().tables.EditAll()) {
+      targets.push_back(MakeTarget(table));
     }
-    for (catalog::Table& view : *editor.data().mutable_views()) {
-      targets.push_back(MakeTarget(&view));
+    for (catalog::Table* view : editor.data().views.EditAll()) {
+      targets.push_back(MakeTarget(view));
     }
   } else {
     RETURN_IF_ERROR(CheckSchemaNames(statement.objects()));
-    for (catalog::Sequence& sequence : *editor.data().mutable_sequences()) {
-      targets.push_back(MakeTarget(&sequence));
+    for (catalog::Sequence* sequence : editor.data().sequences.EditAll()) {
+      targets.push_back(MakeTarget(sequence));
     }
   }
   return targets;
@@ -112,7 +112,7 @@ void UpdateGrant(catalog::AccessControl* access, catalog::RoleId role_id, uint32
 Status ApplyToTarget(Editor& editor, const pg_query::GrantStmt& statement, const Target& target) {
   ASSIGN_OR_RETURN(const uint32_t privileges, ResolvePrivileges(statement.privileges(), target));
   const catalog::RoleId owner_id = target.access->owner_role_id();
-  if (!catalog::HasPrivilegesOfRole(editor.data(), editor.context().role_id, owner_id)) {
+  if (!catalog::HasPrivilegesOfRole(editor.data().header, editor.context().role_id, owner_id)) {
     return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}", target.kind,
                      target.name);
   }
@@ -155,7 +155,7 @@ Status GrantPrivileges(Editor& editor, const pg_query::GrantStmt& statement) {
 
 Status ChangeOwner(Editor& editor, const Relation& relation, const pg_query::RoleSpec& owner) {
   ASSIGN_OR_RETURN(const catalog::Role* role, editor.ResolveRole(owner));
-  if (!catalog::HasPrivilegesOfRole(editor.data(), editor.context().role_id, role->id())) {
+  if (!catalog::HasPrivilegesOfRole(editor.data().header, editor.context().role_id, role->id())) {
     return MakeError(sqlstate::kInsufficientPrivilege, "must be member of role \"{}\"",
                      role->name());
   }
@@ -170,9 +170,11 @@ Status ChangeOwner(Editor& editor, const Relation& relation, const pg_query::Rol
   }
   catalog::Table* table = relation.table_or_view();
   SetOwner(MakeTarget(table), role->id());
-  for (catalog::Sequence& sequence : *editor.data().mutable_sequences()) {
-    if (sequence.owner_table_id() != table->id()) continue;
-    SetOwner(MakeTarget(&sequence), role->id());
+  const auto is_affected = [&](const catalog::Sequence& sequence) {
+    return sequence.owner_table_id() == table->id();
+  };
+  for (catalog::Sequence* sequence : editor.data().sequences.EditIf(is_affected)) {
+    SetOwner(MakeTarget(sequence), role->id());
   }
   return {};
 }

@@ -25,8 +25,12 @@ Status RenameRelation(Editor& editor, const Relation& relation, const std::strin
     relation.index->set_name(new_name);
   } else {
     relation.sequence->set_name(new_name);
-    for (catalog::Table& table : *editor.data().mutable_tables()) {
-      for (catalog::Column& column : *table.mutable_columns()) {
+    const auto is_affected = [&](const catalog::Table& table) {
+      return std::ranges::count(table.columns(), relation.sequence->id(),
+                                &catalog::Column::sequence_id) != 0;
+    };
+    for (catalog::Table* table : editor.data().tables.EditIf(is_affected)) {
+      for (catalog::Column& column : *table->mutable_columns()) {
         if (column.sequence_id() != relation.sequence->id() || !column.has_default_value())
           continue;
         if (IsLateBoundDefault(column.default_value().source())) {

@@ -25,7 +25,7 @@ void RemoveMembership(catalog::Role* member, catalog::RoleId role_id) {
 }
 
 Status AddMembership(Editor& editor, catalog::Role* member, const catalog::Role& role) {
-  if (catalog::IsMemberOfRole(editor.data(), role.id(), member->id())) {
+  if (catalog::IsMemberOfRole(editor.data().header, role.id(), member->id())) {
     return MakeError(sqlstate::kInvalidGrantOperation, "role \"{}\" is a member of role \"{}\"",
                      role.name(), member->name());
   }
@@ -97,16 +97,16 @@ std::string_view FindDependency(const catalog::AccessControl& access, catalog::R
   return "";
 }
 
-Status CheckRoleIsUnused(const catalog::CatalogData& data, const catalog::Role& role) {
+Status CheckRoleIsUnused(const catalog::Definitions& data, const catalog::Role& role) {
   std::string detail;
   const auto check = [&](const catalog::AccessControl& access, const std::string& object) {
     const std::string_view dependency = FindDependency(access, role.id());
     if (detail.empty() && !dependency.empty()) detail = fmt::format("{} {}", dependency, object);
   };
-  check(data.schema_access(), "schema public");
-  for (const catalog::Table& table : data.tables()) check(table.access(), "table " + table.name());
-  for (const catalog::Table& view : data.views()) check(view.access(), "view " + view.name());
-  for (const catalog::Sequence& sequence : data.sequences()) {
+  check(data.header.schema_access(), "schema public");
+  for (const catalog::Table& table : data.tables) check(table.access(), "table " + table.name());
+  for (const catalog::Table& view : data.views) check(view.access(), "view " + view.name());
+  for (const catalog::Sequence& sequence : data.sequences) {
     check(sequence.access(), "sequence " + sequence.name());
   }
   if (detail.empty()) return {};
@@ -125,7 +125,7 @@ bool IsCurrentRole(Editor& editor, const catalog::Role& role) {
 Status CreateRole(Editor& editor, const pg_query::CreateRoleStmt& statement) {
   RETURN_IF_ERROR(CheckSuperuser(editor, "create role"));
   RETURN_IF_ERROR(CheckRoleNameIsFree(editor, statement.role()));
-  catalog::Role* role = editor.data().add_roles();
+  catalog::Role* role = editor.data().header.add_roles();
   role->set_id(editor.AllocateId());
   role->set_name(statement.role());
   role->set_can_login(statement.stmt_type() == pg_query::ROLESTMT_USER);
@@ -166,18 +166,19 @@ Status AlterSettingDefault(Editor& editor, const pg_query::Node& statement) {
     return entry.role_id() == changed.role_id() &&
            entry.names_database() == changed.names_database();
   };
-  RemoveIf(editor.data().mutable_setting_defaults(), [&](const catalog::SettingDefault& entry) {
-    return has_same_scope(entry) &&
-           (assignment.kind() == pg_query::VAR_RESET_ALL ? !Contains(arguments, entry.name())
-                                                         : entry.name() == assignment.name());
-  });
+  RemoveIf(
+      editor.data().header.mutable_setting_defaults(), [&](const catalog::SettingDefault& entry) {
+        return has_same_scope(entry) &&
+               (assignment.kind() == pg_query::VAR_RESET_ALL ? !Contains(arguments, entry.name())
+                                                             : entry.name() == assignment.name());
+      });
   if (assignment.kind() != pg_query::VAR_SET_VALUE) return {};
   changed.set_name(assignment.name());
   changed.set_value(arguments.at(0));
   // Any role may add its own, and every schema change carries the whole catalog.
   constexpr size_t kMaxScopeSizeBytes = 16 << 10;
   size_t size_bytes = changed.ByteSizeLong();
-  for (const catalog::SettingDefault& entry : editor.data().setting_defaults()) {
+  for (const catalog::SettingDefault& entry : editor.data().header.setting_defaults()) {
     if (has_same_scope(entry)) size_bytes += entry.ByteSizeLong();
   }
   if (size_bytes > kMaxScopeSizeBytes) {
@@ -185,7 +186,7 @@ Status AlterSettingDefault(Editor& editor, const pg_query::Node& statement) {
                      "the parameter defaults of a role or database exceed {} bytes",
                      kMaxScopeSizeBytes);
   }
-  *editor.data().add_setting_defaults() = std::move(changed);
+  *editor.data().header.add_setting_defaults() = std::move(changed);
   return {};
 }
 
@@ -207,11 +208,12 @@ Status DropRoles(Editor& editor, const pg_query::DropRoleStmt& statement) {
     }
     RETURN_IF_ERROR(CheckRoleIsUnused(editor.data(), **role));
     const catalog::RoleId role_id = (*role)->id();
-    RemoveIf(editor.data().mutable_roles(),
+    RemoveIf(editor.data().header.mutable_roles(),
              [role_id](const catalog::Role& candidate) { return candidate.id() == role_id; });
-    for (catalog::Role& member : *editor.data().mutable_roles()) RemoveMembership(&member, role_id);
+    for (catalog::Role& member : *editor.data().header.mutable_roles())
+      RemoveMembership(&member, role_id);
     RemoveIf(
-        editor.data().mutable_setting_defaults(),
+        editor.data().header.mutable_setting_defaults(),
         [role_id](const catalog::SettingDefault& entry) { return entry.role_id() == role_id; });
   }
   return {};

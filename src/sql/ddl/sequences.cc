@@ -170,7 +170,7 @@ Status ApplyStatementOptions(Editor& editor, const NodeList& nodes, bool is_new,
 
 catalog::Sequence* AddSequence(Editor& editor, const std::string& name, types::Oid type,
                                catalog::RoleId owner_role_id) {
-  catalog::Sequence* sequence = editor.data().add_sequences();
+  catalog::Sequence* sequence = editor.data().sequences.Add();
   sequence->set_id(editor.AllocateId());
   sequence->set_name(name);
   sequence->set_type_oid(type);

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sql/ddl/editor.h"
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/sqlite_text.h"
 #include "types/type.h"
@@ -220,12 +221,20 @@ std::set<TableId> FindMigratedTables(const catalog::Catalog& old_catalog,
   std::set<TableId> table_ids = changed_ids;
   table_ids.insert(options.truncated_table_ids.begin(), options.truncated_table_ids.end());
   for (const auto& entry : options.conversions) table_ids.insert(entry.first);
-  for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
-    for (TableId id : changed_ids) {
-      if (const catalog::Table* table = catalog->FindTable(id)) {
-        AddRelatedTables(*catalog, *table, &table_ids);
+  for (const TableId id : changed_ids) {
+    std::set<TableId> related_ids;
+    for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
+      if (const catalog::Table* table = catalog->FindTable(id))
+        AddRelatedTables(*catalog, *table, &related_ids);
+    }
+    for (const TableId related_id : related_ids) {
+      if (!table_ids.contains(related_id) &&
+          AffectsTriggers(old_catalog, new_catalog, id, related_id)) {
+        table_ids.insert(related_id);
       }
     }
+  }
+  for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
     for (const catalog::SchemaJob& job : catalog->data().schema_jobs()) {
       for (catalog::ObjectId id : job.cascading_constraint_ids()) {
         if (const catalog::Table* table = catalog->FindConstraint(id).table) {
@@ -277,6 +286,20 @@ std::vector<std::string> GenerateEmptyWrites(const catalog::Table& table) {
   return {fmt::format("INSERT INTO {0} ({1}) SELECT {1} FROM {0}", name, columns),
           fmt::format("UPDATE {0} SET ({1}) = ({1})", name, columns),
           fmt::format("DELETE FROM {}", name)};
+}
+
+// Returns only these tables, with the foreign keys among them.
+catalog::Definitions ProjectCatalog(const catalog::Catalog& catalog,
+                                    const std::set<TableId>& table_ids) {
+  catalog::Definitions data{.header = catalog.definitions().header};
+  for (const TableId id : table_ids) {
+    const catalog::Table* table = catalog.FindTable(id);
+    if (table == nullptr) continue;
+    RemoveIf(data.tables.Add(*table)->mutable_constraints(), [&](const catalog::Constraint& key) {
+      return key.referenced_table_id() != 0 && !table_ids.contains(key.referenced_table_id());
+    });
+  }
+  return data;
 }
 
 }  // namespace
@@ -360,7 +383,7 @@ std::set<TableId> FindChangedTables(const catalog::Catalog& old_catalog,
   }
   for (const catalog::Table& table : new_catalog.data().tables()) {
     const catalog::Table* old_table = old_catalog.FindTable(table.id());
-    if (old_table == nullptr || old_table->SerializeAsString() != table.SerializeAsString()) {
+    if (old_table == nullptr || !catalog::IsSameDefinition(*old_table, table)) {
       table_ids.insert(table.id());
     }
   }
@@ -374,6 +397,19 @@ void AddRelatedTables(const catalog::Catalog& catalog, const catalog::Table& tab
   }
   for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id())) {
     table_ids->insert(entry.table->id());
+  }
+}
+
+void AddParentsOfChangedKeys(const catalog::Table* table, const catalog::Table* other,
+                             std::set<TableId>* table_ids) {
+  if (table == nullptr) return;
+  for (const catalog::Constraint& constraint : table->constraints()) {
+    if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
+    const catalog::Constraint* match =
+        other != nullptr ? catalog::FindConstraint(*other, constraint.id()) : nullptr;
+    if (match == nullptr || match->is_not_valid() != constraint.is_not_valid()) {
+      table_ids->insert(constraint.referenced_table_id());
+    }
   }
 }
 
@@ -426,35 +462,37 @@ std::optional<std::vector<std::string>> FindDeferrableColumns(const catalog::Cat
 std::vector<std::string> GenerateDryRuns(const catalog::Catalog& old_catalog,
                                          const catalog::Catalog& new_catalog,
                                          const MigrationOptions& options) {
-  // The migrated tables' triggers and the staged objects name further tables.
-  std::set<TableId> written_ids = FindMigratedTables(old_catalog, new_catalog, options);
+  // An unchanged foreign key has had its dry run, and a table may have hundreds.
+  std::set<TableId> table_ids = options.truncated_table_ids;
+  for (const auto& entry : options.conversions) table_ids.insert(entry.first);
+  for (const TableId id : FindChangedTables(old_catalog, new_catalog)) {
+    table_ids.insert(id);
+    AddParentsOfChangedKeys(new_catalog.FindTable(id), old_catalog.FindTable(id), &table_ids);
+  }
+  // The staged objects name further tables.
   for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
     for (const catalog::SchemaJob& job : catalog->data().schema_jobs()) {
-      written_ids.insert(job.table_ids().begin(), job.table_ids().end());
-      for (const catalog::Table& table : job.staged_tables()) written_ids.insert(table.id());
+      table_ids.insert(job.table_ids().begin(), job.table_ids().end());
+      for (const catalog::Table& table : job.staged_tables()) table_ids.insert(table.id());
     }
   }
-  std::set<TableId> table_ids = written_ids;
+  const catalog::Catalog empty_catalog(catalog::Definitions{});
+  const catalog::Catalog old_part(ProjectCatalog(old_catalog, table_ids));
+  const catalog::Catalog new_part(ProjectCatalog(new_catalog, table_ids));
   std::set<ColocationId> group_ids;
-  for (const catalog::Catalog* catalog : {&old_catalog, &new_catalog}) {
-    for (TableId id : written_ids) {
-      const catalog::Table* table = catalog->FindTable(id);
-      if (table == nullptr) continue;
-      AddRelatedTables(*catalog, *table, &table_ids);
-      group_ids.insert(table->colocation_id());
-    }
+  for (const catalog::Catalog* part : {&old_part, &new_part}) {
+    for (const catalog::Table& table : part->data().tables())
+      group_ids.insert(table.colocation_id());
   }
-
-  const catalog::Catalog empty_catalog({});
   std::vector<std::string> scripts;
   for (ColocationId group_id : group_ids) {
     std::string& script = scripts.emplace_back();
-    script += RenderDryRun(
-        GroupMigration(empty_catalog, old_catalog, {}, table_ids, group_id).Generate());
-    script += RenderDryRun(
-        GroupMigration(old_catalog, new_catalog, options, table_ids, group_id).Generate());
-    for (const catalog::Table* table : new_catalog.GetGroupTables(group_id)) {
-      if (written_ids.contains(table->id())) script += Join(GenerateEmptyWrites(*table), ";") + ";";
+    script +=
+        RenderDryRun(GroupMigration(empty_catalog, old_part, {}, table_ids, group_id).Generate());
+    script +=
+        RenderDryRun(GroupMigration(old_part, new_part, options, table_ids, group_id).Generate());
+    for (const catalog::Table* table : new_part.GetGroupTables(group_id)) {
+      script += Join(GenerateEmptyWrites(*table), ";") + ";";
     }
   }
   return scripts;

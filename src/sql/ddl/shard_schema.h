@@ -37,6 +37,10 @@ std::set<TableId> FindChangedTables(const catalog::Catalog& old_catalog,
 // Adds the tables that reference `table`, and those that it references.
 void AddRelatedTables(const catalog::Catalog& catalog, const catalog::Table& table,
                       std::set<TableId>* table_ids);
+// Adds the tables that are referenced by those foreign keys of `table` that `other`, another
+// version of it, does not have in the same state. Either may be null.
+void AddParentsOfChangedKeys(const catalog::Table* table, const catalog::Table* other,
+                             std::set<TableId>* table_ids);
 
 struct MigrationOptions {
   std::set<TableId> truncated_table_ids;

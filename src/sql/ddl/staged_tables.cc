@@ -98,10 +98,10 @@ catalog::CatalogPtr OverlayStagedTables(const catalog::Catalog& catalog) {
   if (std::ranges::none_of(jobs, &catalog::SchemaJob::staged_tables_size)) {
     return nullptr;
   }
-  catalog::CatalogData data = catalog.data();
+  catalog::Definitions data = catalog.definitions();
   for (const catalog::SchemaJob& job : jobs) {
     for (const catalog::Table& table : job.staged_tables()) {
-      PutTable(table, data.mutable_tables());
+      data.tables.Put(table);
     }
   }
   return std::make_shared<const catalog::Catalog>(std::move(data));
@@ -184,19 +184,19 @@ Result<std::vector<catalog::Table>> PlanStaging(const StagingRequest& request) {
   std::set<TableId> written_ids = request.written_table_ids;
   AddCascadingTables(request.private_catalog, &written_ids);
   std::vector<catalog::Table> tables;
-  catalog::CatalogData data = request.stored_catalog.data();
+  catalog::Definitions data = request.stored_catalog.definitions();
   for (const TableId id :
        FindConnectedTables(request.stored_catalog, request.private_catalog, request.table_ids)) {
     ASSIGN_OR_RETURN(catalog::Table table, StageTable(request, id, written_ids.contains(id)));
     if (const catalog::Table* stored_table = request.stored_catalog.FindTable(id)) {
       table.set_is_unwritten(stored_table->is_unwritten());
-      if (table.SerializeAsString() == stored_table->SerializeAsString()) continue;
+      if (catalog::IsSameDefinition(table, *stored_table)) continue;
     }
-    PutTable(table, data.mutable_tables());
+    data.tables.Put(table);
     tables.push_back(std::move(table));
   }
   for (const catalog::ColocationGroup& group : request.private_catalog.data().groups()) {
-    if (request.stored_catalog.FindGroup(group.id()) == nullptr) *data.add_groups() = group;
+    if (request.stored_catalog.FindGroup(group.id()) == nullptr) *data.header.add_groups() = group;
   }
   const catalog::Catalog staged_catalog(std::move(data));
   // Shards could not check such a foreign key.

@@ -154,7 +154,7 @@ Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
   RETURN_IF_ERROR(
       TranslateUndefinedType(editor, *statement.node, DispatchStatement(editor, statement)));
   ActivatePendingExpiries(context, &draft->catalog);
-  for (const catalog::Table& table : draft->catalog.tables()) RETURN_IF_ERROR(CheckExpiry(table));
+  for (const catalog::Table& table : draft->catalog.tables) RETURN_IF_ERROR(CheckExpiry(table));
   return editor.TakeNotices();
 }
 

@@ -12,12 +12,12 @@ namespace {
 
 class IdMapping {
  public:
-  IdMapping(TableId table_id, catalog::CatalogData* data) {
+  IdMapping(TableId table_id, catalog::Definitions* data) {
     const auto add = [&](catalog::ObjectId id) {
-      data->set_last_object_id(new_ids_[id] = data->last_object_id() + 1);
+      data->header.set_last_object_id(new_ids_[id] = data->header.last_object_id() + 1);
     };
     add(table_id);
-    for (const catalog::Table& table : data->tables()) {
+    for (const catalog::Table& table : data->tables) {
       for (const catalog::Index& index : table.indexes()) {
         if (table.id() == table_id) add(index.id());
       }
@@ -60,14 +60,14 @@ class IdMapping {
 
 void RenumberTable(TableId table_id, Draft* draft) {
   const IdMapping mapping(table_id, &draft->catalog);
-  for (catalog::Table& table : *draft->catalog.mutable_tables()) {
-    if (table.id() == table_id) table.set_is_unwritten(true);
-    mapping.ApplyTo(table);
+  for (catalog::Table* table : draft->catalog.tables.EditAll()) {
+    if (table->id() == table_id) table->set_is_unwritten(true);
+    mapping.ApplyTo(*table);
   }
-  SortById(draft->catalog.mutable_tables());
-  for (catalog::Table& view : *draft->catalog.mutable_views()) mapping.ApplyTo(view);
-  for (catalog::Sequence& sequence : *draft->catalog.mutable_sequences()) {
-    sequence.set_owner_table_id(mapping.Map(sequence.owner_table_id()));
+  draft->catalog.tables.SortById();
+  for (catalog::Table* view : draft->catalog.views.EditAll()) mapping.ApplyTo(*view);
+  for (catalog::Sequence* sequence : draft->catalog.sequences.EditAll()) {
+    sequence->set_owner_table_id(mapping.Map(sequence->owner_table_id()));
   }
   for (auto& [id, context] : std::exchange(draft->check_contexts, {})) {
     draft->check_contexts[mapping.Map(id)] = std::move(context);

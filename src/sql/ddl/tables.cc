@@ -27,7 +27,7 @@ Status CheckTruncatePrivilege(Editor& editor, const catalog::Table& table) {
 Status AddReferencingTables(Editor& editor, bool cascades, std::set<TableId>* table_ids) {
   for (size_t previous_count = 0; previous_count != table_ids->size();) {
     previous_count = table_ids->size();
-    for (const catalog::Table& table : editor.data().tables()) {
+    for (const catalog::Table& table : editor.data().tables) {
       TableId referenced_id = 0;
       if (table_ids->contains(table.id()) || !ReferencesAny(table, *table_ids, &referenced_id)) {
         continue;
@@ -94,7 +94,7 @@ Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement) {
                    editor.CheckCreation(statement.relation(), statement.if_not_exists()));
   if (!is_created) return {};
 
-  catalog::Table* table = editor.data().add_tables();
+  catalog::Table* table = editor.data().tables.Add();
   table->set_id(editor.AllocateId());
   table->set_name(statement.relation().relname());
   table->set_colocation_id(catalog::kPlainColocationId);
@@ -133,10 +133,12 @@ Status TruncateTables(Editor& editor, const pg_query::TruncateStmt& statement) {
       AddReferencingTables(editor, statement.behavior() == pg_query::DROP_CASCADE, &table_ids));
   editor.draft().truncated_table_ids.insert(table_ids.begin(), table_ids.end());
   if (!statement.restart_seqs()) return {};
-  for (catalog::Sequence& sequence : *editor.data().mutable_sequences()) {
-    if (!table_ids.contains(sequence.owner_table_id())) continue;
-    RETURN_IF_ERROR(editor.CheckOwnership({.sequence = &sequence}));
-    editor.draft().sequence_restarts[sequence.id()] = sequence.start();
+  const auto is_owned = [&](const catalog::Sequence& sequence) {
+    return table_ids.contains(sequence.owner_table_id());
+  };
+  for (catalog::Sequence* sequence : editor.data().sequences.EditIf(is_owned)) {
+    RETURN_IF_ERROR(editor.CheckOwnership({.sequence = sequence}));
+    editor.draft().sequence_restarts[sequence->id()] = sequence->start();
   }
   return {};
 }

@@ -282,43 +282,68 @@ std::string RenderEvent(const catalog::Constraint& constraint, const catalog::Ta
   return fmt::format("SELECT kintsugi_note_event({}, {})", constraint.id(), table.id());
 }
 
-void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table& table,
-                           std::vector<SchemaObject>* triggers) {
+// What foreign keys contribute to the triggers of one table.
+struct TriggerBodies {
+  bool operator==(const TriggerBodies&) const = default;
+
   std::vector<std::string> after_insert;
   std::vector<std::string> after_update;
   std::vector<std::string> after_delete;
   std::set<catalog::ColumnId> key_column_ids;
-  for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id())) {
-    const ForeignKey foreign_key(catalog, *entry.table, *entry.constraint);
-    if (foreign_key.GetScope() != ForeignKey::Scope::kLocal) continue;
-    after_delete.push_back(RenderParentAction(foreign_key, false));
-    after_update.push_back(RenderParentAction(foreign_key, true));
-    AddParentEvent(foreign_key, false, &after_delete);
-    AddParentEvent(foreign_key, true, &after_update);
-    key_column_ids.insert(foreign_key.parent_column_ids().begin(),
-                          foreign_key.parent_column_ids().end());
-  }
-  for (const catalog::Constraint& constraint : table.constraints()) {
-    if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
-    const ForeignKey foreign_key(catalog, table, constraint);
-    const ColumnIdSpan column_ids = foreign_key.child_column_ids();
-    const Key new_key = RenderColumns(column_ids, "NEW.");
-    std::vector<std::string> conditions = {
-        RenderKeyDifference(table, column_ids, RenderColumns(column_ids, "OLD."), new_key)};
-    // This makes a reference write's cascade replace the trigger, which an earlier version may
-    // have created without `may_change_again`.
-    if (HasPendingCascade(catalog, constraint)) conditions.emplace_back("1");
-    after_insert.push_back(RenderChildCheck(foreign_key, new_key, {}));
-    after_update.push_back(RenderChildCheck(foreign_key, new_key, conditions,
-                                            IsCascadeTarget(table, column_ids, constraint)));
-    if (constraint.is_deferrable()) {
-      after_insert.push_back(RenderEvent(constraint, table));
-      after_update.push_back(fmt::format("{} WHERE {} AND {}", RenderEvent(constraint, table),
-                                         RenderAllNotNull(new_key), conditions.front()));
-    }
-    key_column_ids.insert(column_ids.begin(), column_ids.end());
-  }
+};
 
+void AddParentStatements(const ForeignKey& foreign_key, TriggerBodies& bodies) {
+  if (foreign_key.GetScope() != ForeignKey::Scope::kLocal) return;
+  bodies.after_delete.push_back(RenderParentAction(foreign_key, false));
+  bodies.after_update.push_back(RenderParentAction(foreign_key, true));
+  AddParentEvent(foreign_key, false, &bodies.after_delete);
+  AddParentEvent(foreign_key, true, &bodies.after_update);
+  bodies.key_column_ids.insert(foreign_key.parent_column_ids().begin(),
+                               foreign_key.parent_column_ids().end());
+}
+
+void AddChildStatements(const catalog::Catalog& catalog, const ForeignKey& foreign_key,
+                        TriggerBodies& bodies) {
+  const catalog::Table& table = foreign_key.child;
+  const catalog::Constraint& constraint = foreign_key.constraint;
+  const ColumnIdSpan column_ids = foreign_key.child_column_ids();
+  const Key new_key = RenderColumns(column_ids, "NEW.");
+  std::vector<std::string> conditions = {
+      RenderKeyDifference(table, column_ids, RenderColumns(column_ids, "OLD."), new_key)};
+  // This makes a reference write's cascade replace the trigger, which an earlier version may
+  // have created without `may_change_again`.
+  if (HasPendingCascade(catalog, constraint)) conditions.emplace_back("1");
+  bodies.after_insert.push_back(RenderChildCheck(foreign_key, new_key, {}));
+  bodies.after_update.push_back(RenderChildCheck(foreign_key, new_key, conditions,
+                                                 IsCascadeTarget(table, column_ids, constraint)));
+  if (constraint.is_deferrable()) {
+    bodies.after_insert.push_back(RenderEvent(constraint, table));
+    bodies.after_update.push_back(fmt::format("{} WHERE {} AND {}", RenderEvent(constraint, table),
+                                              RenderAllNotNull(new_key), conditions.front()));
+  }
+  bodies.key_column_ids.insert(column_ids.begin(), column_ids.end());
+}
+
+// Of the foreign keys between `table` and the table `other_id`, or of all its keys if that is 0.
+TriggerBodies RenderTriggerBodies(const catalog::Catalog& catalog, const catalog::Table& table,
+                                  TableId other_id) {
+  TriggerBodies bodies;
+  for (const catalog::TableConstraint& entry : catalog.GetReferencingConstraints(table.id())) {
+    if (other_id != 0 && entry.table->id() != other_id) continue;
+    AddParentStatements(ForeignKey(catalog, *entry.table, *entry.constraint), bodies);
+  }
+  for (const catalog::Constraint& key : table.constraints()) {
+    if (key.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
+    if (other_id != 0 && key.referenced_table_id() != other_id) continue;
+    AddChildStatements(catalog, ForeignKey(catalog, table, key), bodies);
+  }
+  return bodies;
+}
+
+void AddForeignKeyTriggers(const catalog::Catalog& catalog, const catalog::Table& table,
+                           std::vector<SchemaObject>* triggers) {
+  const auto [after_insert, after_update, after_delete, key_column_ids] =
+      RenderTriggerBodies(catalog, table, /*other_id=*/0);
   const std::string name = catalog::GetPhysicalTableName(table.id());
   const auto add_trigger = [&](const char* suffix, const std::string& event, const auto& body) {
     if (!body.empty()) triggers->push_back(MakeTrigger(name + suffix, table.id(), event, body));
@@ -366,6 +391,12 @@ std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,
     }
   }
   return triggers;
+}
+
+bool AffectsTriggers(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+                     TableId changed_id, TableId table_id) {
+  return RenderTriggerBodies(old_catalog, *old_catalog.FindTable(table_id), changed_id) !=
+         RenderTriggerBodies(new_catalog, *new_catalog.FindTable(table_id), changed_id);
 }
 
 std::optional<rpc::InsertChecks> GenerateInsertChecks(const catalog::Catalog& catalog,

@@ -42,4 +42,9 @@ std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,
 std::optional<rpc::InsertChecks> GenerateInsertChecks(const catalog::Catalog& catalog,
                                                       const catalog::Table& table);
 
+// Whether the change of the table `changed_id` changes the triggers of `table_id`, which has the
+// same definition in both catalogs.
+bool AffectsTriggers(const catalog::Catalog& old_catalog, const catalog::Catalog& new_catalog,
+                     TableId changed_id, TableId table_id);
+
 }  // namespace kintsugi::sql::ddl

@@ -157,9 +157,9 @@ Status CreateView(Editor& editor, const ParsedStatement& parsed) {
     definition.set_id(editor.AllocateId());
     definition.set_name(name);
     definition.mutable_access()->set_owner_role_id(editor.context().role_id);
-    *editor.data().add_views() = std::move(definition);
+    *editor.data().views.Add() = std::move(definition);
     // A replay gives the view its reserved id, which other views' ids may exceed.
-    SortById(editor.data().mutable_views());
+    editor.data().views.SortById();
   }
   return CheckStoredQuery(editor, name);
 }
@@ -179,9 +179,9 @@ Status AlterView(Editor& editor, catalog::Table* view, const NodeList& commands)
   return {};
 }
 
-bool IsColumnUsedByView(const catalog::CatalogData& catalog, TableId table_id,
+bool IsColumnUsedByView(const catalog::Definitions& catalog, TableId table_id,
                         catalog::ColumnId column_id) {
-  for (const catalog::Table& view : catalog.views()) {
+  for (const catalog::Table& view : catalog.views) {
     for (const catalog::ViewSource& source : view.query().sources()) {
       if (source.relation_id() == table_id && Contains(source.used_column_ids(), column_id)) {
         return true;

@@ -15,7 +15,7 @@ catalog::CatalogData MakeCatalogWithCheck() {
 }
 
 ChangePlan PlanColumnRename(const catalog::CatalogData& data) {
-  Draft draft{.catalog = data};
+  Draft draft{.catalog = catalog::Definitions::FromData(data)};
   const EditContext context{.role_id = catalog::kBootstrapRoleId,
                             .session_role_id = catalog::kBootstrapRoleId};
   const auto statements = ParseQuery("ALTER TABLE users RENAME handle TO name");

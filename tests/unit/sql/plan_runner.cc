@@ -24,7 +24,7 @@ PlanRunner::PlanRunner(std::string_view schema,
                        const std::map<std::string, std::string>& distribution)
     : reference_snapshot_(std::make_shared<storage::ReferenceSnapshot>()) {
   const catalog::Catalog empty(catalog::MakeInitialCatalog("kintsugi", ""));
-  ddl::Draft draft{.catalog = empty.data()};
+  ddl::Draft draft{.catalog = empty.definitions()};
   const ddl::EditContext context{.role_id = catalog::kBootstrapRoleId,
                                  .session_role_id = catalog::kBootstrapRoleId,
                                  .default_shard_count = kShardCount};
