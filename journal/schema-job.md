@@ -12,6 +12,9 @@ its own handling of version conflicts, lost locks and unknown outcomes. Two of t
 **The record.** A cascade wrote a row on each of its shards. Its recovery first raised the job's attempt to fence the driver, and then locked and searched every shard of the groups.
 It now has a migration's record: one row on one shard, written before the announcement. The fence became needless, since recovery rolls an unannounced job back without asking a shard.
 
+At first the record stayed the cascade's first write, and the simulator no longer caught the removal of `cascade_stops_after_takeover` in 100 seeds. That rule kept a driver from writing after recovery had dropped the
+record's table, when its shard could not repeat the earlier writes. The record is now the last write, so the rule is gone; its scenario still runs.
+
 That changed three behaviours. Recovery of a cascade needs only the shards that it wrote. A migration's driver resolves an unknown outcome itself, as a cascade's did. And a cascade whose
 announcement is in lost metadata is rolled back in the metadata, as a migration is.
 

@@ -26,7 +26,6 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"commit_removal_first", "isolate_leader"},
       {"deactivate_by_cost", "detect_short_pauses"},
       {"coordinator_clock_follows_metadata", "hide_cascade_commit"},
-      {"cascade_stops_after_takeover", "hide_cascade_commit"},
       {"coordinator_merges_clocks", "delay_snapshot_reads"},
       {"decider_raises_clock", "decide_between_reads"},
       {"discount_own_pause", "detect_no_failure"},

@@ -190,15 +190,14 @@ class ReferenceCommit final : public JobDriver {
     // would block more writers, and could deadlock.
     for (const ColocationId id : group_ids) CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(id));
     transaction_ = locks_.loop_runner().BeginTransaction();
+    const std::vector<ShardId> shard_ids = actions_->ListReferencingShards();
+    Task<Status> cascade = actions_->Apply(*transaction_, shard_ids);
+    CO_RETURN_IF_ERROR(co_await cascade);
+    // A rollback by recovery drops the record's table, so no write may follow and repeat this one.
     rpc::Statement record;
     record.set_sql(catalog::RenderRecordInsert(job_id_));
-    // A rollback by recovery drops the record's table. A lock that follows it needs its schema
-    // version, so that rollback is visible here.
-    Task<Status> cascade = actions_->Apply(
-        *transaction_, actions_->ListReferencingShards(), std::move(record), [this] {
-          return KINTSUGI_SAFETY_RULE("cascade_stops_after_takeover") ? CheckOwnership() : Status();
-        });
-    CO_RETURN_IF_ERROR(co_await cascade);
+    const Result<std::string> rows = co_await transaction_->Write(shard_ids[0], std::move(record));
+    CO_RETURN_IF_ERROR(rows.status());
     // A statement that begins after another has shown a row with a new key must find that key.
     // Those that are running read one snapshot, which has all of the cascade or nothing.
     if (!writes_new_keys_) co_return Status();

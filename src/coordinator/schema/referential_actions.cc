@@ -109,21 +109,14 @@ std::set<ColocationId> ReferentialActions::ListReferencingGroups() const {
 }
 
 Task<Status> ReferentialActions::Apply(ShardRunner::Transaction& transaction,
-                                       std::vector<ShardId> shard_ids,
-                                       std::optional<rpc::Statement> record,
-                                       std::function<Status()> precondition) {
+                                       std::vector<ShardId> shard_ids) {
   const int64_t timeout_ms = locks_.timeout_us() != 0
                                  ? locks_.timeout_us() / kMicrosecondsPerMillisecond
                                  : service_.config().request_timeout_ms;
   Task<Status> locking = transaction.Lock(shard_ids, timeout_ms);
   CO_RETURN_IF_ERROR(co_await locking);
   Task<Status> visit = service_.VisitShards(
-      shard_ids,
-      [&](ShardId id) {
-        std::vector<rpc::Statement> writes;
-        if (record && id == shard_ids.front()) writes.push_back(*record);
-        return ApplyToShard(transaction, id, std::move(writes), precondition);
-      },
+      std::move(shard_ids), [&](ShardId id) { return ApplyToShard(transaction, id); },
       MeasureLargestAction());
   co_return co_await visit;
 }
@@ -158,16 +151,12 @@ Task<Status> ReferentialActions::Search(ShardRunner& runner, ColocationId group_
 }
 
 Task<Status> ReferentialActions::ApplyToShard(ShardRunner::Transaction& transaction,
-                                              ShardId shard_id, std::vector<rpc::Statement> writes,
-                                              const std::function<Status()>& precondition) {
+                                              ShardId shard_id) {
   for (const RemovalStatements& statements : statements_.at(referencing_shards_.at(shard_id))) {
-    writes.push_back(statements.action);
-  }
-  for (rpc::Statement& write : writes) {
+    const rpc::Statement& write = statements.action;
     CO_RETURN_IF_ERROR(
         co_await transaction.RunDeferredChecks(shard_id, write.transaction_state(), change_));
-    CO_RETURN_IF_ERROR(precondition());
-    const Result<std::string> rows = co_await transaction.Write(shard_id, std::move(write));
+    const Result<std::string> rows = co_await transaction.Write(shard_id, write);
     CO_RETURN_IF_ERROR(rows.status());
   }
   if (timing_ == Timing::kStatementEnd) co_return Status();
@@ -180,8 +169,7 @@ Task<Status> ReferentialActions::ApplyToShard(ShardRunner::Transaction& transact
 Task<Status> ReferentialActions::DryRunShard(ShardId shard_id) {
   const std::unique_ptr<ShardRunner::Transaction> transaction =
       locks_.loop_runner().BeginTransaction();
-  Task<Status> application =
-      Apply(*transaction, std::vector(1, shard_id), {}, [] { return Status(); });
+  Task<Status> application = Apply(*transaction, std::vector(1, shard_id));
   co_return co_await application;
 }
 

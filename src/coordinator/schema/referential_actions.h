@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -46,19 +45,15 @@ class ReferentialActions {
   std::vector<ShardId> ListReferencingShards() const;
   std::set<ColocationId> ListReferencingGroups() const;
 
-  // Locks the shards, and runs the actions on each, after `record` on the first. `precondition`
-  // must hold before each write.
-  Task<Status> Apply(ShardRunner::Transaction& transaction, std::vector<ShardId> shard_ids,
-                     std::optional<rpc::Statement> record, std::function<Status()> precondition);
+  // Locks the shards, and runs the actions on each.
+  Task<Status> Apply(ShardRunner::Transaction& transaction, std::vector<ShardId> shard_ids);
   // Applies the actions to each referencing shard and rolls them back, to report their errors.
   Task<Status> DryRun();
 
  private:
   size_t MeasureLargestAction() const;
   Task<Status> Search(ShardRunner& runner, ColocationId group_id, ShardId shard_id);
-  Task<Status> ApplyToShard(ShardRunner::Transaction& transaction, ShardId shard_id,
-                            std::vector<rpc::Statement> writes,
-                            const std::function<Status()>& precondition);
+  Task<Status> ApplyToShard(ShardRunner::Transaction& transaction, ShardId shard_id);
   Task<Status> DryRunShard(ShardId shard_id);
 
   SchemaService& service_;
