@@ -99,7 +99,8 @@ NextPoll Follower::Poll() {
 void Follower::StartReplay(Lsn lsn, Lsn safe_lsn) {
   store_.Replay(lsn, safe_lsn, lifetime_.Guard([this](Lsn verified_lsn, auto snapshot) {
     ComputeDigest(verified_lsn, std::move(snapshot));
-  }));
+  }),
+                /*has_low_priority=*/is_repair_target_);
 }
 
 void Follower::ContinueCatchUp(Lsn safe_lsn) {
@@ -109,6 +110,9 @@ void Follower::ContinueCatchUp(Lsn safe_lsn) {
   }
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   if (admission_ == Admission::kNone) {
+    if (slice_start_time_us_ != 0) {
+      host_.resources().RecordSlice(WorkClass::kRepair, now_us - slice_start_time_us_);
+    }
     const bool was_short = now_us - slice_start_time_us_ < kSliceDurationUs;
     slice_entry_count_ = std::clamp(was_short ? slice_entry_count_ * 2 : slice_entry_count_ / 2,
                                     kMinSliceEntryCount.value(), kMaxSliceEntryCount);

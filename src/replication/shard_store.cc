@@ -195,7 +195,7 @@ void ShardStore::RunInBackground(Function<void(storage::Database&)> work, Callba
       long_job_group_id);
 }
 
-void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
+void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify, bool has_low_priority) {
   if (GetDatabase() == nullptr || applied_lsn_ >= lsn) return;
   RetainLastCommit();
   if (applied_lsn_ == file_lsn_) StartCommitInterval();
@@ -248,7 +248,8 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify) {
           on_verify(applied_lsn_, std::move(progress->verified_snapshot));
         }
       },
-      ConnectionOwner::kStoreJob, is_long ? std::optional(kReplayJobGroupId) : std::nullopt);
+      ConnectionOwner::kStoreJob,
+      is_long || has_low_priority ? std::optional(kReplayJobGroupId) : std::nullopt);
 }
 
 void ShardStore::Revert() {

@@ -92,7 +92,7 @@ class ShardStore {
   // Applies some entries up to `lsn` in the background, unless busy. It commits them if they are at
   // most `commit_lsn` and a commit is due. `on_verify` gets the file as of each VERIFY entry.
   using VerifyHandler = Function<void(Lsn, std::shared_ptr<const storage::ShardSnapshot>)>;
-  void Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify = {});
+  void Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify = {}, bool has_low_priority = false);
   // Returns to file_lsn, as soon as the store is not busy.
   void Revert();
 
