@@ -182,6 +182,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [H39: a huge FOLLOWING offset never ended](large-following-offset.md)
 - [H40: a second voter's restart stops the cluster (no safe fix with three voters)](second-voter-restart-stops-cluster.md)
 - [H41: healthy workers are suspected, and a starved worker flaps; H45: general packet loss removes placements](false-suspicion-and-flapping.md)
+- [H47: `percentile_cont` failed on two million rows](ordered-aggregate-limit.md)
 - [H48, H49, H50: `vacuumdb`, `lost+found` and right-to-left passwords](standard-tools-fail.md)
 - [H42: repair and long work delay other shards (open)](repair-delays-other-shards.md)
 - [H43: unexplained observations (open)](unexplained-observations.md)

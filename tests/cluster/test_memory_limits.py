@@ -58,7 +58,8 @@ def test_every_kind_of_allocation_counts(start_cluster):
         ("SELECT content" + ", content" * 1000 + " FROM items WHERE id = 2", None),
         ("SELECT cardinality(string_to_array(content, NULL)) FROM items", None),
         ("SELECT count(*) FROM items, regexp_split_to_table(content, '')", None),
-        ("SELECT cardinality(array_agg(n ORDER BY n)) FROM generate_series(1, 100000000) n", None),
+        ("SELECT cardinality(array_agg(repeat('x', 1000) || n ORDER BY n)) "
+         "FROM generate_series(1, 100000) n", None),
         ("DELETE FROM items WHERE id = 2 RETURNING content" + ", content" * 50, None),
         ("SELECT " + "(" * 9 + "'" + "x" * MIB + "' > content)" + " BETWEEN false AND true)" * 8
          + " FROM items", None),

@@ -36,38 +36,46 @@ class Percentile : public Accumulator {
   // Interpolates between values of `continuous_type`, unless that is kInvalid.
   explicit Percentile(Oid continuous_type) : continuous_type_(continuous_type) {}
 
+  void SetSortedRowCount(uint64_t row_count) override {
+    row_count_ = static_cast<double>(row_count);
+  }
+
   void Add(const Call& call) override {
-    fraction_ = DecodeFloat(call[0]);
-    if (!(fraction_ >= 0 && fraction_ <= 1)) {
-      Fail(sqlstate::kNumericValueOutOfRange, "percentile value {:g} is not between 0 and 1",
-           fraction_);
-    }
-    values_.emplace_back(call[1]);
+    if (row_index_ == 0) position_ = ComputePosition(DecodeFloat(call[0]));
+    if (row_index_ == std::floor(position_)) lower_ = Value(call[1]);
+    if (row_index_ == std::ceil(position_)) upper_ = Value(call[1]);
+    ++row_index_;
   }
 
   Value Finish() const override {
-    const auto count = static_cast<double>(values_.size());
-    if (continuous_type_ == kInvalid) {
-      return values_[static_cast<size_t>(std::max(std::ceil(fraction_ * count), 1.0)) - 1];
-    }
-    const double position = fraction_ * (count - 1);
-    const auto index = static_cast<size_t>(position);
-    const double weight = position - std::floor(position);
-    if (weight == 0) return values_[index];
-    return continuous_type_ == kFloat8 ? Interpolate<double>(index, weight)
-                                       : Interpolate<Interval>(index, weight);
+    const double weight = position_ - std::floor(position_);
+    if (weight == 0 || upper_.is_null()) return lower_;
+    return continuous_type_ == kFloat8 ? Interpolate<double>(weight)
+                                       : Interpolate<Interval>(weight);
   }
 
  private:
+  double ComputePosition(double fraction) const {
+    if (!(fraction >= 0 && fraction <= 1)) {
+      Fail(sqlstate::kNumericValueOutOfRange, "percentile value {:g} is not between 0 and 1",
+           fraction);
+    }
+    return continuous_type_ == kInvalid ? std::max(std::ceil(fraction * row_count_), 1.0) - 1
+                                        : fraction * (row_count_ - 1);
+  }
+
   template <typename T>
-  Value Interpolate(size_t index, double weight) const {
-    const T first = DecodeArgument<T>(values_[index]);
-    return EncodeResult(first + (DecodeArgument<T>(values_[index + 1]) - first) * weight);
+  Value Interpolate(double weight) const {
+    const T first = DecodeArgument<T>(lower_);
+    return EncodeResult(first + (DecodeArgument<T>(upper_) - first) * weight);
   }
 
   const Oid continuous_type_;
-  double fraction_ = 0;
-  std::vector<Value> values_;
+  double row_count_ = 0;
+  double row_index_ = 0;
+  double position_ = 0;  // The result's index among the rows, between those of lower_ and upper_.
+  Value lower_;
+  Value upper_;
 };
 
 }  // namespace

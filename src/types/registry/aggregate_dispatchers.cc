@@ -4,6 +4,7 @@
 #include "types/registry/descriptor.h"
 #include "types/registry/dispatchers.h"
 #include "types/registry/registry.h"
+#include "types/registry/row_sorter.h"
 #include "types/sqlite_functions.h"
 
 namespace kintsugi::types {
@@ -13,16 +14,25 @@ namespace {
 // need them all first, and a window needs them again if the accumulator cannot remove a row.
 class Aggregation {
  public:
-  Aggregation(Descriptor descriptor, size_t argument_count, bool is_window)
+  Aggregation(sqlite3* connection, Descriptor descriptor, size_t argument_count, bool is_window)
       : descriptor_(std::move(descriptor)),
         argument_count_(argument_count),
-        is_sorted_(descriptor_.is_distinct || !descriptor_.keys.empty()),
-        keeps_rows_(is_sorted_ ||
-                    (is_window && !descriptor_.function->implementation->removes_by_position)),
-        needs_replay_(is_sorted_) {}
+        keeps_rows_(is_window && !descriptor_.function->implementation->removes_by_position) {
+    if (!descriptor_.is_distinct && descriptor_.keys.empty()) return;
+    if (is_window) FailUnsupported("DISTINCT or ORDER BY in a window aggregate");
+    sorter_ = std::make_unique<RowSorter>(
+        connection, argument_count + descriptor_.keys.size(),
+        [this](RowSorter::Row left, RowSorter::Row right) { return CompareRows(left, right); },
+        descriptor_.is_distinct);
+  }
 
   // `values` are the arguments and then the sort keys.
   void AddRow(std::span<const ValueView> values, EvaluationContext* context) {
+    if (sorter_ != nullptr) {
+      if (IsIgnored(values.first(argument_count_))) return;
+      ++sorted_row_count_;
+      return sorter_->AddRow(values);
+    }
     if (keeps_rows_) {
       CheckValueSize(buffered_bytes_ +=
                      GetSizeBytes(rows_.emplace_back(values.begin(), values.end())));
@@ -41,8 +51,11 @@ class Aggregation {
   }
 
   Value GetResult(EvaluationContext* context) {
+    if (const std::unique_ptr<RowSorter> sorter = std::exchange(sorter_, nullptr)) {
+      sorter->VisitSortedRows(
+          [&](RowSorter::Row row) { Accumulate(row.first(argument_count_), context); });
+    }
     if (std::exchange(needs_replay_, false)) {
-      if (is_sorted_) SortRows();
       accumulator_.reset();
       accumulated_count_ = 0;
       for (const Row& row : rows_) {
@@ -71,7 +84,7 @@ class Aggregation {
                              : CompareValues(key.type, left, right);
   }
 
-  int CompareRows(const Row& left, const Row& right) const {
+  int CompareRows(RowSorter::Row left, RowSorter::Row right) const {
     int order = 0;
     for (size_t i = 0; order == 0 && i < descriptor_.keys.size(); ++i) {
       order =
@@ -83,22 +96,18 @@ class Aggregation {
     return order;
   }
 
-  void SortRows() {
-    std::stable_sort(rows_.begin(), rows_.end(), [this](const Row& left, const Row& right) {
-      return CompareRows(left, right) < 0;
-    });
-    if (!descriptor_.is_distinct) return;
-    const auto is_equal = [this](const Row& left, const Row& right) {
-      return CompareRows(left, right) == 0;
-    };
-    rows_.erase(std::unique(rows_.begin(), rows_.end(), is_equal), rows_.end());
+  bool IsIgnored(std::span<const ValueView> arguments) const {
+    return descriptor_.function->is_strict && std::ranges::any_of(arguments, &ValueView::is_null);
   }
 
   void Accumulate(std::span<const ValueView> arguments, EvaluationContext* context) {
     const Call call{arguments, {descriptor_.types.data(), descriptor_.types.size()}, context};
-    if (descriptor_.function->is_strict && call.HasNullArgument()) return;
+    if (IsIgnored(arguments)) return;
     CheckArgumentWork(arguments);
-    if (!accumulator_) accumulator_ = descriptor_.function->implementation->create_accumulator();
+    if (!accumulator_) {
+      accumulator_ = descriptor_.function->implementation->create_accumulator();
+      accumulator_->SetSortedRowCount(sorted_row_count_);
+    }
     accumulator_->Add(call);
     ++accumulated_count_;
   }
@@ -112,9 +121,10 @@ class Aggregation {
 
   const Descriptor descriptor_;
   const size_t argument_count_;
-  const bool is_sorted_;
   const bool keeps_rows_;
-  bool needs_replay_;  // Whether accumulator_ is out of date with respect to rows_.
+  std::unique_ptr<RowSorter> sorter_;
+  uint64_t sorted_row_count_ = 0;
+  bool needs_replay_ = false;  // Whether accumulator_ is out of date with respect to rows_.
   std::unique_ptr<Accumulator> accumulator_;
   size_t accumulated_count_ = 0;
   std::deque<Row> rows_;
@@ -137,7 +147,8 @@ void AddRow(sqlite3_context* call, int count, sqlite3_value** values) {
           count > 0 ? GetValue(values[count - 1]) : ValueView(), FunctionKind::kAggregate);
       const size_t argument_count = count - 1 - descriptor.keys.size();
       descriptor.CheckArgumentCount(argument_count);
-      *slot = new Aggregation(std::move(descriptor), argument_count, kIsWindow);
+      *slot = new Aggregation(sqlite3_context_db_handle(call), std::move(descriptor),
+                              argument_count, kIsWindow);
     }
     const ArgumentList row = GetValues(count - 1, values);
     (*slot)->AddRow({row.data(), row.size()}, context);

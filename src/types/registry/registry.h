@@ -36,6 +36,8 @@ struct Call {
 class Accumulator {
  public:
   virtual ~Accumulator() = default;
+  // Precedes the first Add. With ORDER BY and without DISTINCT, it gives their number.
+  virtual void SetSortedRowCount(uint64_t /*row_count*/) {}
   virtual void Add(const Call& call) = 0;
   // Undoes the earliest Add, if others remain. After false the state must be discarded.
   virtual bool Remove(ValueView /*argument*/) { return false; }
