@@ -23,4 +23,8 @@ refusal. A shard that was never contacted is now dropped at once.
 
 Schema changes and background calls keep the long timeout and `40001`: they hold few sessions, and index builds and advisory locks retry on that code.
 
+The black-box test then failed with 637 such errors. A rack had been killed 2 s after another worker's restart, so some shards had their only
+placement in it; the first error came 1.02 s after the kill. The checker now accepts `55000` only for a shard that a poll within 3 s shows as unavailable, or whose
+only worker the fault driver had paused.
+
 Known gap: a sole leader that answers pings but has lost the primary or its disk gets every request, and each fails after its own second.

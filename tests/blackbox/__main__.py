@@ -9,7 +9,7 @@ from pathlib import Path
 
 from . import checks, monitor, recorder, schema
 from .client import Client
-from .history import HistoryWriter, read_history
+from .history import ACKNOWLEDGED, HistoryWriter, Operation, read_history
 from .report import build_report
 
 # Longer than any operation of a client, retries of the coordinator included.
@@ -56,6 +56,13 @@ def run_repair(arguments):
     return repair_count > 0
 
 
+def run_paused(arguments):
+    """Records that workers have been paused or cut off until now."""
+    HistoryWriter(arguments.directory).write(
+        Operation("pause", 0, arguments.start, time.monotonic(), ACKNOWLEDGED, "", arguments.names))
+    return True
+
+
 def run_check(arguments):
     """Checks the record after all faults are healed, and prints a report."""
     if not run_wait(arguments):
@@ -92,6 +99,9 @@ def parse_arguments():
     wait = add_command("wait", run_wait)
     repair = add_command("repair", run_repair)
     repair.add_argument("--duration", type=float, default=10, help="seconds")
+    paused = add_command("paused", run_paused)
+    paused.add_argument("start", type=float, help="on this machine's monotonic clock")
+    paused.add_argument("names", nargs="+")
     check = add_command("check", run_check)
     check.add_argument("--live", action="store_true",
                        help=f"clients still run: skip the keys of the last {LIVE_CHECK_DELAY} s")

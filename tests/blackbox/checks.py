@@ -2,6 +2,7 @@
 
 import bisect
 import math
+import re
 from collections import defaultdict
 
 from .client import CONNECTION_LOST, NOT_CONNECTED
@@ -30,6 +31,7 @@ EXPECTED_CODES = {"", "rollback", CONNECTION_LOST, NOT_CONNECTED, "08007", DISK_
                   SERVER_SHUTDOWN, *RETRYABLE_CODES}
 # Overlapping faults can keep a shard, and so the locks of its transactions, unavailable for long.
 OUTAGE_CODES = {SHARD_UNAVAILABLE, LOCK_NOT_AVAILABLE}
+OUTAGE_MARGIN = 3  # Seconds between an error and the evidence of its outage.
 EXPECTED_CODES_BY_KIND = {
     "append": {NO_ROW_CHANGED, DIVISION_BY_ZERO},
     "generated": {FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, CHECK_VIOLATION},
@@ -48,11 +50,30 @@ def get_error_code(operation):
     return operation.error.partition(":")[0]
 
 
+def is_in_outage(operation, outage_polls, pauses):
+    """Returns whether the error names a shard that had no usable placement at about that time.
+
+    The views show a paused worker as down too late, so its pause must have been recorded.
+    """
+    match = re.match(rf"{SHARD_UNAVAILABLE}: shard (\d+) is unavailable", operation.error)
+    if not match:
+        return False
+    paused_names = {name for pause in pauses for name in pause.data
+                    if pause.start < operation.end < pause.end + OUTAGE_MARGIN}
+    return any(shard_id == match[1] and (is_available == "f" or node_name in paused_names)
+               for poll in outage_polls if abs(poll.end - operation.end) < OUTAGE_MARGIN
+               for shard_id, node_name, is_available in poll.data)
+
+
 def check_error_codes(operations, additional_codes=()):
     expected_codes = EXPECTED_CODES.union(additional_codes)
+    outage_polls = [poll for poll in operations if poll.kind == "outage_poll" and poll.data]
+    pauses = [pause for pause in operations if pause.kind == "pause"]
     for operation in operations:
         code = get_error_code(operation)
         if code in expected_codes or code in EXPECTED_CODES_BY_KIND.get(operation.kind, ()):
+            continue
+        if is_in_outage(operation, outage_polls, pauses):
             continue
         if not (code == QUERY_CANCELED and operation.kind == "insert_events"
                 and operation.data["method"] == "insert_with_timeout"):

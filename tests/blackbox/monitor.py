@@ -30,6 +30,15 @@ def run_voter_poll(session):
                               "SELECT node_name FROM kintsugi.nodes WHERE is_voter")
 
 
+def run_outage_poll(session):
+    """Data: [shard_id, node_name, is_available] of the active placements without a usable peer."""
+    placements = []
+    session.perform("outage_poll", placements, lambda client: placements.extend(client.execute(
+        "SELECT shard_id, node_name, s.is_available FROM kintsugi.shards s "
+        "JOIN kintsugi.placements USING (shard_id) WHERE state = 'active' "
+        "AND (active_placement_count = 1 OR NOT s.is_available)")))
+
+
 def run_repair_poll(session, known_repairs):
     """Data: the newly ended repairs, as [repair_id, shard_id, phase, cutover_wait_ms]."""
     repairs = []

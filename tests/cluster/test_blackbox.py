@@ -56,9 +56,12 @@ class FaultDriver:
 
     def pause(self, scope, duration=None):
         names = self._choose_target(scope)
+        start_time = time.monotonic()
         self._cluster.pause(*names)
         self._sleep(duration)
         self._cluster.resume(*names)
+        self._checker.run("paused", str(start_time),
+                          *(node["name"] for node in self._cluster.select_nodes(*names)))
 
     def restart_gracefully(self, scope):
         names = self._choose_target(scope)
