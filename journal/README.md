@@ -70,6 +70,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [sql_compiler.md](sql_compiler.md) | Compiling PostgreSQL's SQL to steps of SQLite |
 | [sqlite-planner.md](sqlite-planner.md) | The faults of SQLite 3.40's planner |
 | [stable-index-expressions.md](stable-index-expressions.md) | Index expressions that are the same everywhere |
+| [narrow-snapshots.md](narrow-snapshots.md) | Opening a join's snapshot only on the shards that it reads (not merged) |
 | [statement-snapshots.md](statement-snapshots.md) | One snapshot per statement: the coordinator |
 | [storage-engine.md](storage-engine.md) | Storage engine: SQLite over our own page store |
 | [thread-priorities.md](thread-priorities.md) | Real-time priority for the request path |
