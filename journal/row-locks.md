@@ -26,9 +26,25 @@ for such a column, so its address tells it from a stored NULL; a case of `test_r
 
 - `tests/unit/sql/commutation_test.cc` replays random pairs of admitted transactions in both orders. It fails without the locks of changed rows, of new unique values, or of referenced rows.
 - `tests/cluster/test_row_lock_schedules.py` compares interleaved statements with PostgreSQL. Its first run found one difference, which stays and is documented: a `DELETE` fails at once where PostgreSQL first waits for a locked referencing row.
-- The simulator's `ConstraintRaceWorkload` does the same races under faults and two-phase commit.
+- The simulator's `ConstraintRaceWorkload` does the same races under faults and two-phase commit. Within 50 seeds, `simulator mutate` caught the removal of `lock_new_unique_values`,
+  `lock_referenced_rows`, `lock_selected_rows` and `write_needs_snapshot_rows`. The removal of `writes_wait_for_decided`, `prepared_row_locks_restored` and `pending_constraints_lock_keys` was not tried.
+
+## Measurements
+
+One coordinator and two workers, on a shared 32-core machine at a load average of 80 to 100. Three alternating runs of each version. The transaction updates, reads and updates one of 100,000 rows, with 2 ms
+after each statement, under pgbench for 2 s. That load is closed-loop and uniform, and its answers were not checked.
+
+| | 0.5.0 | row locks |
+|---|---|---|
+| one tenant, 1 client (transactions/s) | 87, 80, 80 | 87, 89, 81 |
+| one tenant, 32 clients | 78, 96, 89 | 1,448, 1,474, 1,723 |
+| a plain table, 1 client | 85, 87, 86 | 88, 91, 89 |
+| a plain table, 32 clients | 94, 92, 79 | 1,597, 1,634, 1,774 |
+| parcel mix at 8,000/s for 5 s (server CPU us per operation) | 137, 134, 130 | 126, 122, 134 |
+
+The second binary also has the other changes since 0.5.0, and the noise exceeds the expected cost of sending the rules. The machine has no instruction counter.
 
 ## Open
 
 The filter of later writes has 64 bits and knows keys, not rows. In a busy tenant, a write that needs a snapshot therefore still ends up locking its keys. Returning row identities from the key search would end that,
-and would give `SKIP LOCKED` and an exact `LIMIT` over several shards. Large writes still lock whole shards instead of their table, because other writers would make the leader undo and repeat them.
+and would give `SKIP LOCKED` and an exact `LIMIT` over several shards. Two transactions that hold row locks in one key deadlock if both then need that key's lock, where 0.5 ran them in turn. Large writes still lock whole shards instead of their table, because other writers would make the leader undo and repeat them.

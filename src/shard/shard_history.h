@@ -14,7 +14,7 @@ using replication::SnapshotRegistry;
 // A leader's logical clock, and the timestamps of its shard's writes.
 //
 // Timestamps never fall along the log, except that a COMMIT_PREPARED has its decision's. The
-// entries that it passes are of other keys, so the entries up to any timestamp can be replayed
+// entries that it passes commute with it, so the entries up to any timestamp can be replayed
 // alone.
 class ShardHistory {
  public:

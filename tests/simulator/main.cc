@@ -64,6 +64,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"references_follow_shard_writes", "overtake_reference_join"},
       {"resolve_unsafe_writes", "restart_with_cold_caches"},
       {"restart_on_later_changes", "delay_snapshot_reads"},
+      {"write_needs_snapshot_rows", ""},
+      {"lock_selected_rows", ""},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
       {"revert_after_failed_read", "exceed_memory_limits"},
       {"row_hook_reads_disk", "restart_with_cold_caches"},
