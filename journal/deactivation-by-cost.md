@@ -58,6 +58,17 @@ The second row is a regression. A pause just below `SILENCE` cost nothing in the
 it was removed as early as in the first, and the host withheld 93 CPU seconds; that is the likely cause, but not established. In the last run, the first worker's first pause
 had raised the budget of the second. So 4ac5e273 adds short silences up, charges the time that observers need to find slowness, and forgets the pauses of a worker that then stays slow.
 
+That commit, run later and without a control, still misses the goals of 0.1 s for a slow worker and 0.01 s for a rack of large shards:
+
+| | disruption, s | |
+|---|---|---|
+| stopped for 80 of each 100 ms | 0.17 / 0.31 / 0.13 | Its 35 MB shards are rebuilt after 2 s, which these figures include. |
+| stopped for 20 of each 25 ms | 0.65 / 0.30 / 0.28 | It is deactivated as soon as it is suspected. |
+| a silent rack with the primary, `--parcels 2950000` | 2.15 / no run / 1.97 | The slowest requests took 596 and 455 ms. No logs were kept, so it is unknown whether the detection or the takeover is slow. |
+
+**Open.** In the missing run, the bulk load failed without a fault: "the shard's leader changed or restarted". Its logs were not kept. The likely cause is a `STALL`
+that lasted 3 s and was confirmed: the summed delays keep an episode open for longer than before, and fewer stalls are withheld on a busy machine.
+
 ### The target shape on one machine
 
 400 workers in 20 racks with 64,000 shards, at 30,000 operations/s and 1,024 connections, for 30 s on a quiet 32-core machine. One run each.
