@@ -61,3 +61,8 @@ One run each on a busy machine. The four changes were measured only together. Th
 
 Still open: a leader asks a repair target for its position every 20 ms, also while its activation is postponed. With 6,400 placements on one machine, that is
 up to 320,000 appends a second, which may have kept it slow. It was not measured. A slow worker's placements are also still deactivated before their replacements exist.
+
+## Second run
+
+The reproduction has a thirtieth of the load, so it cannot say whether the cut at the target size is still worse than in 0.5.0.
+The same layout and steps answer that, again with 0.5.0 as the control.
