@@ -28,3 +28,19 @@ placement in it; the first error came 1.02 s after the kill. The checker now acc
 only worker the fault driver had paused.
 
 Known gap: a sole leader that answers pings but has lost the primary or its disk gets every request, and each fails after its own second.
+
+A request on a healthy shard still waits `request_timeout_ms` for a prepared transaction that an unavailable shard decides. A fix is built but not
+merged: the worker names that shard in its `BlockerReport`, and the coordinator cancels the request by the same rules. It passed its test before row locks were added.
+
+## Measurements
+
+`bench/scale/unavailable_shards.py --faults pause`: 16 workers, 400 shards, 4 of them unavailable, 192 connections at saturation. Three alternating
+runs on four cores of a machine with a load average of 128 to 175, so the healthy rate itself drifts by more than 10%.
+
+| | 0.5.0 | failing fast |
+|---|---|---|
+| traffic lost in the first 6 s, in seconds | 4.93, 4.59, 4.35 | 0.47, 0.80, 0.14 |
+| throughput in the next 5 s, percent of the healthy rate | 0, 0, 0 | 115, 90, 113 |
+
+One earlier run of each fault on eight cores lost 1.36 s and kept 80% with paused workers, and 0.95 s and 93% with killed ones.
+The goal of 1.5 s held in every run. These runs cannot resolve the goal of 95%; that needs a quiet machine.
