@@ -89,7 +89,7 @@ def test_a_request_that_only_queues_within_a_cycle_is_not_the_victim(cluster):
         assert queued.result(20) == "COMMIT"
 
 
-def test_a_cycle_through_the_resolver_of_a_cascade_ends(start_cluster):
+def test_the_resolver_of_an_undecided_cascade_waits_for_no_row_lock(start_cluster):
     cluster = start_cluster(workers=2, racks=2)
     create_tables(cluster)
     cluster.query("ALTER TABLE notes ADD FOREIGN KEY (id) REFERENCES tags ON DELETE CASCADE")
@@ -102,7 +102,8 @@ def test_a_cycle_through_the_resolver_of_a_cascade_ends(start_cluster):
             open_sessions(cluster, 1, primary) as [holder]:
         holder.execute("BEGIN; SELECT FROM notes WHERE id = 0 FOR UPDATE")
         assert deleter.execute("DELETE FROM tags WHERE id = 1") is None
-        # Whoever resolves the deletion waits for the row lock.
-        assert holder.execute(INSERT("tags", 2)) == "40P01"
-        holder.execute("ROLLBACK")
+        # A resolver that waited for the row lock would close a cycle here.
         assert holder.execute(INSERT("tags", 2)) == "INSERT 0 1"
+        assert holder.execute("COMMIT") == "COMMIT"
+        assert holder.execute("SELECT * FROM tags FULL JOIN notes ON notes.id = tags.id "
+                              "ORDER BY 1") == [(0, 0), (1, 1), (2, None)]
