@@ -56,9 +56,9 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [replication.md](replication.md) | Replication: execute first, log after, commit rarely |
 | [resource-limits.md](resource-limits.md) | Limits on memory and disk space |
 | [resource-scheduler.md](resource-scheduler.md) | One scheduler for background work |
-| [Steering by the clients' pools](session-occupancy.md) | Background work follows the share of busy sessions. |
-| [The CPU time of a copy](copy-cost.md) | Checksums, and when a copy is compressed. |
-| [Freeing large files in steps](paced-deletion.md) | A removed file no longer stalls log syncs. |
+| [session-occupancy.md](session-occupancy.md) | Background work follows the share of busy sessions |
+| [copy-cost.md](copy-cost.md) | Checksums, and when a copy is compressed |
+| [paced-deletion.md](paced-deletion.md) | A removed file no longer stalls log syncs |
 | [row-locks.md](row-locks.md) | Row locks, derived from a statement's write set |
 | [schema-changes.md](schema-changes.md) | Schema changes |
 | [send-pacing.md](send-pacing.md) | Fewer packets between nodes |

@@ -12,4 +12,5 @@ Each request batch carries that share. Background work may take half of the sess
 This signal can lower the limit to 0.05 threads, but repair keeps 0.25 regardless. The loop's delay still stops at 0.7. Catch-up replay runs at low priority. It, index slices and long reads
 report their running time. Long reads wait for the limit only during a shortage, so that an unloaded cluster's reports do not begin with one thread. Mass writes are not paced.
 
-`LeavesHalfOfTheIdleSessionsIdle` tests the controller against a model. The changes were not measured one by one.
+`LeavesHalfOfTheIdleSessionsIdle` tests the controller against a model. Neither the gain nor the cost in restore time is measured yet, and the constants are estimates.
+`bench/compare/compare.py --parcels 2950000 kill-rack`, `create-index` and `beside-reports-kill-rack` would show both.
