@@ -85,5 +85,4 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [voter-changes.md](voter-changes.md) | Voters that replace themselves, and coordinators that do not vote |
 | [wake-coalescing.md](wake-coalescing.md) | Coordinator CPU per operation, and wake-up coalescing |
 | [wider-checkers.md](wider-checkers.md) | Why 100,000 seeds missed four serious defects |
-| [witnesses.md](witnesses.md) | Members, and a witness for a shard with one placement |
 | [worker-cpu.md](worker-cpu.md) | CPU per operation on the workers |

@@ -12,11 +12,6 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} shards have only one active placement."}
-      - alert: KintsugiShardsWithoutWitness
-        expr: max(kintsugi_shards_without_witness) > 0
-        for: 1m
-        labels: {severity: page}
-        annotations: {summary: "{{ $value }} shards acknowledge writes that are on only one machine."}
       - alert: KintsugiRepairStalled
         expr: >
           max(kintsugi_shards_degraded) > 0

@@ -21,7 +21,6 @@ struct Observation {
   Response shard_totals;
   Response unavailable_shards;
   size_t degraded_shard_count = 0;
-  int64_t unwitnessed_shard_count = 0;
   bool are_repairs_paused = false;
   bool is_expiry_paused = false;
   std::vector<RepairState> repairs;
@@ -44,11 +43,6 @@ Result<Observation> Observe(SqlClient& client) {
                                "WHERE NOT is_available ORDER BY shard_id"));
   ASSIGN_OR_RETURN(const std::set<ShardId> degraded, FetchDegradedShards(client));
   observation.degraded_shard_count = degraded.size();
-  ASSIGN_OR_RETURN(
-      const Response unwitnessed,
-      client.Read("SELECT count(*) FROM kintsugi.shards WHERE active_placement_count < 2 "
-                  "AND shard_id NOT IN (SELECT shard_id FROM kintsugi.witnesses)"));
-  observation.unwitnessed_shard_count = unwitnessed.GetInteger(0, 0);
   ASSIGN_OR_RETURN(observation.repairs, FetchRepairs(client));
   ASSIGN_OR_RETURN(
       const Response settings,
@@ -148,11 +142,8 @@ std::string FormatRedundancy(const Observation& observation) {
   }
   return observation.degraded_shard_count == 0
              ? fmt::format("all {} shards have two active placements", shard_count)
-             : fmt::format(
-                   "DEGRADED, {} of {} shards have fewer than two active placements, {} of them "
-                   "without a witness",
-                   observation.degraded_shard_count, shard_count,
-                   observation.unwitnessed_shard_count);
+             : fmt::format("DEGRADED, {} of {} shards have fewer than two active placements",
+                           observation.degraded_shard_count, shard_count);
 }
 
 std::string FormatStatus(const Observation& current, const Observation& previous) {

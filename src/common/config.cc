@@ -286,9 +286,6 @@ const std::vector<Setting>& GetSettings() {
                     "The number of other workers with which a worker shares shards."),
       DefineBoolean("balance_leaders", &C::balance_leaders,
                     "Swaps the roles of placements until all workers lead about as many shards."),
-      DefineBoolean(
-          "use_witnesses", &C::use_witnesses,
-          "A shard with one active placement also stores its new writes on another worker."),
       DefineText("log_level", &C::log_level, "debug, info, warning, error or off."),
   };
   return settings;

@@ -108,7 +108,6 @@ struct NodeConfig {
   int64_t repair_grace_ms = 2000;
   int64_t copyset_width = 20;
   bool balance_leaders = true;
-  bool use_witnesses = true;
 
   std::string log_level = "info";
 };

@@ -71,11 +71,6 @@ struct Shard {
     return state == ServiceState::kDistrusted || state == ServiceState::kRestoring;
   }
   bool IsRestoring() const { return state == ServiceState::kRestoring; }
-  // Whether the placement on that worker may replace the leader through the witness.
-  bool MayTakeOver(NodeId node_id) const {
-    return members.HasWitness() && state != ServiceState::kDiverged && node_id != 0 &&
-           std::ranges::count(former_node_ids, node_id) != 0;
-  }
   // Whether its placements may neither serve nor propose.
   bool IsBlocked() const { return state != ServiceState::kServing || is_unconfirmed; }
 

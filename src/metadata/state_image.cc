@@ -4,7 +4,6 @@
 #include "metadata/image.pb.h"
 #include "metadata/legacy_schema.h"
 #include "metadata/state_machine.h"
-#include "rpc/members.h"
 #include "rpc/schema_versions.h"
 
 namespace kintsugi::metadata {
@@ -59,9 +58,6 @@ void Encode(const Shard& shard, image::Shard& output) {
     output.add_follower_node_ids(follower.node_id);
     output.add_follower_incarnations(follower.incarnation);
   }
-  if (shard.members.HasWitness()) {
-    rpc::EncodeWitness(shard.members.witness(), *output.mutable_witness());
-  }
   output.set_displaced_node_id(shard.displaced_node_id);
   output.set_substitute_node_id(shard.substitute_node_id);
   output.set_repair_id(shard.repair_id);
@@ -85,7 +81,6 @@ Members DecodeMembers(const image::Shard& input) {
     members.AddPlacement(
         {input.follower_node_ids(index), has_incarnation ? input.follower_incarnations(index) : 0});
   }
-  members.set_witness(rpc::DecodeWitness(input.witness()));
   return members;
 }
 

@@ -118,7 +118,7 @@ class StateMachine {
   void DistrustPlacements(NodeId node_id, const std::string& reason,
                           Incarnation first_trusted_incarnation = UINT64_MAX);
   // Leaves only the leader active, which serves nothing until an operator accepts the loss.
-  void DistrustShard(ShardId id, const Members& members, const std::string& reason);
+  void DistrustShard(ShardId id, const std::string& reason);
   Status ApplyWorkerEvent(const WorkerEvent& event);
   void ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal);
   Status RequestEviction(const PlacementReference& placement, CommandResult& result);

@@ -122,8 +122,7 @@ void StateMachine::StopRolledBackShards(const std::string& reason) {
       } else if (shard != nullptr && !shard->IsDistrusted() &&
                  KINTSUGI_SAFETY_RULE("stop_rolled_back_shards")) {
         KINTSUGI_PROBE("metadata.resumed_shard_stopped");
-        // Its witness was appointed after the loss, so a takeover would hide that.
-        DistrustShard(resumed.shard_id(), {shard->leader()}, reason);
+        DistrustShard(resumed.shard_id(), reason);
       }
     }
   }

@@ -38,29 +38,6 @@ void UpdateDisplacement(const Snapshot& state, const Shard& previous, Shard& sha
   shard.substitute_node_id = is_displaced ? shard.members.followers().back().node_id : NodeId();
 }
 
-// Call it after raising the epoch.
-void SetMembers(Shard& shard, Members members) {
-  if (members.HasWitness() && members.witness().appointment_epoch == 0) {
-    KINTSUGI_PROBE("witness.appointed");
-    Witness witness = members.witness();
-    witness.appointment_epoch = shard.epoch;
-    members.set_witness(witness);
-  }
-  shard.members = members;
-}
-
-// A copy may take minutes, so it outlives such a change. A cutover does not: the source stops
-// waiting for its target when the epoch ends.
-bool ChangesOnlyWitness(const Snapshot& state, const Shard& shard,
-                        const rpc::ShardProposal& proposal) {
-  const Members members = rpc::GetProposedMembers(proposal);
-  const Repair* repair = state.repairs.Find(shard.repair_id);
-  return (proposal.members().has_witness() || shard.members.HasWitness()) &&
-         !proposal.is_diverged() &&
-         std::ranges::equal(members.placements(), shard.members.placements()) &&
-         (repair == nullptr || repair->stage < Repair::Stage::kCutoverGranted);
-}
-
 bool IsActivationValid(const Snapshot& state, const Shard& shard,
                        const rpc::ShardProposal& proposal) {
   const Repair* repair = state.repairs.Find(shard.repair_id);
@@ -106,16 +83,8 @@ Status CheckRemainingWorkers(const Snapshot& state, const MembershipChange& chan
 bool IsProposalValid(const Snapshot& state, NodeId proposer_id,
                      const rpc::ShardProposal& proposal) {
   const Shard* shard = state.FindShard(proposal.shard_id());
-  if (shard == nullptr) return false;
+  if (shard == nullptr || shard->IsBlocked()) return false;
   const Members members = rpc::GetProposedMembers(proposal);
-  if (members.HasWitness() &&
-      (members.HasFollower() || members.IsActiveOn(members.witness().node_id))) {
-    return false;
-  }
-  if (shard->MayTakeOver(proposer_id) && members.leader().node_id == proposer_id) {
-    return shard->epoch == proposal.expected_epoch() && !members.HasFollower();
-  }
-  if (shard->IsBlocked()) return false;
   if (!KINTSUGI_SAFETY_RULE("epoch_compare_and_swap")) return members.leader().node_id != 0;
   const bool may_propose = shard->IsActiveOn(proposer_id) ||
                            (proposal.is_diverged() && HasFormerPlacement(*shard, proposer_id));
@@ -144,7 +113,7 @@ void StateMachine::SetPlacements(ShardId id, Members members, const std::string&
   Shard& shard = EditShard(id);
   const Shard previous = shard;
   ++shard.epoch;
-  SetMembers(shard, members);
+  shard.members = members;
   shard.evicted_node_id = 0;
   shard.is_swap_requested = false;
   if (shard.leader() != previous.leader()) shard.leader_epoch = shard.epoch;
@@ -232,17 +201,17 @@ void StateMachine::DistrustPlacements(NodeId node_id, const std::string& reason,
     if (shard.members.HasFollower()) {
       SetPlacements(shard.id, peers, reason);
     } else {
-      DistrustShard(shard.id, shard.members, reason);
+      DistrustShard(shard.id, reason);
     }
   }
 }
 
-void StateMachine::DistrustShard(ShardId id, const Members& members, const std::string& reason) {
-  SetPlacements(id, members, reason);
+void StateMachine::DistrustShard(ShardId id, const std::string& reason) {
+  const Member leader = state_.FindShard(id)->leader();
+  SetPlacements(id, {leader}, reason);
   Shard& shard = EditShard(id);
   shard.state = ServiceState::kDistrusted;
-  changes_.placement_events.push_back(
-      {id, members.leader().node_id, "distrusted", shard.epoch, reason});
+  changes_.placement_events.push_back({id, leader.node_id, "distrusted", shard.epoch, reason});
 }
 
 void StateMachine::ForgetFormerPlacements(NodeId node_id, bool is_only_displacement) {
@@ -289,18 +258,10 @@ Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {
 
 void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal) {
   const Shard& shard = *state_.FindShard(proposal.shard_id());
-  if (ChangesOnlyWitness(state_, shard, proposal)) {
-    Shard& edited = EditShard(shard.id);
-    ++edited.epoch;
-    return SetMembers(edited, rpc::GetProposedMembers(proposal));
-  }
   if (proposal.is_diverged()) {
     changes_.placement_events.push_back(
         {shard.id, proposer_id, "diverged", shard.epoch + 1, proposal.reason()});
     EditShard(shard.id).state = ServiceState::kDiverged;
-  } else if (shard.MayTakeOver(proposer_id)) {
-    KINTSUGI_PROBE("witness.takeover_committed");
-    EditShard(shard.id).state = ServiceState::kServing;
   } else if (IsActivationValid(state_, shard, proposal)) {
     Repair& repair = EndRepair(shard.repair_id, Repair::Stage::kDone, "");
     repair.bytes_copied = proposal.bytes_copied();

@@ -47,8 +47,6 @@ Source::Source(replication::Host& host, shard::Placement& placement, CopyService
 
 void Source::Poll() {
   if (stage_ == Stage::kEnded) return;
-  // An order outlives its epoch if only the witness changes.
-  epoch_ = placement_.config().epoch();
   shard::Leader* leader = placement_.leader();
   if (!store_.fault().ok()) return Abandon("the source is faulty: " + store_.fault().ToString());
   if (leader == nullptr) return Abandon("the source does not serve");

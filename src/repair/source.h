@@ -55,7 +55,7 @@ class Source {
   shard::Placement& placement_;
   replication::ShardStore& store_;
   const rpc::RepairOrder order_;
-  Epoch epoch_;
+  const Epoch epoch_;
   std::optional<LoopBound<ImageSender>> sender_;
   std::shared_ptr<ImageSender::Progress> progress_ = std::make_shared<ImageSender::Progress>();
 

@@ -52,7 +52,7 @@ void Target::RunRequest() {
 
 shard::Placement* Target::FindOrderedPlacement() {
   shard::Placement* placement = find_placement_(request_.shard_id());
-  if (placement == nullptr || placement->is_active() || placement->IsTakingOver()) return nullptr;
+  if (placement == nullptr || placement->is_active()) return nullptr;
   const rpc::RepairOrder& order = placement->config().repair();
   const bool is_ordered = order.repair_id() == request_.repair_id() &&
                           order.target_node_id() == host_.cluster().own_node_id &&

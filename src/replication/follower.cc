@@ -46,12 +46,18 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
     KINTSUGI_PROBE("follower.missing_entries");
     return SendResult(rpc::AppendResult::MISSING_ENTRIES);
   }
-  const Lsn previous_lsn = store_.last_lsn();
-  const Status status =
-      store_.log().AppendReceived(append.first_lsn(), append.entries(), is_repair_target_);
-  if (store_.last_lsn() != previous_lsn) last_append_time_us_ = host_.GetRunningTimeUs();
-  if (status.HasCode(sqlstate::kProtocolViolation)) return SendResult(rpc::AppendResult::REFUSED);
-  if (!status.ok()) return store_.ReportFault(status);
+  Lsn lsn = append.first_lsn();
+  for (const rpc::EntryBytes& entry : append.entries()) {
+    if (entry.entry().size() > storage::kMaxLogPayloadBytes) {
+      return SendResult(rpc::AppendResult::REFUSED);
+    }
+    if (lsn++ <= store_.last_lsn()) continue;
+    const Status status = store_.pool()->disk_budget().CheckReceivedEntry(std::ssize(entry.entry()),
+                                                                          is_repair_target_);
+    if (!status.ok()) return store_.ReportFault(status);
+    store_.log().Append(entry.epoch(), entry.entry());
+    last_append_time_us_ = host_.GetRunningTimeUs();
+  }
   commit_lsn_ = std::max<Lsn>(commit_lsn_, append.commit_lsn());
   if (append.is_replay_awaited()) awaited_lsn_ = commit_lsn_;
 }

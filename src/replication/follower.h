@@ -12,7 +12,6 @@ class Follower {
   Follower(Host& host, ShardStore& store, Epoch leader_epoch);
 
   Epoch leader_epoch() const { return leader_epoch_; }
-  Lsn commit_lsn() const { return commit_lsn_; }
   // Whether a takeover would abort a transaction that the leader has answered a write of.
   bool HasLeaderTransactions() const { return store_.last_lsn() < min_takeover_lsn_; }
 

@@ -16,14 +16,11 @@ struct LogRead {
   Result<std::vector<storage::LogRecord>> records = std::vector<storage::LogRecord>();
 };
 
-// A leader's view of a worker that receives its entries.
+// A leader's view of a placement that receives its entries.
 struct Replica {
-  enum class Role : uint8_t { kFollower, kRepairTarget, kWitness };
-
-  Role role = Role::kFollower;
   NodeId node_id = 0;
-  RepairId repair_id = 0;  // Only of a repair target.
-  // Commits and read proofs wait for it. False only for a target before its cutover.
+  RepairId repair_id = 0;  // Zero for an active follower.
+  // Commits and read proofs wait for it. True for a follower, and for a target during cutover.
   bool is_required = false;
   // It has accepted the current stream, and so would send REFUSED before it stopped following.
   bool is_established = false;
@@ -58,16 +55,12 @@ struct Replica {
 // an entry of its own, until every required replica has confirmed the leadership after it was made.
 //
 // Without a follower, no peer could show that this worker has returned with an old disk. An entry
-// then also waits until Raft has stored a durable position that covers it. See
-// docs/witnesses.md for the rules of a witness.
+// then also waits until Raft has stored a durable position that covers it.
 class Replicator {
  public:
   Replicator(Host& host, ShardStore& store, Epoch leader_epoch);
   ~Replicator();
 
-  // For the only active placement of a shard, before it logs anything. Nothing is committed or
-  // answered until `mark_lsn` is. `known_commit_lsn` is what an earlier leader has committed.
-  void StartAlone(Lsn mark_lsn, Lsn known_commit_lsn);
   // Makes the replicas match `config`, which names this placement as the leader.
   void Configure(const rpc::ShardConfig& config);
   // Starts streaming to a repair target whose log ends at `last_lsn`.
@@ -79,21 +72,13 @@ class Replicator {
   void RemoveTarget(RepairId repair_id);
   // Notes that the follower may become inactive at any moment of this epoch.
   void ExpectFollowerRemoval() { expects_follower_removal_ = true; }
-  // Call it before requesting a witness. Nothing is committed or answered for the rest of the
-  // epoch, because a takeover through that witness would not stop this leader. Returns the position
-  // of the last entry that may be committed.
-  LogPosition Pause();
-  // Ignores the witness, whose worker may be the repair target too.
   const Replica* FindReplica(NodeId node_id) const;
-  const Replica* FindWitness() const;
   const std::vector<Replica>& replicas() const { return replicas_; }
 
   // Entries up to here are durable on every active placement.
   Lsn commit_lsn() const { return commit_lsn_; }
   bool IsBacklogged() const;
   bool HasFollower() const;
-  // Whether there are replicas, and all are followers.
-  bool HasOnlyFollowers() const;
   // What the fullest follower's shards may still grow by. INT64_MAX without a follower.
   int64_t GetFollowerAvailableDiskBytes() const;
   size_t held_response_count() const { return held_responses_.size(); }
@@ -125,9 +110,7 @@ class Replicator {
   };
 
   Replica* FindMutableReplica(NodeId node_id);
-  Replica& AddReplica(Replica::Role role, NodeId node_id, Lsn sent_lsn);
-  void ConfigureWitness(const Witness& witness);
-  void ResetWitnessStart();
+  Replica& AddReplica(NodeId node_id, Lsn sent_lsn);
   // Returns the highest LSN up to `durable_lsn` that the stored position covers, and asks for the
   // rest.
   Lsn LimitToStoredPosition(Lsn durable_lsn);
@@ -152,13 +135,6 @@ class Replicator {
   Lsn awaited_lsn_ = 0;
   Lsn min_takeover_lsn_ = 0;  // See rpc::Append.
   Lsn commit_lsn_;
-  const Lsn inherited_lsn_;  // The end of the log when this leader started.
-  Lsn mark_lsn_ = 0;
-  bool is_paused_ = false;
-  Epoch witness_appointment_epoch_ = 0;
-  // A new witness's log starts after this entry, which the placements that were removed last have.
-  LogPosition witness_start_;
-  uint64_t witness_start_bytes_ = 0;  // ShardLog::appended_bytes() at that time.
   bool expects_follower_removal_ = false;
   std::vector<std::pair<uint64_t, Lsn>>
       requested_positions_;  // With the last LSN that each covers.

@@ -58,7 +58,7 @@ ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> dire
       shard_id_(shard_id),
       health_(directory->WasDamaged(shard_id)),
       connection_(host, std::move(directory), shard_id),
-      log_(host, pool()->disk_budget(), shard_id, /*log_id=*/shard_id),
+      log_(host, pool()->disk_budget(), shard_id),
       checkpointer_(host, connection_, log_, file_lsn_,
                     [this](const Status& fault) { ReportFault(fault); }) {
   auto finish_load = [this](Status status) {
@@ -134,15 +134,6 @@ void ShardStore::ReportRecoveryFault(const Status& fault, Lsn failed_lsn) {
 int64_t ShardStore::GetDeferralFactor() const {
   return std::clamp<int64_t>(connection_.directory().GetOpenShardCount() / kShardsPerDeferralFactor,
                              1, kMaxDeferralFactor);
-}
-
-LogPosition ShardStore::GetPosition(Lsn lsn) const {
-  KINTSUGI_CHECK(lsn >= file_lsn_ && lsn <= last_lsn());
-  if (lsn == last_lsn()) return log_.GetEnd();
-  // The log lacks the entry only if it does not continue the file, which is a recovery fault.
-  return {lsn == file_lsn_ ? file_epoch_
-                           : host_.log().GetEpoch(shard_id_, lsn).value_or(log_.last_epoch()),
-          lsn};
 }
 
 storage::Database* ShardStore::GetDatabase() {
@@ -415,7 +406,6 @@ void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
 
 void ShardStore::AdoptFileState() {
   applied_lsn_ = file_lsn_ = changed_rows_lsn_ = core().state.applied_lsn();
-  file_epoch_ = core().state.applied_epoch();
   file_timestamp_ = core().state.max_timestamp();
 }
 
@@ -459,7 +449,6 @@ void ShardStore::StartCommitInterval() {
 void ShardStore::NoteCommitted() {
   checkpointer_.NoteCommit();
   file_lsn_ = applied_lsn_;
-  file_epoch_ = core().state.applied_epoch();
   file_timestamp_ = core().state.max_timestamp();
   PlanReclamation();
   if (is_reclamation_job_due_) StartReclamationJob();

@@ -68,8 +68,6 @@ class ShardStore {
 
   Lsn applied_lsn() const { return applied_lsn_; }
   Lsn file_lsn() const { return file_lsn_; }
-  // Requires file_lsn() <= lsn <= last_lsn().
-  LogPosition GetPosition(Lsn lsn) const;
   // Whether state() may be read, and reflects the whole log.
   bool is_state_current() const {
     return is_loaded_ && connection_.owner() != ConnectionOwner::kStoreJob && !needs_revert_ &&
@@ -199,7 +197,6 @@ class ShardStore {
   Lsn applied_lsn_ = 0;
   Lsn changed_rows_lsn_ = 0;
   Lsn file_lsn_ = 0;
-  Epoch file_epoch_ = 0;
   LogicalTime file_timestamp_;
   Checkpointer checkpointer_;
 

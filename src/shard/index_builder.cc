@@ -139,7 +139,6 @@ bool IndexBuilder::WasDropped(Build& build) const {
 bool IndexBuilder::MayRunSlice() {
   Lsn applied_lsn = context_.replicator.commit_lsn();
   for (const Replica& replica : context_.replicator.replicas()) {
-    if (replica.role == Replica::Role::kWitness) continue;
     applied_lsn = std::min(applied_lsn, replica.applied_lsn);
   }
   std::erase_if(unapplied_slice_lsns_, [&](Lsn lsn) { return lsn <= applied_lsn; });

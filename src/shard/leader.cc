@@ -5,7 +5,6 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
-#include "rpc/members.h"
 #include "rpc/operations.h"
 
 namespace kintsugi::shard {
@@ -21,15 +20,10 @@ const ShrinkableLimit<uint64_t> kMaxUnsyncedLogBytes("leader.max_unsynced_log_by
 
 }  // namespace
 
-Leader::Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config, Lsn known_commit_lsn)
+Leader::Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config)
     : context_{host, store, config.colocation_id(), config.leader_epoch()} {
   if (host.config().read_proof == ReadProof::kLease) {
     lease_expiry_us_ = host.loop().GetMonotonicTimeUs() + replication::kLeaseDurationUs;
-  }
-  if (!rpc::DecodeMembers(config.members()).HasFollower()) {
-    needs_epoch_mark_ =
-        config.leader_epoch() > 1 && store.log().last_epoch() < config.leader_epoch();
-    replicator_.StartAlone(store.last_lsn() + (needs_epoch_mark_ ? 1 : 0), known_commit_lsn);
   }
   Configure(config);
 }
@@ -66,15 +60,14 @@ void Leader::Configure(const rpc::ShardConfig& config) {
   }
   writer_.set_epoch(context_.epoch);
   replicator_.Configure(config);
-  successor_node_id_ = rpc::DecodeMembers(config.members()).successor().node_id;
   is_blocked_by_repair_ = config.repair().blocks_writes();
   queues_.RequestWake();
 }
 
 void Leader::Drain(bool is_urgent) {
   if (context_.is_log_final) return;
-  const Replica* follower = replicator_.FindReplica(successor_node_id_);
-  KINTSUGI_CHECK(follower != nullptr);
+  const auto follower = std::ranges::find(replicator_.replicas(), RepairId{0}, &Replica::repair_id);
+  KINTSUGI_CHECK(follower != replicator_.replicas().end());
   // The follower can serve a snapshot only if it was this leader's follower when that was opened.
   const bool has_older_snapshot = host_.snapshots().HasSnapshotUpTo(last_snapshot_before_epoch_);
   const Handover::Output output = handover_.Step(
@@ -285,7 +278,6 @@ bool Leader::PrepareState() {
   }
   if (context_.MayLog() && (needs_epoch_mark_ || store_.state().has_fragments())) {
     if (store_.GetDatabase() == nullptr) return false;
-    KINTSUGI_PROBE("leader.marks_epoch");
     needs_epoch_mark_ = false;
     writer_.Write({}, nullptr);
   }

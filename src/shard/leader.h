@@ -18,10 +18,7 @@ namespace kintsugi::shard {
 // The Replicator holds each response until what it reveals is durable.
 class Leader {
  public:
-  // Without a follower it first logs an epoch mark: an empty entry that makes this log the newer
-  // one in any later comparison with a former placement's. An earlier leader has committed the
-  // entries up to `known_commit_lsn`.
-  Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config, Lsn known_commit_lsn);
+  Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config);
 
   Epoch leader_epoch() const { return context_.leader_epoch; }
   Replicator& replicator() { return replicator_; }
@@ -33,6 +30,9 @@ class Leader {
   // call.
   void Resign();
   void Configure(const rpc::ShardConfig& config);
+  // Logs an entry of this epoch before any other, which makes this log the newer one in any later
+  // comparison with a former placement's.
+  void MarkEpoch() { needs_epoch_mark_ = true; }
   // Lets a repair target gain on the writers.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   // Steps the Handover, after which nothing is logged in this epoch. Requires a follower. Call it
@@ -110,7 +110,6 @@ class Leader {
 
   bool has_loaded_transactions_ = false;
   bool needs_epoch_mark_ = false;
-  NodeId successor_node_id_ = 0;
   bool has_cancellations_ = false;
   bool is_blocked_by_repair_ = false;
   bool is_throttled_ = false;

@@ -1,9 +1,6 @@
 #include "shard/placement.h"
 
-#include <absl/algorithm/container.h>
-
 #include "common/log.h"
-#include "common/probe.h"
 #include "replication/responses.h"
 
 namespace kintsugi::shard {
@@ -31,17 +28,13 @@ void Placement::Configure(const rpc::ShardConfig& config) {
     // This keeps the file under another name when it is replaced.
     store_.ReportFault(MakeError(sqlstate::kDataCorrupted, "an operator chose another copy"));
   }
-  UpdateRole();
   if (is_new_epoch) {
-    takeover_ = nullptr;
-    known_commit_lsn_ = 0;
+    // The removed peer may hold entries that this log does not.
+    const bool has_taken_over = protocol_.is_configured_leader() && !leader_;
+    needs_epoch_mark_ = has_taken_over && !members().HasFollower() && config.epoch() > 1;
   }
-  if (members().HasFollower()) witness_supervisor_ = {};
-  // Without a shard id the worker is stopping, and keeps its data.
-  if (config.shard_id() != 0) UpdateWitnessLog();
+  UpdateRole();
   if (leader_) leader_->Configure(config);
-  // Before the leader's next poll could commit an entry alone.
-  SuperviseWitness();
   if (GetPeerNodeId() != 0 && !protocol_.HasRestarted()) host_.peers().WatchPeer(GetPeerNodeId());
 }
 
@@ -68,15 +61,9 @@ void Placement::DropConnection(ConnectionId connection_id) {
 
 void Placement::HandleAppend(NodeId sender_node_id, ConnectionId connection_id,
                              const rpc::Append& append) {
-  if (append.witness_appointment_epoch() != 0) {
-    if (witness_log_ && append.leader_epoch() == config().leader_epoch() &&
-        (append.witness_appointment_epoch() == witness_log_->appointment_epoch() ||
-         !KINTSUGI_SAFETY_RULE("witness_checks_appointment"))) {
-      return witness_log_->HandleAppend(connection_id, append);
-    }
-  } else if (follower_ && store_.fault().ok() && sender_node_id == members().leader().node_id &&
-             append.leader_epoch() == follower_->leader_epoch() &&
-             (is_active() || append.repair_id() == followed_repair_id_)) {
+  if (follower_ && store_.fault().ok() && sender_node_id == members().leader().node_id &&
+      append.leader_epoch() == follower_->leader_epoch() &&
+      (is_active() || append.repair_id() == followed_repair_id_)) {
     return follower_->HandleAppend(connection_id, append);
   }
   host_.peers().SendAppendResult(connection_id, replication::MakeRefusal(append));
@@ -84,11 +71,6 @@ void Placement::HandleAppend(NodeId sender_node_id, ConnectionId connection_id,
 
 void Placement::HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report) {
   protocol_.HandleReport(sender_node_id, report);
-}
-
-void Placement::HandleTakeoverMessage(NodeId sender_node_id, const rpc::TakeoverMessage& message) {
-  if (message.has_query() && witness_log_) witness_log_->HandleQuery(sender_node_id, message);
-  if (message.has_answer() && takeover_) takeover_->HandleAnswer(sender_node_id, message);
 }
 
 void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason, Evidence evidence) {
@@ -105,7 +87,6 @@ void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason, Evi
 }
 
 NextPoll Placement::Poll() {
-  if (witness_log_) witness_log_->Poll();
   if (!store_.is_loaded()) return early_requests_.empty() ? NextPoll::kNever : NextPoll::kOnTick;
   store_.ContinueErasure();
   if (!store_.fault().ok() && !store_.is_salvaging()) RecoverFromFault();
@@ -119,11 +100,6 @@ NextPoll Placement::Poll() {
   if (follower_) next_poll = std::max(next_poll, follower_->Poll());
   needs_tick |= StepProtocol();
   needs_tick |= StepHandover();
-  if (!members().HasFollower()) {
-    // A worker may come up, or a backoff may end.
-    if (SuperviseWitness()) next_poll = std::max(next_poll, NextPoll::kOnHeartbeat);
-    next_poll = std::max(next_poll, StepTakeover());
-  }
   return needs_tick ? NextPoll::kOnTick : next_poll;
 }
 
@@ -145,8 +121,7 @@ void Placement::Propose(rpc::ShardProposal proposal) {
 
 bool Placement::ShouldFollow() const {
   if (is_active()) return protocol_.GetRole() == Role::kFollower;
-  return !IsTakingOver() && followed_repair_id_ != 0 &&
-         followed_repair_id_ == config().repair().repair_id();
+  return followed_repair_id_ != 0 && followed_repair_id_ == config().repair().repair_id();
 }
 
 void Placement::UpdateRole() {
@@ -160,7 +135,8 @@ void Placement::UpdateRole() {
     std::exchange(follower_, nullptr)->Seal();
   }
   if (should_lead && !leader_) {
-    leader_ = std::make_unique<Leader>(host_, store_, config(), known_commit_lsn_);
+    leader_ = std::make_unique<Leader>(host_, store_, config());
+    if (std::exchange(needs_epoch_mark_, false)) leader_->MarkEpoch();
     leader_->history().set_predecessor(std::exchange(followed_leader_, {}));
   }
   if (should_follow && !follower_) {
@@ -172,18 +148,6 @@ void Placement::UpdateRole() {
   } else if (follower_ && followed_leader_.leader_epoch == 0) {
     followed_leader_ = {config().leader_epoch(), host_.snapshots().metadata_time().metadata_index};
   }
-}
-
-void Placement::UpdateWitnessLog() {
-  const Witness& witness = members().witness();
-  if (witness_log_ && witness_log_->appointment_epoch() != witness.appointment_epoch) {
-    std::exchange(witness_log_, nullptr)->Discard();
-  }
-  if (!witness_log_ && witness.node_id == host_.cluster().own_node_id) {
-    witness_log_ = std::make_unique<replication::WitnessLog>(host_, store_.pool()->disk_budget(),
-                                                             store_.shard_id(), witness);
-  }
-  if (witness_log_) witness_log_->Configure(config().epoch());
 }
 
 // A faulty placement leaves the shard to a healthy peer. Without one it is still the best copy, so
@@ -246,16 +210,7 @@ bool Placement::StepProtocol() {
     LOG_DEBUG("removing the peer placement", "shard_id", config().shard_id(), "node_id",
               peer_node_id, "reason", output.proposal->reason());
     if (leader_) leader_->replicator().ExpectFollowerRemoval();
-    if (follower_) known_commit_lsn_ = follower_->commit_lsn();
     UpdateRole();
-  }
-  // The primary may hold the proposal of a suspected leader, whose transactions must go on
-  // meanwhile.
-  const bool may_be_held =
-      leader_ && !output.proposal->is_cooperative() && host_.cluster().is_suspected;
-  if (output.proposal->members().placements_size() == 1 && !output.proposal->is_diverged() &&
-      !may_be_held && HasWitnessCandidate()) {
-    RequestWitness(*output.proposal);
   }
   host_.Propose(*std::move(output.proposal));
   return output.needs_tick;
@@ -268,87 +223,6 @@ bool Placement::StepHandover() {
   leader_->Drain(/*is_urgent=*/is_stopping_);
   if (leader_->IsDrained()) host_.Propose(protocol_.ProposeSwap());
   return true;
-}
-
-bool Placement::IsListedAsInactive() const {
-  return absl::c_linear_search(config().inactive_node_ids(), host_.cluster().own_node_id);
-}
-
-bool Placement::HasWitnessCandidate() const {
-  const replication::ClusterView& cluster = host_.cluster();
-  int64_t candidate_count = cluster.up_worker_count;
-  for (const Member& placement : members().placements()) {
-    candidate_count -= !cluster.IsNodeDown(placement.node_id);
-  }
-  for (const NodeId node_id : config().inactive_node_ids()) {
-    candidate_count -=
-        !cluster.IsNodeDown(node_id) && node_id != config().repair().target_node_id();
-  }
-  // With two workers, the repair target is the former placement.
-  return host_.config().use_witnesses && candidate_count > 0 &&
-         cluster.worker_count > kPlacementCount;
-}
-
-void Placement::RequestWitness(rpc::ShardProposal& proposal) {
-  KINTSUGI_PROBE("witness.requested");
-  const LogPosition position = leader_ ? leader_->replicator().Pause() : store_.log().GetEnd();
-  rpc::WitnessConfig& witness = *proposal.mutable_members()->mutable_witness();
-  witness.set_min_epoch(position.epoch);
-  witness.set_min_lsn(position.lsn);
-}
-
-bool Placement::SuperviseWitness() {
-  using WitnessState = WitnessSupervisor::WitnessState;
-  if (!leader_ || members().HasFollower() || protocol_.has_proposed()) return false;
-  const Replica* witness = leader_->replicator().FindWitness();
-  WitnessState state = WitnessState::kBehind;
-  if (witness == nullptr) {
-    state = WitnessState::kAbsent;
-  } else if (!witness->failure.empty()) {
-    state = WitnessState::kFailed;
-  } else if (witness->is_established && witness->durable_lsn >= store_.log().GetDurableLsn()) {
-    state = WitnessState::kCaughtUp;
-  }
-  const WitnessSupervisor::Action action =
-      witness_supervisor_.Step(host_.GetRunningTimeUs(), state, HasWitnessCandidate());
-  if (action == WitnessSupervisor::Action::kNone) return witness == nullptr;
-  rpc::ShardProposal proposal = protocol_.MakeProposal(
-      {members().leader()},
-      witness == nullptr ? "it has no witness" : "its witness failed: " + witness->failure);
-  if (action == WitnessSupervisor::Action::kRequest) RequestWitness(proposal);
-  Propose(std::move(proposal));
-  return false;
-}
-
-bool Placement::IsTakeoverCandidate() const {
-  return absl::c_linear_search(config().takeover_node_ids(), host_.cluster().own_node_id);
-}
-
-NextPoll Placement::StepTakeover() {
-  if (is_active() || !IsTakeoverCandidate() || protocol_.has_proposed()) return NextPoll::kNever;
-  const bool is_healthy = store_.fault().ok() && !store_.health().is_damaged();
-  const bool is_leader_lost =
-      config().is_distrusted() || (host_.cluster().HasNodeFailed(members().leader().node_id) &&
-                                   !host_.cluster().HasNodeFailed(host_.cluster().own_node_id));
-  if (!is_healthy || (!IsTakingOver() && !is_leader_lost)) {
-    takeover_ = nullptr;
-    return NextPoll::kOnHeartbeat;
-  }
-  if (!takeover_) {
-    takeover_ =
-        std::make_unique<WitnessTakeover>(host_, store_, config().epoch(), members().witness());
-  }
-  const bool is_complete = takeover_->Poll();
-  if (takeover_->has_begun()) StopFollowing();
-  if (!is_complete) return NextPoll::kOnTick;
-  KINTSUGI_PROBE("witness.takeover_proposed");
-  known_commit_lsn_ = takeover_->commit_lsn();
-  const Member own = {host_.cluster().own_node_id, host_.cluster().own_incarnation};
-  rpc::ShardProposal proposal =
-      protocol_.MakeProposal({own}, "a former placement took over through the witness");
-  if (HasWitnessCandidate()) RequestWitness(proposal);
-  Propose(std::move(proposal));
-  return NextPoll::kNever;
 }
 
 }  // namespace kintsugi::shard

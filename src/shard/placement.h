@@ -5,18 +5,14 @@
 
 #include "replication/follower.h"
 #include "replication/shard_store.h"
-#include "replication/witness_log.h"
 #include "shard/early_requests.h"
 #include "shard/leader.h"
 #include "shard/placement_protocol.h"
-#include "shard/witness_supervisor.h"
-#include "shard/witness_takeover.h"
 
 namespace kintsugi::shard {
 
 // One copy of a shard on this worker. It carries out what its PlacementProtocol decides, and
-// passes requests and entries to the object of its role. On a worker that is only the shard's
-// witness, the copy is empty.
+// passes requests and entries to the object of its role.
 //
 // It is level-triggered: methods only record events, and Poll() acts on them. The worker polls
 // after every call.
@@ -37,11 +33,6 @@ class Placement {
   bool IsFollowing(Epoch epoch) const {
     return follower_ && is_active() && config().epoch() == epoch;
   }
-  bool is_witness() const { return witness_log_ != nullptr; }
-  // Whether the configuration lists this worker as a former placement or the repair target.
-  bool IsListedAsInactive() const;
-  // Whether it is replacing a lost leader through the witness, and so cannot be a repair target.
-  bool IsTakingOver() const { return takeover_ && takeover_->has_begun(); }
   // The other active placement's worker, or zero.
   NodeId GetPeerNodeId() const { return protocol_.GetPeerNodeId(); }
 
@@ -55,7 +46,6 @@ class Placement {
   void DropConnection(ConnectionId connection_id);
   void HandleAppend(NodeId sender_node_id, ConnectionId connection_id, const rpc::Append& append);
   void HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report);
-  void HandleTakeoverMessage(NodeId sender_node_id, const rpc::TakeoverMessage& message);
   // The connection to `node_id` was reset or silent for the failure timeout, or the primary
   // suspects that worker.
   void HandlePeerFailure(NodeId node_id, const std::string& reason, Evidence evidence);
@@ -74,18 +64,10 @@ class Placement {
  private:
   bool ShouldFollow() const;
   void UpdateRole();
-  void UpdateWitnessLog();
   void RecoverFromFault();
   bool MayReplaceDownPeer();
   void ReportKnownDamage();
   void DispatchEarlyRequests();
-  bool HasWitnessCandidate() const;
-  // Makes `proposal`, which leaves this placement as the only active one, ask for a new witness.
-  void RequestWitness(rpc::ShardProposal& proposal);
-  // Returns whether this leader is left without a witness.
-  bool SuperviseWitness();
-  bool IsTakeoverCandidate() const;
-  NextPoll StepTakeover();
   // These return whether they need a poll on every tick.
   bool StepProtocol();
   bool StepHandover();
@@ -95,15 +77,12 @@ class Placement {
   ShardStore store_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<replication::Follower> follower_;
-  std::unique_ptr<replication::WitnessLog> witness_log_;
-  std::unique_ptr<WitnessTakeover> takeover_;
-  WitnessSupervisor witness_supervisor_;
-  Lsn known_commit_lsn_ = 0;  // Of the leader that this placement has proposed to replace.
   RepairId followed_repair_id_ = 0;
   ShardHistory::Predecessor followed_leader_;
 
   EarlyRequests early_requests_;
   bool is_stopping_ = false;
+  bool needs_epoch_mark_ = false;
   int64_t fault_retry_time_us_ = 0;
   Status last_cleared_fault_;
   Epoch damage_report_epoch_ = 0;

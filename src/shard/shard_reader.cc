@@ -179,10 +179,12 @@ Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResu
     return Step::kStalled;
   }
   if (!result.ok()) return responder_.FailStatement(*request, result);
-  // The sender's confirmation stands for the proof only if no other replica than followers counts.
+  // The sender's confirmation stands for the proof only if the follower is the one replica that
+  // counts.
   const bool is_confirmed_by_sender = request->request.read().is_confirmed_by_sender() &&
                                       request->request.epoch() == context_.epoch &&
-                                      replicator_.HasOnlyFollowers();
+                                      replicator_.HasFollower() &&
+                                      replicator_.replicas().size() == 1;
   rpc::Response response = MakeResultResponse(request->request.sequence(), TakeResult(result));
   response.set_needs_confirmation(is_confirmed_by_sender);
   replicator_.Respond(request->connection_id, std::move(response), visible_lsn,

@@ -216,10 +216,6 @@ void SnapshotReads::SendPart(Read& read) {
     store_.ReportFault(part.status);
     response = replicator_.HasFollower() ? MakeResponse(key.second, rpc::WRONG_LEADER)
                                          : MakeErrorResponse(key.second, part.status);
-    // The fault ends this leadership before a witness could confirm it.
-    host_.clients().Respond(key.first, std::move(response));
-    reads_.erase(key);
-    return;
   } else {
     response = MakeErrorResponse(key.second, part.status);
   }

@@ -24,7 +24,7 @@ bool Verifier::Poll() {
   rpc::Response response = MakeResponse(request_->request.sequence());
   response.set_is_consistent(true);
   for (const Replica& replica : replicator_.replicas()) {
-    if (replica.role != Replica::Role::kFollower) continue;
+    if (replica.repair_id != 0) continue;
     if (replica.verified_lsn != lsn_) return false;
     if (replica.content_digest == *digest_) continue;
     response.set_is_consistent(false);

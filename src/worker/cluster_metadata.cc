@@ -24,16 +24,6 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.has_health()) {
     const auto& ids = update.health().postponed_node_ids();
     postponed_node_ids_ = {ids.begin(), ids.end()};
-    const rpc::HealthConfig& health = update.health();
-    is_suspected = health.is_suspected();
-    failed_node_ids_ = {health.confirmed_node_ids().begin(), health.confirmed_node_ids().end()};
-    failed_node_ids_.insert(health.stalled_node_ids().begin(), health.stalled_node_ids().end());
-    failed_node_ids_.insert(health.unreachable_node_ids().begin(),
-                            health.unreachable_node_ids().end());
-  }
-  if (update.worker_count() != 0) {
-    worker_count = update.worker_count();
-    up_worker_count = update.up_worker_count();
   }
   ApplySchemaChanges(update);
   snapshots_.NoteMetadataIndex(update.metadata_index());

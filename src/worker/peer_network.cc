@@ -134,10 +134,6 @@ void PeerNetwork::SendReport(NodeId node_id, const rpc::PlacementReport& report)
   *GetLinkForOutput(node_id).batch.add_reports() = report;
 }
 
-void PeerNetwork::SendTakeoverMessage(NodeId node_id, rpc::TakeoverMessage message) {
-  *GetLinkForOutput(node_id).batch.add_takeover_messages() = std::move(message);
-}
-
 void PeerNetwork::SendAppendResult(replication::ConnectionId connection_id,
                                    const rpc::AppendResult& result) {
   if (rpc::PeerReply* reply = FindReply(connection_id)) *reply->add_results() = result;
@@ -301,11 +297,6 @@ void PeerNetwork::HandleBatch(replication::ConnectionId connection_id, std::stri
   for (const rpc::PlacementReport& report : received_batch_.reports()) {
     if (shard::Placement* placement = placements_.FindAndPoll(report.shard_id())) {
       placement->HandleReport(sender_node_id, report);
-    }
-  }
-  for (const rpc::TakeoverMessage& takeover : received_batch_.takeover_messages()) {
-    if (shard::Placement* placement = placements_.FindAndPoll(takeover.shard_id())) {
-      placement->HandleTakeoverMessage(sender_node_id, takeover);
     }
   }
   if (received_batch_.confirmation_request() != 0) {

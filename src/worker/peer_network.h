@@ -54,7 +54,6 @@ class PeerNetwork : public replication::PeerTransport {
 
   rpc::Append& AddAppend(NodeId node_id) override;
   void SendReport(NodeId node_id, const rpc::PlacementReport& report) override;
-  void SendTakeoverMessage(NodeId node_id, rpc::TakeoverMessage message) override;
   void SendAppendResult(replication::ConnectionId connection_id,
                         const rpc::AppendResult& result) override;
   void RequestConfirmation(NodeId node_id, ShardId shard_id) override;

@@ -93,13 +93,7 @@ void PlacementTable::UnlistAllExcept(const std::set<ShardId>& shard_ids) {
   stored_shard_ids.insert(stored_shard_ids.end(), unclaimed_file_shard_ids_.begin(),
                           unclaimed_file_shard_ids_.end());
   for (const ShardId shard_id : stored_shard_ids) {
-    if (shard_id == kHistoryShardId || shard_id >= kFirstWorkerNameShardId) continue;
-    if (shard_id < replication::kFirstWitnessLogId) {
-      GetSlot(shard_id);
-      continue;
-    }
-    const shard::Placement* placement = Find(shard_id - replication::kFirstWitnessLogId);
-    if (placement == nullptr || !placement->is_witness()) host_.log().Remove(shard_id);
+    if (shard_id != kHistoryShardId && shard_id < kFirstWorkerNameShardId) GetSlot(shard_id);
   }
   for (const auto& [shard_id, slot] : slots_) {
     if (shard_ids.contains(shard_id) || slot->is_removed) continue;
@@ -235,10 +229,7 @@ void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
   faults.set_node_id(host_.cluster().own_node_id);
   for (const auto& [shard_id, slot] : slots_) {
     const replication::ShardStore& store = slot->placement.store();
-    const bool is_only_witness =
-        slot->placement.is_witness() && !slot->placement.IsListedAsInactive();
-    if (!slot->placement.is_active() && !is_only_witness && !slot->is_removed &&
-        store.is_loaded()) {
+    if (!slot->placement.is_active() && !slot->is_removed && store.is_loaded()) {
       rpc::InactivePlacement& inactive = *faults.add_inactive_placements();
       inactive.set_shard_id(shard_id);
       inactive.set_has_no_copy(store.HasNoCopy());

@@ -222,7 +222,7 @@ def test_full_workers_receive_no_shards(start_cluster):
 
 @pytest.mark.parametrize("choice, expected_values", [("former", [(1,)]), ("wiped", [])])
 def test_loss_of_the_last_placement_waits_for_an_operator(start_cluster, choice, expected_values):
-    cluster = start_cluster(request_timeout_ms=2000, balance_leaders=False, use_witnesses=False)
+    cluster = start_cluster(request_timeout_ms=2000, balance_leaders=False)
     create_counters(cluster, shard_count=1)
     cluster.query("SELECT kintsugi.pause_repairs()")
     shard_id = find_shard(cluster)

@@ -41,7 +41,6 @@ NodeConfig DrawCommonConfig(Random& random) {
   if (random.DrawPercent(50)) config.scrub_interval_ms = 1000;
   config.log_retention_bytes = random.DrawElement<int64_t>({16 << 10, 64 << 10, 1 << 30});
   if (random.DrawPercent(50)) config.loop_utilization_percent = 0;
-  config.use_witnesses = random.DrawPercent(85);
   return config;
 }
 

@@ -92,18 +92,6 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"unique_build_guards_writes", "interrupt_index_builds"},
       {"unique_build_waits_for_transactions", "interrupt_index_builds"},
       {"void_proposals_by_incarnation", "delay_proposal_past_restart"},
-      {"takeover_fetches_entries", "take_over_through_witness"},
-      {"takeover_matches_epochs", "take_over_through_witness"},
-      {"witness_starts_at_commit", "take_over_through_witness"},
-      {"witness_acknowledges", "lose_write_to_witness"},
-      {"takeover_syncs_first", "lose_power_after_takeover"},
-      {"witness_seals", "hide_witness_takeover"},
-      {"witness_confirms", "hide_witness_takeover"},
-      {"witness_request_pauses", "hide_witness_replacement"},
-      {"witness_min_position", "replace_witness_with_empty_one"},
-      {"restarted_witness_refuses", "restart_witness"},
-      {"witness_checks_appointment", "reappoint_lagging_witness"},
-      {"mark_before_answers", "delay_epoch_mark"},
       {"written_tables_locked", "interrupt_migrations"},
       {"write_follows_sender_clock", "delay_snapshot_reads"}};
   return scenarios;

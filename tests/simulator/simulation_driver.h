@@ -110,29 +110,6 @@ class Simulation {
   void InterruptCopy(const Cast& cast);
   void SuspectBriefly(const Cast& cast);
 
-  // In witness_scenarios.cc.
-  void TakeOverThroughWitness(const Cast& cast);
-  void LoseWriteToWitness(const Cast& cast);
-  void LosePowerAfterTakeover(const Cast& cast);
-  void HideWitnessTakeover(const Cast& cast);
-  void HideWitnessReplacement(const Cast& cast);
-  void ReplaceWitnessWithEmptyOne(const Cast& cast);
-  void RestartWitness(const Cast& cast);
-  void ReappointLaggingWitness(const Cast& cast);
-  void DelayEpochMark(const Cast& cast);
-  struct WitnessCast {
-    Machine& sole;  // Has the only active placement.
-    Machine& former;
-    Machine& witness;
-  };
-  // Calls `script` with repairs paused, if the cast's shard gets a witness. Then heals. With
-  // `keeps_logs_equal`, the former placement has every entry when the script starts.
-  void RunWithWitness(const Cast& cast, Function<void(const WitnessCast&)> script,
-                      bool keeps_logs_equal = false);
-  Machine* FindWitness(const Cast& cast);
-  void ReadAfterTakeover(const Cast& cast, const WitnessCast& workers);
-  void RequireFencedLeader(const Cast& cast, Machine& successor);
-
   // In commit_scenarios.cc.
   void ReadAfterLongWrites(const Cast& cast);
   void LoseUncommittedDecision(const Cast& cast);

@@ -250,7 +250,7 @@ Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard&
   const metadata::Snapshot& snapshot = *call.context.snapshot();
   for (const Member& placement : shard.members.placements()) {
     const NodeId node_id = placement.node_id;
-    if (snapshot.FindNode(node_id)->is_up && shard.state == ServiceState::kServing &&
+    if (snapshot.FindNode(node_id)->is_up && !shard.IsDistrusted() &&
         snapshot.GetPlacementFault(shard.id, node_id).empty()) {
       return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                        "shard {} needs no restore: its active placement on {} is intact", shard.id,

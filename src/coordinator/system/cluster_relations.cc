@@ -60,14 +60,6 @@ void ReadPlacements(const Snapshot& snapshot, RowBuilder& rows) {
   });
 }
 
-void ReadWitnesses(const Snapshot& snapshot, RowBuilder& rows) {
-  snapshot.shards.Visit([&](const metadata::Shard& shard) {
-    if (!shard.members.HasWitness() || !IsListed(snapshot, shard)) return;
-    const Witness& witness = shard.members.witness();
-    rows.Add({shard.id, snapshot.GetNodeName(witness.node_id), witness.appointment_epoch});
-  });
-}
-
 void ReadRepairs(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.repairs.Visit([&](const metadata::Repair& repair) {
     const metadata::RepairStatus status = snapshot.GetRepairStatus(repair);
@@ -140,8 +132,6 @@ constexpr RelationDefinition kRelations[] = {
      "shard_id int8, node_name text, state text, epoch int8, is_leader bool, is_distrusted bool, "
      "is_available bool, unavailable_reason text",
      nullptr, ReadPlacements},
-    {13150, "witnesses", "shard_id int8, node_name text, appointment_epoch int8", nullptr,
-     ReadWitnesses},
     {13103, "repairs",
      "repair_id int8, shard_id int8, source_node_name text, target_node_name text, phase text, "
      "bytes_copied int8, bytes_total int8, cutover_wait_ms float8, started_at timestamptz, "

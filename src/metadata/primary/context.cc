@@ -11,9 +11,6 @@ PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
                                      "Times that a worker became suspected.")),
       shards_degraded(
           registry.AddGauge("kintsugi_shards_degraded", "Shards with only one active placement.")),
-      shards_without_witness(
-          registry.AddGauge("kintsugi_shards_without_witness",
-                            "Shards with only one active placement and no witness.")),
       degraded_shard_time_ms(
           registry.AddCounter("kintsugi_degraded_shard_milliseconds_total",
                               "Time with only one active placement, summed over all shards.")),
@@ -35,9 +32,8 @@ PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
                                            "Coordinator sessions whose lease lapsed.")) {}
 
 void PrimaryMetrics::ClearGauges() {
-  for (Metric* gauge :
-       {&is_primary, &workers_down, &workers_suspected, &shards_degraded, &shards_without_witness,
-        &shards_unavailable, &repairs_queued, &repairs_running}) {
+  for (Metric* gauge : {&is_primary, &workers_down, &workers_suspected, &shards_degraded,
+                        &shards_unavailable, &repairs_queued, &repairs_running}) {
     gauge->Set(0);
   }
 }

@@ -26,7 +26,6 @@ struct PrimaryMetrics {
   Metric& workers_suspected;
   Metric& suspicions;
   Metric& shards_degraded;
-  Metric& shards_without_witness;
   Metric& degraded_shard_time_ms;
   Metric& shards_unavailable;
   Metric& repairs_queued;

@@ -116,8 +116,7 @@ void Primary::LogPlacementEvents(const Changes& changes) {
       Lane::kBulk,
       [snapshot = snapshot_, events = changes.placement_events] {
         for (const Changes::PlacementEvent& event : events) {
-          KINTSUGI_LOG(event.state == "distrusted" || event.state == "diverged" ? LogLevel::kError
-                                                                                : LogLevel::kInfo,
+          KINTSUGI_LOG(event.state == "distrusted" ? LogLevel::kError : LogLevel::kInfo,
                        "placement changed", "shard_id", event.shard_id, "worker",
                        snapshot->GetNodeName(event.node_id), "state", event.state, "epoch",
                        event.epoch, "reason", event.reason);
@@ -311,16 +310,13 @@ void Primary::UpdateGauges() {
   const State& state = context_.state();
   int64_t down_count = 0;
   int64_t unavailable_count = 0;
-  int64_t unwitnessed_count = 0;
   state.nodes.Visit([&](const Node& node) {
     down_count += node.role == NodeRole::kWorker && node.membership != REMOVED && !node.is_up;
   });
   state.shards.Visit([&](const Shard& shard) {
-    unwitnessed_count += shard.GetActiveCount() == 1 && !shard.members.HasWitness();
     unavailable_count += !state.DescribeUnavailability(shard).empty();
   });
   context_.metrics.workers_down.Set(down_count);
-  context_.metrics.shards_without_witness.Set(unwitnessed_count);
   context_.metrics.shards_unavailable.Set(unavailable_count);
   context_.metrics.shards_degraded.Set(static_cast<int64_t>(planner_->degraded_count()));
 }

@@ -2,7 +2,6 @@
 
 #include "common/probe.h"
 #include "health/stall_timeout.h"
-#include "metadata/witness_choice.h"
 #include "rpc/members.h"
 
 namespace kintsugi::metadata {
@@ -53,17 +52,6 @@ bool ProposalGate::IsSuspicious(const Accuser& accuser) const {
   return failure_domains.size() > 1;
 }
 
-void ProposalGate::AppointWitness(rpc::ShardProposal& proposal) {
-  const State& state = context_.state();
-  const Node* node = state.FindNode(ChooseWitness(state, context_.GetPolicy(),
-                                                  *state.FindShard(proposal.shard_id()),
-                                                  rpc::GetProposedMembers(proposal).leader()));
-  if (node == nullptr) return;
-  rpc::WitnessConfig& witness = *proposal.mutable_members()->mutable_witness();
-  witness.set_node_id(node->id);
-  witness.set_incarnation(node->incarnation);
-}
-
 void ProposalGate::Admit(rpc::ShardProposal proposal, WorkerEvent& event) {
   const State& state = context_.state();
   if (!IsProposalValid(state, event.node_id(), proposal) ||
@@ -71,9 +59,6 @@ void ProposalGate::Admit(rpc::ShardProposal proposal, WorkerEvent& event) {
     return;
   }
   if (proposal.repair_id() != 0) KINTSUGI_PROBE("repair.activation_received");
-  if (proposal.members().has_witness() && proposal.members().witness().node_id() == 0) {
-    AppointWitness(proposal);
-  }
   WorkerEvent* output = &event;
   if (state.FindShard(proposal.shard_id())->leader().incarnation == 0) {
     output = &delayed_events_.emplace_back(DelayedEvent{.index = state.index}).event;

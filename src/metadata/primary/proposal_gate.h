@@ -44,7 +44,6 @@ class ProposalGate {
   NodeId FindAccused(const rpc::ShardProposal& proposal) const;
   bool SeemsAlive(NodeId id) const;
   bool IsSuspicious(const Accuser& accuser) const;
-  void AppointWitness(rpc::ShardProposal& proposal);
   void Admit(rpc::ShardProposal proposal, WorkerEvent& event);
   void ReleaseProposals(Accuser& accuser);
   void Propose(WorkerEvent event);

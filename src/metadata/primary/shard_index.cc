@@ -4,22 +4,13 @@
 
 namespace kintsugi::metadata {
 
-InvolvedNodes ListCopyHolders(const Snapshot& snapshot, const Shard* shard) {
+InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard) {
   InvolvedNodes ids;
   if (shard == nullptr) return ids;
   for (const Member& placement : shard->members.placements()) ids.push_back(placement.node_id);
   for (NodeId id : snapshot.ListInactiveNodeIds(*shard)) ids.push_back(id);
   if (shard->displaced_node_id != 0 && !absl::c_linear_search(ids, shard->displaced_node_id)) {
     ids.push_back(shard->displaced_node_id);
-  }
-  return ids;
-}
-
-InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard) {
-  InvolvedNodes ids = ListCopyHolders(snapshot, shard);
-  if (shard != nullptr && shard->members.HasWitness() &&
-      !absl::c_linear_search(ids, shard->members.witness().node_id)) {
-    ids.push_back(shard->members.witness().node_id);
   }
   return ids;
 }

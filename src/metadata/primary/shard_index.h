@@ -15,8 +15,6 @@ namespace kintsugi::metadata {
 // target.
 using InvolvedNodes = absl::InlinedVector<NodeId, 6>;
 // `shard` may be null.
-InvolvedNodes ListCopyHolders(const Snapshot& snapshot, const Shard* shard);
-// The same, with the witness.
 InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard);
 
 // Shards by worker, maintained in time proportional to the changes.

@@ -20,11 +20,8 @@ void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
   config.set_is_distrusted(shard.IsBlocked());
   config.set_is_diverged(shard.state == ServiceState::kDiverged);
   if (shard.IsRestoring()) *config.mutable_restore() = snapshot.restore_order;
-  for (NodeId id : ListCopyHolders(snapshot, &shard)) {
-    if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);
-    if (shard.MayTakeOver(id)) config.add_takeover_node_ids(id);
-  }
   for (NodeId id : ListInvolvedNodes(snapshot, &shard)) {
+    if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);
     if (sent_node_ids_.insert(id).second) AddNode(snapshot, id);
   }
   const Repair* repair = snapshot.repairs.Find(shard.repair_id);
@@ -137,11 +134,6 @@ std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_by
     *message_.mutable_time_zones() = *snapshot.time_zones;
   }
   message_.set_stored_position(stored_position);
-  snapshot.nodes.Visit([&](const Node& node) {
-    if (node.role != NodeRole::kWorker || node.IsForgotten()) return;
-    message_.set_worker_count(message_.worker_count() + 1);
-    message_.set_up_worker_count(message_.up_worker_count() + (node.is_up ? 1 : 0));
-  });
   *message_.mutable_history_position() = snapshot.history_position;
   AddWorkerNames(snapshot);
   message_.set_is_confirming_shards(snapshot.loss_recovery.is_confirming_shards());
