@@ -21,9 +21,6 @@ a probe, or for a worker that was just started to register.
 A refused write used to leave its shard among the transaction's participants. The `ABORT` would then have waited 30 s in the background, for every
 refusal. A shard that was never contacted is now dropped at once.
 
-A request on a healthy shard may wait for a prepared transaction that an unavailable shard decides. Its worker names that shard in the
-report of its blockers, every 100 ms, and the coordinator cancels the request by the same rules.
-
 Schema changes and background calls keep the long timeout and `40001`: they hold few sessions, and index builds and advisory locks retry on that code.
 
 The black-box test then failed with 637 such errors. A rack had been killed 2 s after another worker's restart, so some shards had their only

@@ -18,6 +18,7 @@ constexpr int64_t kYieldDurationUs = 20 * kMicrosecondsPerMillisecond;
 // For a request that a reservation has failed to serve, whose blockers may last longer each time.
 constexpr int64_t kMinRepeatedReservationUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kProbeIntervalUs = 20 * kMicrosecondsPerMillisecond;
+constexpr int64_t kReportIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr uint32_t kMaxHopCount = 128;
 
 bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right) {
@@ -40,16 +41,14 @@ bool HasTimedOut(const PendingRequest& request, int64_t waited_us) {
 }
 
 bool IsReportDue(const PendingRequest& request, int64_t now_us) {
-  return request.IsReportDue(now_us) && request.request.write().process_id() != 0;
+  const int64_t last_time_us = std::max(request.blocked_since_us, request.last_report_time_us);
+  return now_us - last_time_us >= kReportIntervalUs && request.request.write().process_id() != 0;
 }
 
 rpc::BlockerReport MakeReport(const std::vector<Transaction*>& blockers) {
   rpc::BlockerReport report;
   for (const Transaction* blocker : blockers) {
     if (!blocker->is_prepared) report.add_process_ids(blocker->process_id);
-    if (blocker->is_prepared && !blocker->is_known_committed) {
-      report.add_deciding_shard_ids(blocker->deciding_shard_id);
-    }
   }
   return report;
 }

@@ -77,11 +77,6 @@ struct PendingRequest {
     if (blocked_since_us == 0) blocked_since_us = now_us;
     return now_us - blocked_since_us;
   }
-  // Whether it is time for an rpc::BlockerReport.
-  bool IsReportDue(int64_t now_us) const {
-    constexpr int64_t kReportIntervalUs = 100'000;
-    return now_us - std::max(blocked_since_us, last_report_time_us) >= kReportIntervalUs;
-  }
 
   // Advances the statement's clock_timestamp() by the part of its wait that is not yet counted.
   // Requires that it has waited.

@@ -121,7 +121,6 @@ std::optional<Step> SnapshotResolver::AwaitOutcomes(
     if (!holder->is_prepared) continue;
     if (needs_outcome(*holder)) {
       awaited = holder;
-      ReportWait(request, *holder);
       if (!holder->is_awaiting_decision) AskDecidingShard(*holder);
     }
     // "No decision" is also the answer after a later leader has committed it here. Only a proof
@@ -193,17 +192,6 @@ void SnapshotResolver::AskDecidingShard(Transaction& transaction) {
   host_.SendShardRequest(MakeTransactionRequest(rpc::Request::kGetDecision,
                                                 transaction.deciding_shard_id, transaction.id),
                          lifetime_.Guard(std::move(handle_answer)));
-}
-
-void SnapshotResolver::ReportWait(PendingRequest& request, const Transaction& prepared) {
-  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
-  request.MeasureWaitUs(now_us);
-  if (prepared.is_known_committed || !request.IsReportDue(now_us)) return;
-  request.last_report_time_us = now_us;
-  rpc::BlockerReport report;
-  report.set_sequence(request.request.sequence());
-  report.add_deciding_shard_ids(prepared.deciding_shard_id);
-  host_.clients().SendBlockerReport(request.connection_id, std::move(report));
 }
 
 Step SnapshotResolver::RefuseSnapshot(const PendingRequest& request) {

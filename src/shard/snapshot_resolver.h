@@ -50,8 +50,6 @@ class SnapshotResolver {
                                     absl::FunctionRef<bool(const Transaction&)> needs_outcome);
   Step BlockWrite(PendingRequest& request);
   void AskDecidingShard(Transaction& transaction);
-  // Lets the sender give up if the deciding shard is unavailable.
-  void ReportWait(PendingRequest& request, const Transaction& prepared);
 
   LeaderContext& context_;
   Host& host_ = context_.host;

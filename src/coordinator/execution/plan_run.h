@@ -55,10 +55,6 @@ class PlanRun final : private SchemaGuard {
  private:
   using HashedKey = std::pair<uint64_t, types::ValueView>;
 
-  // The SQLSTATE with which a step ends the run that only predicts shards.
-  static constexpr std::string_view kPredictionEnded = "KS029";
-  enum class Prediction { kUntried, kRunning, kComplete, kAbandoned };
-
   struct StepResult {
     StepResult(LoopContext& context, TemporarySpacePtr account)
         : rows(context, std::move(account)) {}
@@ -105,17 +101,6 @@ class PlanRun final : private SchemaGuard {
   bool ScansOptimistically(const sql::Step& step, std::span<const ShardTarget> targets) const;
   // Sets the fields of the otherwise complete `statement` that depend on its locks.
   Task<Status> ChooseLocks(const sql::Step& step, ShardStatement& statement);
-
-  // plan_run_prediction.cc.
-  bool HasLaterUnknownTargets(const sql::Step& step) const;
-  // For a step that needs a snapshot. Returns whether this run only predicts shards instead.
-  bool StartPrediction(const sql::Step& step, size_t target_count);
-  // Fails with kPredictionEnded unless the prediction needs the step's rows.
-  Status RecordPredictedTargets(const sql::Step& step, std::span<const ShardTarget> targets);
-  // Ends the prediction, and so always fails. No row of this run reaches the client.
-  Task<Status> PredictLastStep();
-  // Fails with kSnapshotLost if the snapshot was narrowed to other shards.
-  Status CheckPredictedTargets(std::span<const ShardTarget> targets);
 
   // plan_run_snapshots.cc.
   bool IsPlanRestartable() const;
@@ -188,9 +173,6 @@ class PlanRun final : private SchemaGuard {
   int changed_key_restart_count_ = 0;  // Those that LockScannedKeys() has caused.
   const bool had_locks_ = session_.shard_transaction != nullptr;
   bool needs_shard_locks_ = false;  // No step searches for its keys any more.
-
-  Prediction prediction_ = Prediction::kUntried;
-  std::vector<ShardId> predicted_shard_ids_;  // Sorted once the prediction is complete.
 
   RowBatchView copy_batch_;
   std::unique_ptr<RowPartitioner> copy_rows_;

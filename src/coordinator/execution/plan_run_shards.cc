@@ -161,7 +161,6 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
 }
 
 Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink) {
-  if (snapshot_ != nullptr) CO_RETURN_IF_ERROR(CheckPredictedTargets(statement.targets));
   if (statement.targets.empty()) co_return Status();
   // Outside a block, key locks end with the statement, and save the round trip of a snapshot.
   const bool prefers_key_locks = snapshot_ == nullptr && !session_.is_in_transaction &&

@@ -31,11 +31,6 @@ bool ReadsTables(const sql::Step& step) {
   return step.scans_shard_tables || !step.reference_table_ids.empty();
 }
 
-bool IsUnavailabilityOrCancellation(const Status& status) {
-  const std::string& code = status.error().sqlstate;
-  return code.starts_with("40") || code.starts_with("55") || code.starts_with("57");
-}
-
 // For the steps of a plan that cannot restart.
 bool HasIrreversibleEffects(const sql::Step& step) {
   return step.route == sql::Route::kRoutine || step.route == sql::Route::kReferenceWrite;
@@ -99,9 +94,6 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
     RowSink* const last_sink = sink == nullptr ? nullptr : &output_;
     Status status;
     if (plan_.steps.size() > 1) status = co_await RunLeadingSteps(plan_.steps.size() - 1);
-    if (status.ok() && prediction_ == Prediction::kRunning) {
-      status = co_await PredictLastStep();
-    }
     if (statement_snapshot_ != nullptr && !plan_.steps.back().RunsOnShards()) {
       statement_snapshot_->ReleaseWorkers();
     }
@@ -114,12 +106,6 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
       const bool has_committed =
           last_step.RunsOnShards() && last_step.IsWrite() && IsWholeTransaction(last_step);
       co_return has_committed ? MakeErrorAfterCommit(status) : status;
-    }
-    if (status.HasCode(kPredictionEnded)) continue;
-    // Without a snapshot, other errors may come from rows that never existed together.
-    if (prediction_ == Prediction::kRunning && !IsUnavailabilityOrCancellation(status)) {
-      prediction_ = Prediction::kAbandoned;
-      continue;
     }
     if (MayRevealRows(status) && MayShowUnconfirmedWrite()) {
       CO_RETURN_IF_ERROR(co_await ConfirmReferenceReads());
@@ -261,8 +247,7 @@ bool PlanRun::NeedsNewSnapshot(const sql::Step& step, bool is_single_request,
                                bool locks_keys) const {
   if (snapshot_ != nullptr || !ReadsTables(step)) return false;
   if (locks_keys && step.reference_table_ids.empty()) return false;
-  return (!is_single_request || prediction_ == Prediction::kRunning ||
-          MayReadPartialCascade(step) ||
+  return (!is_single_request || MayReadPartialCascade(step) ||
           std::ranges::any_of(GetRemainingSteps(step).subspan(1), ReadsTables)) &&
          KINTSUGI_SAFETY_RULE("statement_snapshot");
 }
@@ -292,17 +277,12 @@ Task<Status> PlanRun::LockScannedKeys(const sql::Step& step, std::span<const Sha
 
 Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
                                             std::span<const ShardTarget> first_targets) {
-  if (StartPrediction(first_step, first_targets.size())) {
-    co_return RecordPredictedTargets(first_step, first_targets);
-  }
   const bool can_restart = IsPlanRestartable();
   ClusterSnapshot::OpenOptions options{.tables = plan_.tables,
                                        .cancellation = &session_.statement.cancellation()};
   std::set<ColocationId> whole_group_ids;
-  const bool is_narrowed = prediction_ == Prediction::kComplete;
-  if (is_narrowed) options.shard_ids = predicted_shard_ids_;
   for (const sql::Step& step : GetRemainingSteps(first_step)) {
-    if (is_narrowed || !step.RunsOnShards() || !ReadsTables(step)) continue;
+    if (!step.RunsOnShards() || !ReadsTables(step)) continue;
     CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
     const bool are_targets_known = &step == &first_step || AreTargetsKnown(step);
     const bool locks_first =

@@ -282,17 +282,13 @@ void ShardClient::ParkCall(ShardCall& call) {
   parked_calls_.emplace(call.request_.sequence(), &call);
 }
 
-int64_t ShardClient::MeasureWaitUs(ShardCall& call) {
+bool ShardClient::ExpireCall(ShardCall& call, bool applies_lock_timeout) {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   const int64_t last_time_us = std::exchange(call.last_unavailable_time_us_, now_us);
   if (last_time_us == 0 || now_us - last_time_us > kMaxOutageGapUs) {
     call.unavailable_since_us_ = now_us;
   }
-  return now_us - call.unavailable_since_us_;
-}
-
-bool ShardClient::ExpireCall(ShardCall& call, bool applies_lock_timeout) {
-  const int64_t elapsed_us = MeasureWaitUs(call);
+  const int64_t elapsed_us = now_us - call.unavailable_since_us_;
   const int64_t lock_timeout_us = call.options_.lock_timeout_ms * kMicrosecondsPerMillisecond;
   const ShardId shard_id = call.request_.shard_id();
   const auto outage = FindOutage(call, shard_id);

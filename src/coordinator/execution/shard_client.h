@@ -106,8 +106,6 @@ class ShardClient {
   Status StampVersions(ShardCall& call, const ShardLocation& location);
   void StampReferenceVersions(ShardCall& call);
   void ParkCall(ShardCall& call);
-  // Notes that the call waits for an unavailable shard, and returns for how long it has.
-  int64_t MeasureWaitUs(ShardCall& call);
   // Fails the call and returns true if its shard has been unavailable for too long. The lock
   // timeout applies only if the leader cannot enforce it.
   bool ExpireCall(ShardCall& call, bool applies_lock_timeout = true);
@@ -145,8 +143,6 @@ class ShardClient {
   void SendBatch(WorkerConnection& connection);
   void HandleBatch(WorkerConnection& connection, std::string_view message);
   void HandleDeadlockMessages(const rpc::ResponseBatch& batch);
-  // Cancels a call that waits for the decision of an unavailable shard.
-  void CheckDecidingShards(const rpc::BlockerReport& report);
   void ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& calls);
   void CheckSilence(WorkerConnection& connection);
   void ExpireStalledCalls();

@@ -246,7 +246,6 @@ void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
   };
   for (const rpc::BlockerReport& report : batch.blocker_reports()) {
     blocker_reports_[report.sequence()] = {report, loop_.GetMonotonicTimeUs()};
-    CheckDecidingShards(report);
   }
   for (const rpc::DeadlockProbe& probe : batch.deadlock_probes()) {
     const ProbeKey key(probe.initiator().origin(), probe.initiator().sequence(),
@@ -266,20 +265,6 @@ void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
     for (ShardCall* call : list_writes(victim)) {
       KINTSUGI_PROBE("coordinator.deadlock_victim");
       InterruptCall(*call, MakeError(sqlstate::kDeadlockDetected, "deadlock detected"));
-    }
-  }
-}
-
-void ShardClient::CheckDecidingShards(const rpc::BlockerReport& report) {
-  const auto entry = calls_in_flight_.find(report.sequence());
-  if (entry == calls_in_flight_.end() || report.is_yielding()) return;
-  ShardCall& call = *entry->second;
-  if (!call.cancellation_reason_.ok()) return;
-  for (const ShardId shard_id : report.deciding_shard_ids()) {
-    const auto outage = FindOutage(call, shard_id);
-    if (outage && outage->is_leader_unresponsive &&
-        outages_.ShouldFail(*outage, call.options_.cancellation, MeasureWaitUs(call))) {
-      return CancelCall(call, outages_.MakeOutageError(shard_id));
     }
   }
 }
