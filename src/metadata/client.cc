@@ -47,12 +47,7 @@ Status PlaceNewGroups(const Snapshot& snapshot, const NodeConfig& config, Schema
 // A lock id is the session id, the loop index and a counter, in 24, 8 and 32 bits.
 void LockHandle::Release() {
   if (id_ == 0) return;
-  const auto owner = client_->lock_owners_.extract(id_);
-  // A schema change has released it.
-  if (owner && owner.mapped().is_acquired && client_->snapshot_->FindLock(id_) == nullptr) {
-    id_ = 0;
-    return;
-  }
+  client_->lock_owners_.erase(id_);
   Command command;
   command.set_session_id(static_cast<SessionId>(id_ >> 40));
   command.set_released_lock_id(std::exchange(id_, 0));
@@ -69,7 +64,6 @@ Client::Client(Service& service, SharedState& shared_state, EventLoop& loop, siz
       unavailability_reason_(shared_state.publication.unavailability_reason) {}
 
 void Client::Refresh() {
-  shared_state_.loops[loop_index_].is_stale = false;
   SharedState::Publication publication;
   {
     std::lock_guard lock(shared_state_.mutex);
@@ -150,13 +144,7 @@ void Client::AcknowledgeLock(LockId lock_id) {
 Task<> Client::WaitForChange(int64_t timeout_us) {
   const uint64_t id = ++request_count_;
   Future<> future = change_waiters_.emplace(id, Promise<>(loop_)).first->second.GetFuture();
-  SharedState::LoopState& state = shared_state_.loops[loop_index_];
-  absl::Cleanup unregister = [this, id, &state] {
-    change_waiters_.erase(id);
-    state.has_waiters = !change_waiters_.empty();
-  };
-  state.has_waiters = true;
-  if (state.is_stale) service_.PostRefresh(loop_index_);
+  absl::Cleanup unregister = [this, id] { change_waiters_.erase(id); };
   co_await future.WaitFor(std::clamp<int64_t>(timeout_us, 0, kMaxWaitUs));
 }
 

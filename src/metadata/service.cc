@@ -29,28 +29,13 @@ void Service::Shutdown(Callback done) { replica_->Shutdown(std::move(done)); }
 rpc::ChannelServer& Service::GetChannelServer() { return replica_->channel_server(); }
 
 void Service::NotifyClients() {
-  // Only this thread writes the publication. The cluster's progress concerns only a loop that
-  // waits.
-  const SharedState::Publication& publication = shared_state_->publication;
-  SharedState::Publication previous =
-      std::exchange(shared_state_->notified_publication, publication);
-  previous.everywhere_applied_index = publication.everywhere_applied_index;
-  previous.undrained_lock_ids = publication.undrained_lock_ids;
-  const bool concerns_all = previous != publication;
   for (size_t index = 0; index < clients_.size(); ++index) {
-    SharedState::LoopState& state = shared_state_->loops[index];
-    state.is_stale = true;
-    // The last loop runs the backup's archiver, which polls everywhere_applied_index.
-    if (concerns_all || index + 1 == clients_.size() || state.has_waiters) PostRefresh(index);
+    if (shared_state_->loops[index].is_refresh_posted.exchange(true)) continue;
+    PostToClient(index, [this, index](Client& client) {
+      shared_state_->loops[index].is_refresh_posted = false;
+      client.Refresh();
+    });
   }
-}
-
-void Service::PostRefresh(size_t loop_index) {
-  if (shared_state_->loops[loop_index].is_refresh_posted.exchange(true)) return;
-  PostToClient(loop_index, [this, loop_index](Client& client) {
-    shared_state_->loops[loop_index].is_refresh_posted = false;
-    client.Refresh();
-  });
 }
 
 void Service::PostToReplica(Function<void(Replica&)> action) {

@@ -44,7 +44,6 @@ class Service {
   void NotifyClients();
   // Thread-safe. `action` does not run if the service is destroyed first.
   void PostToReplica(Function<void(Replica&)> action);
-  void PostRefresh(size_t loop_index);
   void PostToClient(size_t loop_index, Function<void(Client&)> action);
 
   const NodeConfig& config_;

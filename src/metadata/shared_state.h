@@ -29,10 +29,6 @@ struct SharedState {
 
   // From one SQL loop.
   struct alignas(64) LoopState {
-    // The control loop sets the first and reads the second, and the SQL loop does the reverse, so
-    // one of them posts a refresh.
-    std::atomic<bool> is_stale = false;
-    std::atomic<bool> has_waiters = false;
     std::mutex mutex;
     LogIndex applied_index = 0;
     std::vector<LockId> undrained_lock_ids;
@@ -50,7 +46,6 @@ struct SharedState {
   // Changes::content_snapshots that the archiver has not taken. Later ones are dropped.
   static constexpr size_t kMaxContentSnapshotCount = 256;
   std::deque<SnapshotPtr> content_snapshots;
-  Publication notified_publication;  // Only the control loop uses it.
   std::deque<LoopState> loops;
   std::atomic<bool> is_report_posted = false;
 };

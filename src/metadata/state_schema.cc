@@ -92,11 +92,6 @@ Status StateMachine::ValidateSchemaChange(const SchemaChange& change) const {
     return MakeError(kCatalogVersionConflict, "catalog version is {}, expected {}",
                      state_.catalog->version(), change.expected_catalog_version());
   }
-  for (const TableId id : change.unlocked_table_ids()) {
-    if (state_.IsTableLocked(id, LOCK_SCHEMA)) {
-      return MakeError(kCatalogVersionConflict, "table {} has a schema lock", id);
-    }
-  }
   for (const SequenceGuard& guard : change.sequence_guards()) {
     RETURN_IF_ERROR(CheckConcurrentDraws(state_, guard));
   }

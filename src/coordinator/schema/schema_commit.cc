@@ -12,7 +12,6 @@
 #include "coordinator/schema/dry_run.h"
 #include "coordinator/schema/index_build.h"
 #include "coordinator/schema/job_runner.h"
-#include "coordinator/schema/lock_modes.h"
 #include "coordinator/schema/migration_space.h"
 #include "coordinator/schema/pending_commit.h"
 #include "coordinator/schema/referential_actions.h"
@@ -151,9 +150,7 @@ class SchemaCommit final : public JobDriver {
   // Rebases the edits, and does the first thing that the result still needs.
   Task<Status> RunStep() {
     CO_RETURN_IF_ERROR(Rebase());
-    if (!locks_.Covers(lock_set_.schema_table_ids) && !CanPublishWithoutLocks()) {
-      co_return co_await AcquireSchemaLocks();
-    }
+    if (!locks_.Covers(lock_set_.schema_table_ids)) co_return co_await AcquireSchemaLocks();
     if (HasPendingCommit(*snapshot_->catalog) &&
         KINTSUGI_SAFETY_RULE("ddl_awaits_pending_commit") && !PassPendingCommit()) {
       co_return co_await interruption_.Run(locks_.WaitForCommits());
@@ -239,39 +236,6 @@ class SchemaCommit final : public JobDriver {
     return true;
   }
 
-  // A table that is unwritten has only readers: a writer first changes the catalog, after which
-  // this commit plans again.
-  bool MayConflictWithStatements() const {
-    const auto conflicts_with_readers = [](const SchemaEdit& edit) {
-      return !edit.statement.has_value() ||
-             AreConflicting(GetTableLockMode(*edit.statement->node), TableLockMode::kRowShare);
-    };
-    const auto has_only_readers = [this](TableId id) {
-      const catalog::Table& old_table = *snapshot_->catalog->FindTable(id);
-      const catalog::Table* new_table = new_catalog_->FindTable(id);
-      // An option of a dump distributes a table.
-      return old_table.is_unwritten() && old_table.kind() != catalog::TABLE_REFERENCE &&
-             new_table != nullptr && new_table->colocation_id() == old_table.colocation_id();
-    };
-    return stage_ != nullptr ||
-           std::ranges::any_of(request_.edited->edits, conflicts_with_readers) ||
-           !std::ranges::all_of(lock_set_.exclusive_table_ids, has_only_readers);
-  }
-
-  // A change that takes one command needs no lock if that command finds its tables unlocked.
-  bool CanPublishWithoutLocks() const {
-    if (!locks_.table_ids().empty() || !request_.effects.empty() || job_id_ != 0 ||
-        finished_plan_.has_value() || !lock_set_.exclusive_table_ids.empty() ||
-        !snapshot_->catalog->data().schema_jobs().empty() ||
-        std::ranges::any_of(lock_set_.schema_table_ids, [this](TableId id) {
-          return snapshot_->IsTableLocked(id, metadata::LOCK_SCHEMA);
-        })) {
-      return false;
-    }
-    const ddl::ChangePlan plan = MakePlan();
-    return !plan.is_staged() && !plan.HasWork();
-  }
-
   void AnalyzeDraft() {
     ddl::RemoveUnusedGroups(&draft_.catalog);
     const auto is_affected = [&](const catalog::Table& table) {
@@ -282,7 +246,6 @@ class SchemaCommit final : public JobDriver {
     }
     new_catalog_ = std::make_shared<const catalog::Catalog>(draft_.catalog);
     lock_set_ = ddl::GetLockSet(*snapshot_->catalog, *new_catalog_, draft_);
-    if (!MayConflictWithStatements()) lock_set_.exclusive_table_ids.clear();
     changed_row_table_ids_ = written_table_ids_;
     lock_purpose_ = stage_ != nullptr && stage_->HasLocked(lock_set_.exclusive_table_ids,
                                                            LockPurpose::kDefinitions)
@@ -511,9 +474,6 @@ class SchemaCommit final : public JobDriver {
   // Returns the conditions of the command that publishes or announces the commit.
   metadata::SchemaChange MakeConditions() const {
     metadata::SchemaChange conditions;
-    for (const TableId id : lock_set_.schema_table_ids) {
-      if (!locks_.table_ids().contains(id)) conditions.add_unlocked_table_ids(id);
-    }
     for (const auto& [id, counter] : request_.sequences) {
       const catalog::Sequence* sequence = new_catalog_->FindSequence(id);
       if (sequence == nullptr || !counter->known_counter || !counter->assigned_bounds) continue;

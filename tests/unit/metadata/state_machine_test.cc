@@ -123,14 +123,6 @@ TEST_F(StateMachineTest, SequenceBlockEndsAtLimit) {
   EXPECT_EQ(Run(command).sqlstate(), sqlstate::kSequenceLimitExceeded);
 }
 
-TEST_F(StateMachineTest, ChangeWithoutLocksDoesNotPassASchemaLock) {
-  Command command;
-  command.mutable_schema_change()->add_unlocked_table_ids(kParcelsId);
-  EXPECT_EQ(Run(command).sqlstate(), "");
-  RequestLock(1, LOCK_SCHEMA, {kParcelsId});
-  EXPECT_NE(Run(command).sqlstate(), "");
-}
-
 TEST_F(StateMachineTest, CounterBelowTheMinimumAdvancesOnce) {
   Command alteration;
   SchemaChange& change = *alteration.mutable_schema_change();

@@ -1,4 +1,4 @@
-#include "coordinator/schema/lock_modes.h"
+#include "coordinator/execution/lock_modes.h"
 
 #include <algorithm>
 
@@ -25,20 +25,6 @@ TableLockMode GetCommandLockMode(const pg_query::AlterTableCmd& command) {
 }
 
 }  // namespace
-
-bool AreConflicting(TableLockMode left, TableLockMode right) {
-  constexpr std::string_view kConflicts[] = {
-      "_______X",  // kAccessShare
-      "______XX",  // kRowShare
-      "____XXXX",  // kRowExclusive
-      "___XXXXX",  // kShareUpdateExclusive
-      "__XX_XXX",  // kShare
-      "__XXXXXX",  // kShareRowExclusive
-      "_XXXXXXX",  // kExclusive
-      "XXXXXXXX",  // kAccessExclusive
-  };
-  return kConflicts[static_cast<size_t>(left)][static_cast<size_t>(right)] == 'X';
-}
 
 TableLockMode GetTableLockMode(const sql::Plan& plan, const sql::TableAccess& access) {
   if (access.needs_insert ||
@@ -69,9 +55,9 @@ TableLockMode GetTableLockMode(const pg_query::Node& schema_change) {
 }
 
 std::string FormatTableLockMode(TableLockMode mode) {
-  constexpr std::string_view kNames[] = {
-      "AccessShare", "RowShare",          "RowExclusive", "ShareUpdateExclusive",
-      "Share",       "ShareRowExclusive", "Exclusive",    "AccessExclusive"};
+  constexpr std::string_view kNames[] = {"AccessShare",          "RowShare", "RowExclusive",
+                                         "ShareUpdateExclusive", "Share",    "ShareRowExclusive",
+                                         "AccessExclusive"};
   return fmt::format("{}Lock", kNames[static_cast<size_t>(mode)]);
 }
 

@@ -5,7 +5,7 @@
 #include "sql/parser.h"
 #include "sql/plan.h"
 
-// The modes in which PostgreSQL would lock a table.
+// The modes in which PostgreSQL would lock a table. Only pg_locks uses them.
 namespace kintsugi::coordinator {
 
 // From the weakest to the strongest.
@@ -16,12 +16,8 @@ enum class TableLockMode {
   kShareUpdateExclusive,
   kShare,
   kShareRowExclusive,
-  kExclusive,
   kAccessExclusive
 };
-
-// PostgreSQL's conflict matrix, which is symmetric.
-bool AreConflicting(TableLockMode left, TableLockMode right);
 
 TableLockMode GetTableLockMode(const sql::Plan& plan, const sql::TableAccess& access);
 TableLockMode GetTableLockMode(const pg_query::Node& schema_change);
