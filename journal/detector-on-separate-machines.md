@@ -66,3 +66,26 @@ up to 320,000 appends a second, which may have kept it slow. It was not measured
 
 The reproduction has a thirtieth of the load, so it cannot say whether the cut at the target size is still worse than in 0.5.0.
 The same layout and steps answer that, again with 0.5.0 as the control.
+
+These were other machines. Their hosts withheld 1 to 14% of the CPU time, and 41% on one. One run each, with each commit's own load generator.
+No run had a wrong answer or a lost write.
+
+| | 7e7f696 (0.5.0) | aa765c4 |
+|---|---|---|
+| 90 s without a fault: disruption | 0.032 s | 0.26 s |
+| deactivated placements | 23,358 | 13,404 |
+| needless rebuilds | 23,768 | 12,988 |
+| shards' time on one placement | 1.2% | 2.5% |
+| changes of primary | 1 | 0 |
+| a rack and the primary are cut off: disruption | 0.27 s | 1.02 s |
+| failed requests | 30 | 0 |
+| restore; the cut ends after 20 s | not within the run | 25 s |
+
+The cycle is gone: two slow machines were each deactivated once. But the goal is missed, and three figures are still worse than in 0.5.0.
+
+- A deactivated machine leaves 6,400 shards on one placement until they are rebuilt. It should be drained, with its replacements active first.
+- The wait for a one-machine rack was the wrong guess for the cut. By the new primary's log, counted from the start of the silence, the election ended at 80 ms
+  and the verdict came at 100 ms. The workers then took until 370 ms to connect to it, and the placements changed between about 370 and 650 ms. The next steps are
+  therefore a standing connection from each worker to each voter, and cheaper failover proposals.
+- The median latency before the cut was 16 to 19 ms, against 13. That alone keeps half of the pool busy. Whether the generator, the server or the hosts caused it is unknown.
+- `kintsugi bench` was not run in alternation here, so a drift of the hosts' noise may explain part of each difference.

@@ -1,5 +1,8 @@
 # Opening a join's snapshot only on the shards that it reads
 
+**Not in the product yet.** Commit cfaba523 has the code, and e554f753 withdraws it, together with 373c6f07, which ends waits for the decision
+of an unavailable shard. Both passed their tests before row locks, and have not been compiled since.
+
 **Problem.** A step whose keys come from an earlier step may read any shard, so the snapshot was opened on the whole group. A join of two
 keyed rows took 402 requests on 400 workers, and waited for the slowest of them.
 

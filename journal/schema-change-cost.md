@@ -14,7 +14,7 @@ Together they gave 33 and 39 s. They were not measured separately. The guess tha
 
 Most of the rest is wake-ups. A statement takes about five Raft entries for its locks and its commit, and each entry and each report of progress wakes all 24 SQL threads.
 
-**Failed attempt.** A change whose PostgreSQL lock mode admits readers took no lock on unwritten tables, and published in one command that checked for other holders. Progress woke only waiting threads.
+**Failed attempt** (commit 1a8ad3ca, without its test). A change whose PostgreSQL lock mode admits readers took no lock on unwritten tables, and published in one command that checked for other holders. Progress woke only waiting threads.
 That took 18 to 19 s in three runs, beside PostgreSQL's 2.3 to 3.0. But a `REPEATABLE READ` transaction that had read the table then got `40001`, because its snapshot's definition must equal the current one. It was not kept.
 
 Rejected: a trigger for each foreign key, so that a new key would not send its parent's whole trigger again. SQLite fires the newest trigger first, and PostgreSQL the oldest.

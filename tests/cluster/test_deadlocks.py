@@ -4,6 +4,7 @@ import pytest
 
 from accounts import create_accounts
 from background_session import open_sessions
+from open_bugs import expect_fixed, mark_open_bug
 from schema_scripts import drop_all_objects
 
 UPDATE = "UPDATE accounts SET balance = balance + 1 WHERE id = {}".format
@@ -107,3 +108,20 @@ def test_the_resolver_of_an_undecided_cascade_waits_for_no_row_lock(start_cluste
         assert holder.execute("COMMIT") == "COMMIT"
         assert holder.execute("SELECT * FROM tags FULL JOIN notes ON notes.id = tags.id "
                               "ORDER BY 1") == [(0, 0), (1, 1), (2, None)]
+
+
+@mark_open_bug("key-lock-upgrade-deadlock", is_strict=True)
+def test_volatile_writes_of_different_tables_do_not_deadlock(cluster):
+    tables = ["first_items", "second_items"]
+    for table in tables:
+        cluster.query(f"CREATE TABLE {table} (id int PRIMARY KEY);"
+                      f"SELECT create_distributed_table('{table}', 'id')")
+    with open_sessions(cluster, 2) as sessions:
+        for session, table in zip(sessions, tables):
+            session.execute(f"BEGIN; {INSERT(table, 0)}")
+        outcomes = [session.start_statement(
+            f"DELETE FROM {table} WHERE random() < 2; COMMIT")
+            for session, table in zip(sessions, tables)]
+        results = [outcome.result(60) for outcome in outcomes]
+    expect_fixed("40P01" not in results, f"the transactions ended with {results}")
+    assert results == ["COMMIT", "COMMIT"]
