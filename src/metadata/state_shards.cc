@@ -258,6 +258,8 @@ Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {
 
 void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal) {
   const Shard& shard = *state_.FindShard(proposal.shard_id());
+  RecordResumption(shard, proposer_id);
+  // Each branch may invalidate `shard`, since an edit copies its chunk of the table.
   if (proposal.is_diverged()) {
     changes_.placement_events.push_back(
         {shard.id, proposer_id, "diverged", shard.epoch + 1, proposal.reason()});
@@ -267,7 +269,6 @@ void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& p
     repair.bytes_copied = proposal.bytes_copied();
     repair.cutover_wait_us = proposal.cutover_wait_us();
   }
-  RecordResumption(shard, proposer_id);
   SetPlacements(proposal.shard_id(), rpc::GetProposedMembers(proposal),
                 fmt::format("{}: {}", state_.GetNodeName(proposer_id), proposal.reason()));
 }

@@ -43,6 +43,7 @@ consensus::VoterSet VoterManager::ChooseVoterSet(int64_t now_us) {
   std::map<std::string_view, const Node*> nodes;
   log_.state().nodes.Visit([&](const Node& node) { nodes[node.name] = &node; });
   std::vector<VoterCandidate> candidates;
+  candidates.reserve(nodes.size());
   for (const auto& [name, node] : nodes) {
     candidates.push_back({.node = node,
                           .is_leader = name == raft.leader_id(),
