@@ -35,5 +35,5 @@ def test_a_silent_rack_on_a_busy_machine_is_suspected(start_cluster, tmp_path):
     wait_until(lambda: all(cluster.get_metrics(name)["kintsugi_heartbeat_timeout_milliseconds"]
                            for name in cluster.get_node_names("worker")))
     cluster.pause("rack-2")
-    log_file = cluster.directory / "logs" / "coordinator-1.log"
-    wait_until(lambda: "SILENCE" in log_file.read_text(), description="a reported silence")
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_agreed_suspicions_total"],
+               timeout=10, description="an agreed suspicion")
