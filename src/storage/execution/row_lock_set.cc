@@ -28,6 +28,15 @@ LockModes EscalateModes(LockModes modes) {
   return modes | modes / GetIntention(1);
 }
 
+// Sorts by tag, because the iteration order of `source` differs between runs, and the order of
+// `locks` determines the bytes of a PREPARE entry and the order of a request's blockers.
+void AppendSortedLocks(const LockMap& source, bool escalates, std::vector<ShardLock>* locks) {
+  for (const auto& [tag, modes] : source) {
+    locks->push_back({tag, escalates ? EscalateModes(modes) : modes});
+  }
+  std::ranges::sort(locks->end() - std::ssize(source), locks->end(), {}, &ShardLock::tag);
+}
+
 }  // namespace
 
 bool HasConflict(const LockMap& held_locks, ShardLock lock) {
@@ -62,11 +71,8 @@ void RowLockSet::AppendLocks(std::vector<ShardLock>* locks) const {
     locks->push_back(
         {MakeTableTag(table.id), table.locks_keys ? table.modes : EscalateModes(table.modes)});
     if (!table.locks_keys) continue;
-    for (const auto& [tag, modes] : table.key_locks) {
-      locks->push_back({tag, table.locks_values ? modes : EscalateModes(modes)});
-    }
-    if (!table.locks_values) continue;
-    for (const auto& [tag, modes] : table.value_locks) locks->push_back({tag, modes});
+    AppendSortedLocks(table.key_locks, /*escalates=*/!table.locks_values, locks);
+    if (table.locks_values) AppendSortedLocks(table.value_locks, /*escalates=*/false, locks);
   }
 }
 
