@@ -92,3 +92,6 @@ Only [separate machines](detector-on-separate-machines.md) can answer two questi
   did not fill the sessions. It stayed active, and cost 6.7 s of traffic in 5 s. It lacks capacity, so its queue grows, and no heartbeat shows that. Counting the
   coordinators' busy sessions gave 0.018 s (one run each, on a busy machine).
 - **A verdict concerns only active placements.** Each one reset the link, and so abandoned the catch-ups too: 18 times for 9 shards in one run, and none after the fix.
+- **The milder of two reports gives the primary's delay.** For packet loss each is a sample of 32 heartbeats (15 to 156 ms at 10% loss), so their minimum is biased low.
+  In `detect_slow_primary` seed 3 (1 of 100 seeds), both voters reported the loss for 1.9 s, yet only 337 of the required 600 ms accumulated.
+  If both report `PACKET_LOSS`, the mean of their delays now counts.

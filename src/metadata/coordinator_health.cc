@@ -144,7 +144,16 @@ health::Condition CoordinatorHealth::FindAgreedCondition(const Node& subject) co
     if (condition.symptom != health::HEALTHY) conditions.push_back(condition);
   }
   if (conditions.size() < kMinReportCount) return {};
-  return std::ranges::min(conditions, {}, &health::Condition::EstimateSeverity);
+  health::Condition agreed = std::ranges::min(conditions, {}, &health::Condition::EstimateSeverity);
+  // Each observer estimates the delay of PACKET_LOSS from a few lost heartbeats. The minimum of
+  // such samples underestimates it, so their mean is used if all observers report that symptom.
+  int64_t delay_sum_us = 0;
+  for (const health::Condition& condition : conditions) {
+    if (condition.symptom != health::PACKET_LOSS) return agreed;
+    delay_sum_us += condition.delay_us;
+  }
+  agreed.delay_us = delay_sum_us / std::ssize(conditions);
+  return agreed;
 }
 
 bool CoordinatorHealth::ShouldReplacePrimary(const health::Condition& condition) const {
