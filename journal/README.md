@@ -14,11 +14,15 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [cold-reads.md](cold-reads.md) | Data larger than memory |
 | [cold-request-cost.md](cold-request-cost.md) | The cost of a cold request |
 | [conformance_with_postgres.md](conformance_with_postgres.md) | Conformance with PostgreSQL |
+| [copy-cost.md](copy-cost.md) | Checksums, and when a copy is compressed |
 | [copysets.md](copysets.md) | Copysets and repair sources |
 | [cost-per-shard.md](cost-per-shard.md) | What a shard costs, when there are 64,000 |
 | [deactivation-by-cost.md](deactivation-by-cost.md) | Suspecting reversibly, and deactivating by the cost of waiting |
+| [detector-on-separate-machines.md](detector-on-separate-machines.md) | The cost-based detector on separate machines |
+| [differential-evaluation-suite.md](differential-evaluation-suite.md) | The differential test's evaluation suite |
 | [dumps-and-views.md](dumps-and-views.md) | Dumps, views and advisory locks |
 | [event_loop.md](event_loop.md) | Event loop: epoll by default, io_uring as a switch |
+| [failing-fast.md](failing-fast.md) | When a statement stops waiting for an unavailable shard |
 | [failure-detection.md](failure-detection.md) | Failure detection |
 | [false-failovers.md](false-failovers.md) | False failovers on a saturated machine |
 | [final-answers.md](final-answers.md) | Making every answer to a write final |
@@ -36,12 +40,12 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [measurements-ef9f7c7.md](measurements-ef9f7c7.md) | Measurements before thread priorities and send pacing |
 | [metadata.md](metadata.md) | Metadata, locks and repair scheduling |
 | [migrations-and-prepared-transactions.md](migrations-and-prepared-transactions.md) | Migrating a shard that has a prepared transaction |
-| [schema-job.md](schema-job.md) | One commit protocol for schema changes and reference writes |
-| [schema-change-cost.md](schema-change-cost.md) | The CPU time of loading a large schema |
 | [mixed-transactions.md](mixed-transactions.md) | Schema changes and writes in one transaction |
 | [multi-shard-writes.md](multi-shard-writes.md) | Multi-shard writes, COPY and commit on the coordinator |
+| [narrow-snapshots.md](narrow-snapshots.md) | Opening a join's snapshot only on the shards that it reads (not merged) |
 | [operator-trial.md](operator-trial.md) | A trial as a new operator |
 | [order-of-evaluation.md](order-of-evaluation.md) | Steps against PostgreSQL's order of evaluation |
+| [paced-deletion.md](paced-deletion.md) | A removed file no longer stalls log syncs |
 | [page-reads.md](page-reads.md) | Reading pages from the disk |
 | [parallel-execution.md](parallel-execution.md) | Executing a worker's statements on several threads |
 | [parallel-read-confirmation.md](parallel-read-confirmation.md) | Read proof that the coordinator requests in parallel |
@@ -56,14 +60,14 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [replication.md](replication.md) | Replication: execute first, log after, commit rarely |
 | [resource-limits.md](resource-limits.md) | Limits on memory and disk space |
 | [resource-scheduler.md](resource-scheduler.md) | One scheduler for background work |
-| [session-occupancy.md](session-occupancy.md) | Background work follows the share of busy sessions |
-| [copy-cost.md](copy-cost.md) | Checksums, and when a copy is compressed |
-| [paced-deletion.md](paced-deletion.md) | A removed file no longer stalls log syncs |
 | [row-locks.md](row-locks.md) | Row locks, derived from a statement's write set |
+| [schema-change-cost.md](schema-change-cost.md) | The CPU time of loading a large schema |
 | [schema-changes.md](schema-changes.md) | Schema changes |
+| [schema-job.md](schema-job.md) | One commit protocol for schema changes and reference writes |
 | [send-pacing.md](send-pacing.md) | Fewer packets between nodes |
 | [separate-machines.md](separate-machines.md) | Separate machines |
 | [session-migration.md](session-migration.md) | Sessions migrate between SQL threads |
+| [session-occupancy.md](session-occupancy.md) | Background work follows the share of busy sessions |
 | [session-prefetch.md](session-prefetch.md) | Prefetching a session's memory |
 | [silent-connections.md](silent-connections.md) | Connections that stay open but carry nothing |
 | [simulator-bugs.md](simulator-bugs.md) | What the simulator found |
@@ -73,14 +77,12 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [sql_compiler.md](sql_compiler.md) | Compiling PostgreSQL's SQL to steps of SQLite |
 | [sqlite-planner.md](sqlite-planner.md) | The faults of SQLite 3.40's planner |
 | [stable-index-expressions.md](stable-index-expressions.md) | Index expressions that are the same everywhere |
-| [narrow-snapshots.md](narrow-snapshots.md) | Opening a join's snapshot only on the shards that it reads (not merged) |
 | [statement-snapshots.md](statement-snapshots.md) | One snapshot per statement: the coordinator |
 | [storage-engine.md](storage-engine.md) | Storage engine: SQLite over our own page store |
 | [thread-priorities.md](thread-priorities.md) | Real-time priority for the request path |
 | [trade-offs.md](trade-offs.md) | Trade-offs that are built both ways |
 | [tree-review.md](tree-review.md) | Review of the whole tree |
 | [types_on_sqlite.md](types_on_sqlite.md) | PostgreSQL's types on SQLite |
-| [failing-fast.md](failing-fast.md) | When a statement stops waiting for an unavailable shard |
 | [unavailable-shards.md](unavailable-shards.md) | Showing an unavailable shard, and getting past a failed replay |
 | [voter-changes.md](voter-changes.md) | Voters that replace themselves, and coordinators that do not vote |
 | [wake-coalescing.md](wake-coalescing.md) | Coordinator CPU per operation, and wake-up coalescing |

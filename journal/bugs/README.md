@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says who found a bug, its cause, the fix or why it is open, and its test. The README lists the [open ones](../../README.md#known-issues).
-The testers were models. The ids are those of the list of bugs that they found in 0.4.0.
+The testers were models. The ids are labels by which these files refer to each other.
 
 ## Lost data
 
@@ -56,9 +56,7 @@ The testers were models. The ids are those of the list of bugs that they found i
 - [D49: a non-voting coordinator aborted after a declared loss](non-voter-aborts-after-loss.md)
 - [D50: a timed restore silently lacked up to 5 s after a clock ran ahead](timed-restore-after-fast-clock.md)
 - [D51: Both disks of a shard are rolled back, and the coordinators restart too (a limit)](rollback-of-both-disks-and-coordinators.md)
-- [D52: a sole coordinator with an old disk reused history (open)](sole-coordinator-old-disk.md)
 - [D53: retention deleted files under a running restore](retention-under-running-restore.md)
-- [D51: Both disks of a shard are rolled back, and the coordinators restart too (open)](rollback-of-both-disks-and-coordinators.md)
 - [D52: a sole coordinator with an old disk reused history](sole-coordinator-old-disk.md)
 - [D65: a forgotten `lost_coordinator` accepted any later old disk](forgotten-declaration.md)
 - [D54: a worker's death hung `restore_cluster`, and one unavailable shard freezes the restore point](restore-and-lost-workers.md)
