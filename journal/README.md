@@ -79,6 +79,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [stable-index-expressions.md](stable-index-expressions.md) | Index expressions that are the same everywhere |
 | [statement-snapshots.md](statement-snapshots.md) | One snapshot per statement: the coordinator |
 | [storage-engine.md](storage-engine.md) | Storage engine: SQLite over our own page store |
+| [test-time.md](test-time.md) | The time of `make test` |
 | [thread-priorities.md](thread-priorities.md) | Real-time priority for the request path |
 | [trade-offs.md](trade-offs.md) | Trade-offs that are built both ways |
 | [tree-review.md](tree-review.md) | Review of the whole tree |
@@ -87,4 +88,5 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [voter-changes.md](voter-changes.md) | Voters that replace themselves, and coordinators that do not vote |
 | [wake-coalescing.md](wake-coalescing.md) | Coordinator CPU per operation, and wake-up coalescing |
 | [wider-checkers.md](wider-checkers.md) | Why 100,000 seeds missed four serious defects |
+| [witnesses.md](witnesses.md) | Members and witnesses |
 | [worker-cpu.md](worker-cpu.md) | CPU per operation on the workers |

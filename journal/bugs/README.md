@@ -283,3 +283,4 @@ The testers were models. The ids are labels by which these files refer to each o
 - [pg_dump exits 0 with the effects of a later conversion or TRUNCATE](snapshot-sees-later-conversion.md)
 - [pg_locks had no mode for a wait for a table](lock-wait-has-no-mode.md)
 - [A digest mismatch replaced the follower, whichever placement was wrong](digest-mismatch-replaces-follower.md)
+- [Two transactions deadlock when both escalate to one key's lock (open)](key-lock-upgrade-deadlock.md)
