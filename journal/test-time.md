@@ -18,5 +18,8 @@ take over 5 s account for 3,800 s.
 
 The wrong guess was that system headers dominate a compilation. Half of the front end's time goes to template instantiation.
 
+Two intermittent failures were faults of tests. The disk tests' restart returned before voting workers had registered again, so a late change of epoch
+counted as a failover; it now waits for their new incarnations. The flapping test had lost the pause that makes its failures count separately.
+
 **Not done.** More shared clusters could save at most the 440 s of the tests that take 1 to 2 s, or 28 s of the run. The tests' fixed
 sleeps are unchanged.

@@ -19,6 +19,11 @@ LARGE_SORT = ("SELECT max(rank) FROM (SELECT rank() OVER (PARTITION BY id ORDER 
 ENDLESS_INSERT = "INSERT INTO items SELECT n, repeat('x', 3000) FROM generate_series(2, 1e8::int) n"
 
 
+def list_worker_processes(cluster, names):
+    return set(cluster.query("SELECT node_name, incarnation FROM kintsugi.nodes "
+                             "WHERE role = 'worker' AND node_name = ANY(%s)", [list(names)]))
+
+
 @pytest.fixture(scope="session")
 def restart_on_volume(tmp_path_factory):
     """restart_on_volume(cluster, names) restarts the nodes with disk_faults.c."""
@@ -26,6 +31,7 @@ def restart_on_volume(tmp_path_factory):
     run_command("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("disk_faults.c"))
 
     def restart(cluster, names, volume_bytes=VOLUME_BYTES, **variables):
+        old_processes = list_worker_processes(cluster, names)
         cluster.kill(*names)
         for name in names:
             with mock.patch.dict(os.environ, LD_PRELOAD=str(library),
@@ -34,6 +40,9 @@ def restart_on_volume(tmp_path_factory):
                                  ASAN_OPTIONS=os.environ.get("ASAN_OPTIONS", "")
                                  + ":verify_asan_link_order=0"):
                 cluster.start_node(name)
+        # While voting workers are down, the views still show the state before the restart.
+        wait_until(lambda: old_processes.isdisjoint(list_worker_processes(cluster, names)),
+                   timeout=30, description=f"the registration of {names}")
         cluster.wait_for_redundancy(timeout=30)
 
     return restart

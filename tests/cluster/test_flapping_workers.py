@@ -1,5 +1,7 @@
 """A worker that keeps failing after it has got its placements back."""
 
+import time
+
 import pytest
 
 from harness import wait_until
@@ -19,6 +21,7 @@ def test_a_flapping_worker_follows_the_log_and_is_activated_late(start_cluster, 
 
     def cause_failure():
         wait_until(lambda: count_active_placements(cluster, "worker-1") > 1)
+        time.sleep(0.5)  # Closer deactivations count as one failure.
         cluster.pause("worker-1")
         cluster.query("INSERT INTO items SELECT generate_series(1, 200)")
         if is_long_pause:
