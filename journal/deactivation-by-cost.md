@@ -68,6 +68,8 @@ That commit, run later and without a control, still misses the goals of 0.1 s fo
 
 **Open.** In the missing run, the bulk load failed without a fault: "the shard's leader changed or restarted". Its logs were not kept. The likely cause is a `STALL`
 that lasted 3 s and was confirmed: the summed delays keep an episode open for longer than before, and fewer stalls are withheld on a busy machine.
+A later alternating run confirmed that cause: one of five loads at 9c581547 failed, 3 s after a worker's `STALL`, and none of three at 7e7f696, which has the same rule.
+So few runs do not establish a higher rate. The next attempt is to confirm a `STALL` by the episode's slow time instead of its age.
 
 ### The target shape on one machine
 

@@ -284,3 +284,5 @@ The testers were models. The ids are labels by which these files refer to each o
 - [pg_locks had no mode for a wait for a table](lock-wait-has-no-mode.md)
 - [A digest mismatch replaced the follower, whichever placement was wrong](digest-mismatch-replaces-follower.md)
 - [Two transactions deadlock when both escalate to one key's lock (open)](key-lock-upgrade-deadlock.md)
+- [Two differences of row locks from PostgreSQL (open)](row-lock-differences.md)
+- [A write got `53100` just after an aborted backup image (open)](writes-refused-after-aborted-image.md)
