@@ -1,7 +1,9 @@
-# A write got `53100` just after a backup image was aborted for space (open)
+# A write got `53100` just after a backup image was aborted for space
 
-**Found** by `test_a_backup_image_ends_before_its_old_pages_fill_the_disk`, once, while simulator seeds used all cores. Twelve repetitions
-beside builds passed.
+**Found** by `test_a_backup_image_ends_before_its_old_pages_fill_the_disk`. The wrong guess was a starved machine, since twelve unpinned
+repetitions passed. With 16 runs at once on two cores each, 12 of 20 failed, against 0 of 12 on 0.5.0.
 
-The image was aborted as intended. About 0.3 s later an `UPDATE` was refused with "the log of the shard's leader cannot be trimmed". The
-guess is that the checkpoint had not yet used the freed space. No fix was tried, and the test is unchanged, so it can fail again on a starved machine.
+**Cause.** [Paced deletion](../paced-deletion.md) queued and synced the file of old pages before it looked at the free space. The test's small volume also
+did not answer `fstatvfs`, so the pacing saw the real disk.
+
+**Fix.** A file is freed at once if the disk has no spare space, and the test's volume answers `fstatvfs`.

@@ -95,7 +95,8 @@ class Reclaimer {
 void CloseAndReclaim(FileDescriptor descriptor) {
   struct stat attributes {};
   if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0 ||
-      attributes.st_nlink != 0 || !IsLarge(attributes)) {
+      attributes.st_nlink != 0 || !IsLarge(attributes) ||
+      !HasSpareSpace(descriptor, attributes.st_size)) {
     return;
   }
   descriptor = ReopenFile(descriptor, O_WRONLY);

@@ -52,6 +52,11 @@ int statvfs(const char* path, struct statvfs* space) {
   return 0;
 }
 
+int fstatvfs(int descriptor, struct statvfs* space) {
+  (void)descriptor;
+  return statvfs("", space);
+}
+
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   struct stat attributes;
   if (fstat(descriptor, &attributes) != 0) return -1;

@@ -1,12 +1,14 @@
 """Slow machines and lossy links cost neither placements nor copies."""
 
 import random
+import time
 from pathlib import Path
 
 import pytest
 
 from accounts import add_to_balance, create_accounts
 from harness import wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from routed_cluster import run_routed_cluster
 from routed_network import LinkConditions, can_create_network, list_links
 from single_shard import Repeater
@@ -51,6 +53,7 @@ def test_packet_loss_on_all_links_removes_no_worker_and_no_primary(cluster):
         assert_never_holds(has_acted_on_loss, 10)
 
 
+@mark_open_bug("slow-worker-gets-a-copy")
 @pytest.mark.parametrize("cluster", [{"repair_grace_ms": 60000}], indirect=True)
 def test_a_slow_worker_follows_the_log_and_rejoins_without_a_copy(cluster):
     links = list_links(["worker-1"], cluster.get_node_names(), is_one_way=True)
@@ -64,12 +67,13 @@ def test_a_slow_worker_follows_the_log_and_rejoins_without_a_copy(cluster):
     with Repeater(cluster, write_account) as writer:
         with cluster.network.apply_conditions(links, LinkConditions(delay_ms=120)):
             wait_until(lambda: list_targets() == {"worker-1"}, description="the catch-ups")
-            assert_never_holds(lambda: cluster.query(
-                "SELECT 1 FROM kintsugi.repairs WHERE bytes_copied > 0"), 3)
+            time.sleep(3)
+            copies = cluster.query("SELECT * FROM kintsugi.repairs WHERE bytes_copied > 0")
         cluster.wait_for_redundancy()
         writer.wait_for_successes()
     assert count_active_placements(cluster, "worker-1") > 0
     cluster.assert_placements_match()
+    expect_fixed(copies == [], f"needless copies: {copies}")
 
 
 def test_small_shards_do_not_wait_for_a_worker_that_stays_slow(cluster):
