@@ -285,5 +285,5 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A digest mismatch replaced the follower, whichever placement was wrong](digest-mismatch-replaces-follower.md)
 - [Two transactions deadlock when both escalate to one key's lock (open)](key-lock-upgrade-deadlock.md)
 - [Two differences of row locks from PostgreSQL (open)](row-lock-differences.md)
-- [A write got `53100` just after an aborted backup image](writes-refused-after-aborted-image.md)
+- [A write got `53100` just after an aborted backup image (open)](writes-refused-after-aborted-image.md)
 - [A slow worker's placement is sometimes copied (open)](slow-worker-gets-a-copy.md)
