@@ -344,7 +344,7 @@ def test_a_backup_image_ends_before_its_old_pages_fill_the_disk(start_cluster, r
             for first_id in range(0, 48000, 200):
                 connection.execute("UPDATE items SET content = reverse(content) WHERE id >= %s "
                                    "AND id < %s", [first_id, first_id + 200])
-    except (errors.DiskFull, AssertionError) as error:
+    except (errors.DiskFull, errors.ObjectNotInPrerequisiteState, AssertionError) as error:
         if isinstance(error, errors.DiskFull) or any(
                 "out of disk space" in line for line in cluster.list_placement_faults()):
             raise OpenBugError("the log filled a worker's disk") from error
