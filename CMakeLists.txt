@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(kintsugi VERSION 0.5.0 LANGUAGES C CXX)
+project(kintsugi VERSION 0.7.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -30,7 +30,7 @@ include(cmake/targets.cmake)
 file(GLOB library_projects CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 # A directory may depend only on directories that precede it in this list.
 foreach(directory common io rpc health types catalog sql pgwire storage consensus metadata replication
-                  shard repair backup coordinator worker cli)
+                  shard repair backup subscription coordinator worker cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
     add_subdirectory(src/${directory})
   endif()

@@ -30,6 +30,7 @@ kintsugi_import(lz4 lz4)
 kintsugi_import(pg_query pg_query)
 kintsugi_import(re2 re2)
 kintsugi_import(sqlite sqlite3)
+kintsugi_import(stemmer stemmer)
 kintsugi_import(uring uring)
 kintsugi_import(zstd zstd)
 

@@ -24,7 +24,7 @@ Its first measurement, on a quiet 32-core VM, with `compare.py --parcels 1000000
 | unaffected reads, p99 during, ms | 70.5 / 106 / 51 |
 
 The copy figures were misleading. They included psql's start and login, on a small shard. Without
-those, and on 190 MB, the same commit copies twice as fast (`docs/performance.md`). That is a
+those, and on 190 MB, the same commit copies twice as fast ([measurements](measurements-0.3.md)). That is a
 correction of the measurement, and no gain.
 
 The baseline's rack loss was not run alternately with a later commit, nor with 200 MB shards.

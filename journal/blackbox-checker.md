@@ -175,6 +175,21 @@ So the cycle is real, but reaches other writes only through a further link: an a
 the writes queue behind that request. The promise about cutovers excludes such waits. The cycle exists because writers of a reference table
 take turns, and a delete waits for transactions that never touched its row; with row locks there would be none.
 
+## Lock waits no longer count as a repair's delay
+
+`cutover_wait` failed in 2 of 3 runs on shared cores, with 22 and 11 appends. Each had queued behind a multi-key transaction on its key, or on a
+plain table behind a migration. Increments took at most 1.0 s. With two clusters on the same two cores, windows of 6 s without any repair failed as well:
+
+| slowest single-key append, three windows each | no repair | repairs |
+|---|---|---|
+| before witnesses (e8f966fc) | 4.1, 4.0, 3.7 s | 4.6, 4.3, 6.2 s |
+| f6272a54 | 6.0, 3.2, 2.9 s | 2.2, 6.4, 3.5 s |
+
+So the check blamed repair for waits that the promise excludes. It now subtracts the time in which a recorded transaction may have locked the append's key.
+That alone would excuse a write whose lock holder is itself stalled by a repair, and two of the three runs had no increment on a repaired shard at all. So each repair of
+the lists' or counters' shards now has a probe: an update of a private row on that shard every 10 ms, which nothing excuses. The limit is still 2 s. A machine that
+is overloaded enough still fails it: in the table's runs, increments took up to 3.3 s.
+
 ## Overlapping faults, and faults of the network
 
 The checker's local runs injected one process fault at a time, on loopback. A separate audit of 0.5.0, written by models that had not written the

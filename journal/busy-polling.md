@@ -61,3 +61,28 @@ workers' polling off.
 
 With 1 ms, a SQL thread also polled between the packets of a `COPY`, which doubled the coordinators' CPU time for a bulk load.
 It now polls only within 1 ms of having sent something.
+
+## Only for busy sessions
+
+The limit of 64 connections stood for "a few clients that wait for us", but a small idle pool is below it too. A loop now also needs its sessions
+to make a call every 2 ms on average. Counting only the recently active sessions was rejected on paper: a pool that reuses its last connection would look busy.
+The price is that one busy client beside many idle sessions gets no polling.
+
+Server CPU time per operation in us, with `compare.py --parcels 100000 --seconds 3 peak low-rates`, alternating. The host withheld up to half of the CPU time.
+"After" also draws random bytes in blocks of 4 KiB. That was not timed alone; libcrypto had 3% of a coordinator's profile.
+
+| connections | operations/s | before | after | fair peer |
+|---|---|---|---|---|
+| 96 | 5,000 | 735 / 1,014 / 990 | 533 / 539 / 398 | |
+| 96 | 20,000 | 332 / 297 / 534 | 293 / 273 / 360 | |
+| 192 | 5,000 | 422 / 442 / 401 | 469 / 414 / 411 | 410 / 400 / 395 |
+| 192 | 20,000 | 251 / 237 / 233 | 290 / 232 / 220 | 326 / 311 / 296 |
+| 192 | peak | 288 / 152 / 122 | 221 / 102 / 131 | 227 / 216 / 253 |
+| 192 | that peak, 1,000/s | 10 / 49 / 91 | 13 / 92 / 54 | 50 / 49 / 34 |
+
+I expected a gain with 192 connections too. There is none, probably because 64 sessions and 6 worker connections already exceed the old limit.
+The first round ran beside a build, and the peaks are too noisy to compare.
+
+The goal of three times the peer's rate at a third of its CPU time is missed. Over half of a coordinator's profile and 45% of a worker's is the kernel's, led by
+wake-ups. SQLite's interpreter is the largest function of a worker, with 5%. A direct B-tree path and delayed confirmations were not built. Leases, which
+remove all confirmations, had gained only 6%.

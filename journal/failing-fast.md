@@ -21,6 +21,9 @@ a probe, or for a worker that was just started to register.
 A refused write used to leave its shard among the transaction's participants. The `ABORT` would then have waited 30 s in the background, for every
 refusal. A shard that was never contacted is now dropped at once.
 
+A request on a healthy shard may wait for a prepared transaction that an unavailable shard decides. Its worker names that shard in the
+report of its blockers, every 100 ms, and the coordinator cancels the request by the same rules.
+
 Schema changes and background calls keep the long timeout and `40001`: they hold few sessions, and index builds and advisory locks retry on that code.
 
 The black-box test then failed with 637 such errors. A rack had been killed 2 s after another worker's restart, so some shards had their only
@@ -44,3 +47,5 @@ runs on four cores of a machine with a load average of 128 to 175, so the health
 
 One earlier run of each fault on eight cores lost 1.36 s and kept 80% with paused workers, and 0.95 s and 93% with killed ones.
 The goal of 1.5 s held in every run. These runs cannot resolve the goal of 95%; that needs a quiet machine.
+
+Three later runs of 0.7, at a load average near 180, lost 0.69, 0.68 and 0.62 s, and then kept 104, 110 and 113% of 11,800 to 15,000 operations/s. Single seconds ranged from 50 to 149%.

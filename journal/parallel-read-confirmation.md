@@ -44,3 +44,9 @@ coordinators are the bottleneck. So a loop with more than 64 calls in flight, an
 worker, leaves the proof to the leader. The simulator draws this mode in a quarter of its seeds.
 
 The limit was later lowered from six calls per worker to two: see [send-pacing.md](send-pacing.md).
+
+## The lease was removed
+
+`read_proof = "lease"` raised the parcel mix's peak by 6% on 0.5.0. It was the only read path that a wrong clock rate could make stale, delayed each new leader by 40 ms,
+caused [one stale-read bug](bugs/lease-settings-differ.md), and needed its own copy of each rule for witnesses and third placements. Commit e8f966fc has the last release-tested
+code, and the parent of "Remove read leases" the last code.

@@ -147,3 +147,24 @@ under real-time priority are the next thing to try.
 Three-minute copies were not measured. The rack loss in memory was run twice at half size (12 shards of 185 MB) on a machine that other
 work shared: 0.74 and 0.98 s of disruption, and restores of 3.6 and 4.3 s. Both goals are missed. In the first, the copies wrote at the
 idle disk's whole rate of 852 MB/s. Neither priorities nor shedding apply to a cluster on one machine.
+
+## Pauses of the host were taken for a disk's quota
+
+At 539bb0d6 the reference scenario took over 170 s to restore, at 22,251 operations/s of a saturation of 34,200. Half of the bytes were copied in 32 s; then two workers sent about 10 MB/s each.
+Latency was no better while they were slow. The first guess was the pools' signal, but its floor allows 25 blocks/s. What fits is the limit on disk bytes: on the worker that lost most time to its host,
+that had fallen to 105 MB/s within 15 healthy seconds, against 500 to 1,400 on most others. Each pause looks like a stall, a stall near the limit lowers it, and the lower limit makes the next pause look like a quota again.
+A model with one pause a second ends at 12 MiB/s.
+
+So a repair's large reads and writes get a minimum rate, whatever the limits are, and a slice that starts up to 20 ms late does not delay the next. These are consecutive runs on the same machines;
+45 healthy seconds had 0.65 s of disruption.
+
+| minimum | restore, s | disruption, s |
+|---|---|---|
+| None | 174 / 124 | 11.6 / 31.9 |
+| 96 MiB/s | 59 | 24.5 |
+
+The fixed minimum filled the pools: for the first 15 s, while 650 MB/s were copied in all, the median latency was 350 to 500 ms. Disruption ranks above the restore time, so the minimum now starts at 32 MiB/s,
+rises to 96 in about 6 s, and falls by 15% in each window in which the repair has taken 70% of the idle sessions. In the model, the first version of that still filled the pools within 30 s:
+with the threads' limit at its lowest, the baseline followed the copy's own effect. It now stays until the copy is at its lowest too.
+
+A volume with a quota below 96 MiB/s plus its traffic may need `repair_bytes_per_second`. Telling pauses from quotas was not built, nor was a late source made to give up its other leaderships beyond what the [balancer](leader-balance.md) does.

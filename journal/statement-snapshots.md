@@ -19,6 +19,7 @@ Steps that lock what they read need none unless they also name a reference table
 The snapshot is opened on the leaders of the known keys, and of the whole group where keys depend on an earlier step.
 Opening workers only when a step reaches them would save messages in a large cluster. But a worker that has not retained
 the snapshot loses it at the shard's next write, so under load such a query would usually run twice.
+Short reads now [predict those keys](narrow-snapshots.md) instead.
 
 A worker that does not answer within 2 s is skipped. That is safe, because it later answers `SNAPSHOT_LOST` instead of
 newer rows. Otherwise one unavailable shard would stop every `REPEATABLE READ` transaction, which opens all workers.

@@ -1,10 +1,7 @@
 # Members and witnesses
 
-**Not in the product yet.** Commit c5544a0e has the code, and 08e3dfcf withdraws it: the black-box checker, the sanitizers and
-an independent tester have not run on it. This file describes that commit.
-
 On 400 workers, slow machines kept up to 11% of the shards on one placement. A rack that was cut off then took 424 shards with it, although their other copies were
-alive: nothing knew which writes those lacked. The protocol (`docs/witnesses.md` there) was first checked in an explicit-state model. This entry covers its implementation.
+alive: nothing knew which writes those lacked. [The protocol](../docs/witnesses.md) was first checked in an explicit-state model. This entry covers its implementation.
 
 ## The types
 
@@ -12,8 +9,6 @@ alive: nothing knew which writes those lacked. The protocol (`docs/witnesses.md`
 request. The witness is part of it, so each state change that passes the members on (an abandoned cutover, a distrusted leader) keeps the witness, and each that builds
 new ones (an accepted loss, a restore, an activation) clears it. `is_unconfirmed` stayed a flag beside `ServiceState`, because a distrusted shard can be unconfirmed too.
 Stored proposals keep their four old fields, which one function decodes.
-
-`PlacementProtocol`, the placement policy and group creation still assume two placements, and a follower does not truncate to a new leader's log. A third placement needs those.
 
 ## Choices
 
@@ -32,6 +27,19 @@ Stored proposals keep their four old fields, which one function decodes.
 - **Two of twelve mutations survived at first.** `witness_confirms` removed the rule in one of its two places, so reads hung instead of being stale. `witness_checks_appointment` was hidden by
   `min_position` unless the former placement had every earlier entry, which its scenario now arranges.
 
+## Three placements
+
+| question | chosen | rejected |
+|---|---|---|
+| Whom a takeover keeps | The other follower, unless it has restarted or is faulty. A dead one costs a second Raft commit. | Remembering failed links between followers: a stale one would leave one placement. |
+| When a leader logs a mark | Unless it saw the previous epoch with the same placements. | Always: each swap would cost a sync, and create the files of empty shards. |
+| All restart, and one stays down | The other two compare their logs, which shows one old disk, as with two placements. | Waiting: three placements would be less available than two. |
+| Whether two files are independent | Each names the worker that created its oldest ancestor. | A flag in Raft: an abandoned repair may have installed a copy. |
+
+**Removing read leases stopped the reads of a sole placement without a witness.** `HasLease()` was also true without any replica, and nothing else released those responses.
+150 simulator seeds missed it, and `test_stalled_nodes.py` found it. The same removal made the mutation `witness_confirms` hang again instead of reading stale rows, so one function now says who must confirm a read.
+
 ## Not done
 
-`restore_shard` does not read the witness's log. The cost for reads and writes during a restore, and the time of a takeover on separate machines, are not measured.
+The cost of witnesses is not measured. In one run of `bench/scale/overlapping_failures.py witness`, 20 of 240 shards were unavailable, and all served
+0.54 s after the paused worker returned, with every row. [five-voters.md](five-voters.md) has the rest of the work on three placements.

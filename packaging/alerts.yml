@@ -11,7 +11,12 @@ groups:
         expr: max(kintsugi_shards_degraded) > 0
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} shards have only one active placement."}
+        annotations: {summary: "{{ $value }} shards have fewer active placements than their placement_count."}
+      - alert: KintsugiShardsWithoutWitness
+        expr: max(kintsugi_shards_without_witness) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards acknowledge writes that are on only one machine."}
       - alert: KintsugiRepairStalled
         expr: >
           max(kintsugi_shards_degraded) > 0
@@ -40,6 +45,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "No row expires until kintsugi.resume_expiry() is called."}
+      - alert: KintsugiSubscriptionFailed
+        expr: max(kintsugi_subscriptions_failed) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A subscription has stopped, and its source keeps its log: see pg_stat_subscription."}
       - alert: KintsugiBackupBehind
         expr: min(kintsugi_backup_lag_ms) > 60000
         for: 5m

@@ -177,6 +177,8 @@ class ReplicatedPostgres(Postgres):
     """
 
     def __init__(self, options: list[str], port: int, cores: str) -> None:
+        if not Path(PGBOUNCER).exists():
+            raise RuntimeError(f"{PGBOUNCER} is missing: install the package pgbouncer")
         if not any(option.startswith("--connections=") for option in options):
             options = [*options, f"--connections={POOL_CONNECTION_COUNT}"]
         super().__init__(options, port, cores)
@@ -184,6 +186,7 @@ class ReplicatedPostgres(Postgres):
         self._start_standby(port + 1)
         core_count = int(run_command("nproc", cores=cores))
         pooler_ports = range(port + 2, port + 2 + max(core_count // 4, 3))
+        (self._directory / "users").write_text(f'"postgres" "{self._password}"\n')
         self._poolers = [self._start_pooler(port, pooler_port) for pooler_port in pooler_ports]
         added_pids = [self._read_pid("standby/postmaster.pid"),
                       *(pooler.pid for pooler in self._poolers)]
@@ -208,7 +211,6 @@ class ReplicatedPostgres(Postgres):
         wait_for_row(self.urls[0], "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'")
 
     def _start_pooler(self, server_port: int, port: int) -> subprocess.Popen[bytes]:
-        (self._directory / "users").write_text(f'"postgres" "{self._password}"\n')
         config_path = self._directory / f"pgbouncer-{port}.ini"
         config_path.write_text(PGBOUNCER_CONFIG.format(
             directory=self._directory, server_port=server_port, port=port))

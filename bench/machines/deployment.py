@@ -11,10 +11,11 @@ VOTER_COUNT = 3
 
 
 def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
-                  workers_per_machine: str = "1", **settings: str) -> None:
+                  workers_per_machine: str = "1", zones: str = "", **settings: str) -> None:
     """Starts the nodes that are not running. The first `machines` hosts of --workers are assigned
     to `racks` racks in turn, and run `workers_per_machine` workers. Coordinators beyond three join
-    the running cluster. Other options are settings."""
+    the running cluster. Racks and coordinators are assigned to `zones` zones in turn. Other options
+    are settings."""
     hosts = machine.worker_hosts[:int(machines)] if machines else machine.worker_hosts
     local_count = int(workers_per_machine)
     worker_ports = [machine.port + WORKER_PORT_OFFSET + index for index in range(local_count)]
@@ -28,7 +29,9 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
     has_init = b"\n  init " in subprocess.check_output([machine.binary, "--help"])
     version_settings = {"allow_plaintext": True} if has_init else {}
 
-    def start_node(name: str, port: int, **role_settings: object) -> None:
+    def start_node(name: str, port: int, zone_index: int, **role_settings: object) -> None:
+        if zones:
+            role_settings["zone"] = f"zone-{zone_index % int(zones) + 1}"
         node = LocalNode(machine.directory / name)
         command = [str(machine.binary), node.role, f"--config={node.config_file}", *flags]
         node.start_process(command, {
@@ -40,10 +43,10 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
 
     if machine.host in hosts:
         host_index = hosts.index(machine.host)
+        rack_index = host_index % int(racks)
         for index, port in enumerate(worker_ports):
-            start_node(f"worker-{host_index * local_count + index + 1}", port,
-                       rack=f"rack-{host_index % int(racks) + 1}",
-                       advertise_address=f"{machine.host}:{port}")
+            start_node(f"worker-{host_index * local_count + index + 1}", port, rack_index,
+                       rack=f"rack-{rack_index + 1}", advertise_address=f"{machine.host}:{port}")
     for index, (host, port) in enumerate(coordinator_endpoints):
         if host != machine.host:
             continue
@@ -52,8 +55,8 @@ def start_cluster(machine: Machine, racks: str = "3", machines: str = "",
         members = dict.fromkeys([*coordinators[:VOTER_COUNT], coordinators[index]])
         node = LocalNode(machine.directory / f"coordinator-{index + 1}")
         is_empty = not (node.directory / "data").exists()
-        start_node(f"coordinator-{index + 1}", port, coordinators=list(members), rack="default",
-                   admin_password=machine.secret,
+        start_node(f"coordinator-{index + 1}", port, index, coordinators=list(members),
+                   rack="default", admin_password=machine.secret,
                    sql_listen_address=f"0.0.0.0:{machine.port + SQL_PORT_OFFSET + index}")
         if index == 0 and is_empty:
             init_config_file = node.config_file

@@ -121,13 +121,15 @@ def measure_cut(machine: Machine, cut: str, options: dict[str, str]) -> Report:
 
 
 def run_noise(machine: Machine, seed: str = "1", burst_interval: str = "20", loss: str = "0",
-              slow_cores: str = "", cut: str = "", **options: str) -> Report:
+              slow_cores: str = "", slow_delay_ms: str = "", cut: str = "",
+              **options: str) -> Report:
     """Runs `traffic` with the options, while each worker and coordinator machine has a burst every
     `burst_interval` seconds on average (0: never): a pause of 50 to 500 ms, or 0.2 to 1.5 s with
     10 to 150 ms of delay or 2 to 20% of packet loss. Each also loses `loss` percent of the packets
-    that it receives from other nodes. The last worker machine gets a CPU quota of `slow_cores`.
-    No node fails, so each rebuild counts as needless. A second run
-    then cuts `cut` off during the same noise, until the restore or for 60 s. It needs root."""
+    that it receives from other nodes. The last worker machine gets a CPU quota of `slow_cores`, and
+    delays its packets by `slow_delay_ms`. No node fails, so each rebuild counts as needless. A
+    second run then cuts `cut` off during the same noise, until the restore or for 60 s. It needs
+    root."""
     options = {"reference_writes": "0", "schema_change_interval": "0", **options}
     with contextlib.ExitStack() as conditions:
         if float(burst_interval):
@@ -137,6 +139,8 @@ def run_noise(machine: Machine, seed: str = "1", burst_interval: str = "20", los
                 lose_packets(machine, float(loss), ("input",), spares_clients=True))
         if slow_cores and machine.host == machine.worker_hosts[-1]:
             conditions.enter_context(limit_cpu(machine, float(slow_cores)))
+        if slow_delay_ms and machine.host == machine.worker_hosts[-1]:
+            conditions.enter_context(delay_packets(machine, float(slow_delay_ms) / 1000))
         report = measure_without_fault(machine, options)
         if cut:
             report["cut"] = measure_cut(machine, cut, options)

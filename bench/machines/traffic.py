@@ -21,16 +21,20 @@ DEFAULT_OPTIONS = {"reference_writes": "4", "schema_change_interval": "10"}
 FIRST_SECOND_LINE = "     0 "
 FAULT_LINE = "--- "
 END_LINE = "Verifying"
+NAME_QUERIES = {
+    "primary": "SELECT node_name FROM kintsugi.nodes WHERE is_primary",
+    "primary-zone": "SELECT node_name FROM kintsugi.nodes "
+                    "WHERE zone = (SELECT zone FROM kintsugi.nodes WHERE is_primary)"}
 
 
 def resolve_names(machine: Machine, names: str) -> list[str]:
-    primary_name = None
+    resolved_names = []
     if machine.is_client:
         machine.wait_for_redundancy()
-        [[primary_name]] = machine.query_rows(
-            "SELECT node_name FROM kintsugi.nodes WHERE is_primary")
-    values = machine.barrier.gather_values(primary_name)
-    return names.replace("primary", values[machine.client_host]).split("+")
+        for name in names.split("+"):
+            resolved_names += ([row[0] for row in machine.query_rows(NAME_QUERIES[name])]
+                               if name in NAME_QUERIES else [name])
+    return list(machine.barrier.gather_values(resolved_names)[machine.client_host])
 
 
 def select_coordinators(machine: Machine, count: int, excluded_names: list[str],
@@ -74,9 +78,10 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
                 condition: str = "loss", avoid: str = "", coordinators: str = "",
                 **options: str) -> Report | None:
     """Runs `kintsugi bench` with the options, such as `rate`, `duration` and `fault_at`. The fault
-    is `kill`, `pause` or `cut` (all packets are dropped): nodes, racks or `primary`, joined by +.
-    A cut ends after `heal_after` seconds. Without that, the nodes are killed after the run. The
-    script exits on the machines of `external`, so that you can destroy them during the run.
+    is `kill`, `pause` or `cut` (all packets are dropped): nodes, racks, `primary` or
+    `primary-zone`, joined by +. A cut ends after `heal_after` seconds. Without that, the nodes are
+    killed after the run. The script exits on the machines of `external`, so that you can destroy
+    them during the run.
     The fault `degrade` imposes a `condition` until the run ends: loss or inbound-loss (10%),
     inbound-cut, delay (150 ms), slow-disk (20 writes/s), stuck-disk, cpu, restart (one machine
     every 3 s), or command (KINTSUGI_DEGRADE_COMMAND, and then KINTSUGI_RESTORE_COMMAND).
@@ -111,6 +116,7 @@ def run_traffic(machine: Machine, kill: str = "", pause: str = "", cut: str = ""
                 timelines = conditions.enter_context(record_timeline(nodes))
             elif prefix == FAULT_LINE and cut and victims:
                 packet_filter.drop_packets()
+                print(json.dumps({"cut_at": time.time()}), flush=True)  # To align the nodes' logs.
                 if heal_after:
                     timer = threading.Timer(float(heal_after), packet_filter.accept_packets)
                     timer.start()

@@ -13,8 +13,13 @@ Counters = dict[str, float]
 
 def read_network_counter(name: str) -> int:
     """Returns the counter of the busiest interface, because a tunnel's traffic passes several."""
-    return max(int((path / "statistics" / name).read_text())
-               for path in Path("/sys/class/net").glob("*/") if path.name != "lo")
+    values = []
+    for path in Path("/sys/class/net").glob("*/"):
+        # The interface that delays packets may be removed meanwhile.
+        with contextlib.suppress(OSError):
+            if path.name != "lo":
+                values.append(int((path / "statistics" / name).read_text()))
+    return max(values)
 
 
 def subtract_counters(later: Counters, earlier: Counters) -> Counters:

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, its cause, the fix or why it is open, and its test. The README lists the [open ones](../../README.md#known-issues).
+Each file says who found a bug, its cause, the fix or why it is open, and its test. The known issues list the [open ones](../../docs/known-issues.md).
 The testers were models. The ids are labels by which these files refer to each other.
 
 ## Lost data
@@ -154,7 +154,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [H14: nodes did not find a peer that was replaced at a new address](stale-addresses.md)
 - [H15: two voters were chosen on one machine](two-voters-on-one-machine.md)
 - [H16: a shard that cannot serve shows as available](unserved-shard-shows-as-available.md)
-- [H17: One bad bit in a sole placement's index blocks its repair (open)](damaged-page-blocks-repair.md)
+- [H17: One bad bit in a sole placement's index blocks its repair](damaged-page-blocks-repair.md)
 - [H18: a load into very many shards deactivates healthy placements](copy-into-many-shards-fails-over.md)
 - [H19: a dead coordinator and one unavailable shard block healthy shards (open)](dead-coordinator-blocks-healthy-shards.md)
 - [H20: advisory locks within their limit deposed the primary](advisory-lock-traffic-deposes-primary.md)
@@ -178,6 +178,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [H37: TLS files passed `--check-config`, and gave an unusable cluster](tls-settings-fail-late.md)
 - [H38: `COPY` errors named no line, and an oversized message reset the connection](copy-line-and-oversized-message.md)
 - [H39: a huge FOLLOWING offset never ended](large-following-offset.md)
+- [Placements with the same lost page replaced each other without end](lost-page-failover-loop.md)
 - [H40: a second voter's restart stops the cluster (no safe fix with three voters)](second-voter-restart-stops-cluster.md)
 - [H41: healthy workers are suspected, and a starved worker flaps; H45: general packet loss removes placements](false-suspicion-and-flapping.md)
 - [H47: `percentile_cont` failed on two million rows](ordered-aggregate-limit.md)
@@ -284,6 +285,25 @@ The testers were models. The ids are labels by which these files refer to each o
 - [pg_locks had no mode for a wait for a table](lock-wait-has-no-mode.md)
 - [A digest mismatch replaced the follower, whichever placement was wrong](digest-mismatch-replaces-follower.md)
 - [Two transactions deadlock when both escalate to one key's lock (open)](key-lock-upgrade-deadlock.md)
-- [Two differences of row locks from PostgreSQL (open)](row-lock-differences.md)
-- [A write got `53100` just after an aborted backup image (open)](writes-refused-after-aborted-image.md)
-- [A slow worker's placement is sometimes copied (open)](slow-worker-gets-a-copy.md)
+- [Two differences of row locks from PostgreSQL](row-lock-differences.md)
+- [A write got `53100` just after an aborted backup image](writes-refused-after-aborted-image.md)
+- [A slow worker's placement was sometimes copied](slow-worker-gets-a-copy.md)
+- [A worker aborted when a batch continued after a fragmented entry](batch-continues-after-fragmented-entry.md)
+- [A subscription stops at a row that precedes its parent (cycles open)](subscription-row-order.md)
+- [Functions ran in another order, or for other rows, than in PostgreSQL](routine-call-order.md)
+- [A committing migration reverted `set_placement_count`](placement-count-reverted.md)
+- [`set_placement_count` waited without end for a suspected worker](placement-count-waits-for-suspect.md)
+- [The loss of a zone, or of two racks, stalls traffic](zone-loss-stall.md)
+- [A scan gets `XX000` beside a `SERIALIZABLE` commit](scan-beside-serializable-commit.md)
+- [A `SERIALIZABLE` commit missed a `TRUNCATE` after `ROLLBACK TO`](truncate-after-savepoint-rollback.md)
+- [The restore of a new child of a split lost archived rows](restore-of-new-split-child.md)
+- [Three statements differed from PostgreSQL](sql-differences.md)
+- [A dump did not load, and databases shared a default group](dump-order-and-default-groups.md)
+- [A dump lost the schema of citext operators (two forms open)](citext-operators-in-dumps.md)
+- [An intact shard is reported as damaged (open)](intact-shard-is-reported-damaged.md)
+- [A removed voter is elected, and committed metadata is lost (open)](removed-voter-is-elected.md)
+- [ThreadSanitizer reported a race on the catalog's indexes](once-flag-race-report.md)
+- [Four rare statements differ from PostgreSQL (open)](rare-statement-differences.md)
+- [A subscription stops at two valid changes (open)](subscription-stops-at-valid-changes.md)
+- [A split fails one kind of write, and long transactions postpone it (open)](transactions-beside-splits.md)
+- [A very slow machine loses its placements before they are replaced (open)](slow-machine-loses-placements.md)

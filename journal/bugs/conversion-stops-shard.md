@@ -15,7 +15,7 @@ stopped, `JoinMigrations` omits an index that a later version drops, and the row
 truncates. The failed step was never logged, so the shard then serves its other tables whole. The fault's message names
 the step.
 
-**Cost.** Recovery from a failed conversion or primary key empties that table on all shards: see docs/operations.md.
+**Cost.** Recovery from a failed conversion or primary key empties that table on all shards: see docs/recovery.md.
 
 **Test.** The `test_a_conversion_` tests in `tests/cluster/test_migration_validation.py`;
 `tests/unit/replication/migration_script_test.cc`.

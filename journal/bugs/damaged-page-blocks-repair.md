@@ -1,4 +1,4 @@
-# H17: One bad bit in a sole placement's index blocks its repair (open)
+# H17: One bad bit in a sole placement's index blocks its repair
 
 **Found by** the project's own list of limits, and reproduced by a model.
 
@@ -21,11 +21,9 @@ Rejected: rebuilding only the image that the target gets. That pauses nothing, b
 
 **Cost.** The shard pauses while its file is read two to three times and the indexes are built. A failed attempt is not repeated until a schema change or a restart.
 
-**What remains.** A table's lost page has no second copy, so it still stops the repair until that table is truncated or dropped.
+**A table's lost page** has no second copy. It is [copied as a marker](../page-reuse.md), and the scan now runs in the background.
 
 **Tests.** `tests/cluster/test_page_recovery.py`, and `ShardFileTest.EveryPageOutsideATableIsRecovered`, which damages each page of a file in turn.
-
-**Expected to fail.** `test_a_sole_placement_with_a_damaged_table_gets_a_peer` in `tests/cluster/test_open_storage_issues.py`. No fix can bring the page's rows back.
 
 **Failed attempt.** The source sent zeros with a valid checksum for each unreadable page, and the repair ended at once. Then the log was trimmed, and the former
 peer returned with the only intact page. Two more repairs ended, and a scan still failed: a returning worker gets its placement back, and without a log that is a copy of the zeros.

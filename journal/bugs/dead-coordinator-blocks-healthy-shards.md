@@ -36,7 +36,7 @@ without a sync, in each commit that sends `PREPARE`. It was not measured.
 `tests/cluster/test_unresolved_commits.py` tests the first two, with both outcomes. The third has no test of its own.
 
 Reads of those keys now wait too, where 0.4.0 answered [with rows that might be old](lost-update-under-row-lock.md). They fail
-with `40001` after `request_timeout_ms`. The locks end when the deciding shard returns, or after `restore_shard` or
+with `55000`, [as requests for the deciding shard do](../failing-fast.md). The locks end when the deciding shard returns, or after `restore_shard` or
 `accept_data_loss`, whose reports name the waiting shards.
 
 **Expected to fail.** `test_a_healthy_shard_is_writable_after_its_coordinator_and_deciding_shard_die` in

@@ -39,6 +39,10 @@ while this case needs two processes of one name, a partition and a restored disk
 The start counter and the announcements after a skipped member went with them. A clean restart beside a dead voter waits again, unless that voter was replaced, which takes about 10 s.
 Tests: `test_voter_restarts.py` and `RolledBackVoterFormsNoQuorumWithReplacedProcess`.
 
+**A third split.** Both other voters restarted and accepted the earlier process, and a voter was added. The later process had never asked that voter, so it only announced itself,
+and then elected it without committed entries. A member that has never heard of a process now names the end of its log, and the process recovers again if that is beyond
+what its recovery saw. A former voter's log ends earlier. Test: the script of `raft_recovers_for_added_voter`.
+
 **Cost.** One more round trip in a voter's recovery, and two if all restart together.
 
 **Tests.** `RaftTest.SupersededProcessOfVoterFormsNoQuorum`, `RestartedVotersAcceptOneProcessOfTheThird`, `RecoveryRepeatsRequestsAfterLearningOfNewerProcess` and `AddedVoterRefusesSupersededProcess`. Each was seen to fail without its rule.

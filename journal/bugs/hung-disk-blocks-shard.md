@@ -20,6 +20,10 @@ directory. It ignores a thread that is runnable, since a starved thread of low p
 Every `pwrite`, `fdatasync` and directory sync is now watched too. They may take seconds on a healthy, busy disk, so they get four stall timeouts, 12 s by default.
 Test: `test_leader_with_a_hung_checkpoint_is_replaced_and_rejoins`.
 
+**A hung call that wakes up.** That test once saw no failover in 150 s. One sample that found the thread runnable restarted the call's time, and 12 s take 27 samples, or 270 on an overloaded machine.
+The test's hung `pwrite` polls every 10 ms, as kernel code that retries does, so a busy machine often has it waiting for a core. The time of the other samples now accumulates.
+The cause was found by reading; the failed run's logs were gone. Test: `ReadMonitorTest.AHungCallThatWakesUpKeepsItsTime`.
+
 **Not covered.** Calls that open, allocate, rename, truncate or remove a file. Freeing a large file has no bound on a healthy disk.
 
 **Test.** `tests/cluster/test_stalled_nodes.py`: `test_leader_with_a_hung_log_is_replaced_and_rejoins`,

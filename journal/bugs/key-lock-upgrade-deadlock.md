@@ -7,6 +7,13 @@ co-located tables. Two transactions that hold row locks in it, and then both run
 commits both, and 0.5.0 ran writers of one key in turn, since their first writes already took its lock.
 Two first guesses did not deadlock: large inserts, and the same statements on two plain tables.
 
-**Fix, not tried.** Escalate to the statement's own table, and let the key search return row identities, so that fewer statements need a key.
+**Partly fixed.** Keyed statements lock rows after a transaction's first write. A statement that locks whole shards passes the holders of other tables, but only idle ones or on a shard where it has locks itself,
+so different tables still deadlocked in one of two runs. One table always does.
 
-**Test.** `test_volatile_writes_of_different_tables_do_not_deadlock` is expected to fail.
+Since 0.7.0, a statement that can neither name nor search for its keys also locks rows after its transaction's first write. It takes a snapshot, and a leader with later writes compares its outcome with the snapshot's.
+Its size is unknown, so after two restarts it locks the shards. Its rows wait in a spool, because the last shard may still cause a restart.
+We rejected a short attempt at the shard locks first: a shard with earlier writes cannot give such a lock back, so each transaction could keep one.
+
+**Still open** for a statement that is known to find over 10,000 rows. Under row locks, each other writer of the shard would make the leader undo and repeat it, and a busy table would restart it every time.
+
+**Tests.** `test_writes_of_different_rows_without_keys_do_not_deadlock`, of whose 12 cases 8 failed on 0.6.0. `test_mass_writes_of_different_rows_do_not_deadlock` is expected to fail.

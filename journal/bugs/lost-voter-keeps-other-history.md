@@ -12,7 +12,7 @@ A second loss that also lost the first one's image repeated its generation, and 
 
 A tester read that a cluster restored from a later generation's backup would lower its catalog version at its own first generation. The version now continues above both.
 
-**What remains.** Ids of 32 bits skip a fixed number (docs/operations.md).
+**What remains.** Ids of 32 bits skip a fixed number (docs/recovery.md).
 
 **Cost.** Every recovery without a voter pays this, also with a current disk: sessions end, a backup begins, and shards pause until the workers have reported.
 

@@ -2,7 +2,7 @@
 
 **Found by** the project's own benchmarks. The goal is that other shards see no added delay during a repair.
 
-**How it showed.** [Performance](../../docs/performance.md) has the runs, from commit c918d56. None had a wrong answer or a lost write.
+**How it showed.** [The measurements](../measurements-0.4.md) have the runs, from commit c918d56. None had a wrong answer or a lost write.
 *Disruption* is the number of requests that failed or took over 100 ms, in seconds of traffic.
 
 | case | measured | for comparison |

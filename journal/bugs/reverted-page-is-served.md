@@ -23,7 +23,7 @@ Left:
 `PRAGMA integrity_check` passed on both files. No rule can choose once the log is trimmed: "1 was changed to 2, and the leader lost that" and "2 was changed to 1, and
 the follower lost that" leave the same pair of pages. Refusing such shards would need a comparison of all data before an upgraded cluster serves.
 
-So the [runbook](../../docs/operations.md#placements-differ) lets the operator choose; we ran its steps for a wrong leader. And the replaced file, which may be the right one, is now
+So the [runbook](../../docs/recovery.md#placements-differ) lets the operator choose; we ran its steps for a wrong leader. And the replaced file, which may be the right one, is now
 checkpointed before it becomes `.quarantined`. It used to lack its commits in memory, and could be in the middle of a checkpoint
 (`ShardFileTest.FileThatACopyReplacesIsQuarantinedWithItsLastCommit`).
 

@@ -1,10 +1,10 @@
-# Two differences of row locks from PostgreSQL (open)
+# Two differences of row locks from PostgreSQL
 
 **Found** by an independent tester, a model, among 44 shapes of locking statements.
 
-- `SELECT ... FROM (SELECT ... FOR UPDATE) s ORDER BY ... LIMIT 1` locks only the row that it returns. PostgreSQL locks every row that the sort read,
-  and 0.5.0 locked their keys. `RowLocker` moves the lock calls above the nearest `LIMIT`, and the tree does not say which query level has the
-  `FOR UPDATE`. The fix, not tried, is to record that level in the binder.
-- `SKIP LOCKED` waits when it selects 31,000 rows, but not 29,000. The likely cause is the escalation at 30,000 locks.
+- Fixed: `SELECT ... FROM (SELECT ... FOR UPDATE) s ORDER BY ... LIMIT 1` locked only the row that it returned, where PostgreSQL locks every row that the sort reads.
+  `RowLocker` moved the lock calls above the nearest `LIMIT`, because the tree did not say which query level had the `FOR UPDATE`. Outer joins and conditions with subqueries,
+  conditions on an inlined `WITH` query, and `OFFSET` reduced the locked rows likewise. The binder now marks that level. `test_query_locks_the_rows_that_postgres_locks` compares 65 shapes with PostgreSQL.
+- Fixed: `SKIP LOCKED` waited when it selected 31,000 rows, because its locks escalated to the table. They no longer do beside other transactions.
 
-**Tests.** Both tests of `test_open_lock_issues.py` are expected to fail.
+**Tests.** `test_skip_locked_does_not_wait_for_a_large_result`, which was expected to fail.

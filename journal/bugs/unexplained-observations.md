@@ -29,3 +29,14 @@ An `ALTER ... TYPE` of a reference table that lacked its `23503` was reproduced 
 
 One run of contended 100-row inserts got a duplicate key on random 63-bit ids from pgbench. We repeated it on 0.5.0 with ids computed from the client's number and a counter: 32 and then 8 clients,
 2,000 distribution keys, 24 shards. All 6,398 statements succeeded, and the table had exactly 639,800 distinct ids. Two pgbench runs with one seed give that error at once, which remains the likely cause; the original run's seed is unknown.
+
+## While testing 0.6.0
+
+All were seen on a starved machine, and none was reproduced:
+
+| what was seen | what we ran |
+|---|---|
+| `simulator run --seeds 48 --scenario interrupt_splits` timed out. | Those seeds end after 134 s of CPU time in all, and the slowest after 12 s. The next 150 had no violation. |
+| Two runs of `SERIALIZABLE` transactions under faults timed out. | Nine clients at all three levels through kills, pauses, shutdowns and splits, for 4 minutes and then for 10 with all nodes on one core. In the second run each client committed again within 3.5 s of the end of each of 218 faults or splits. In neither did a statement take 8 s. |
+| Two runs of the transaction benchmarks printed nothing for 120 s. | The third had taken 83 s. Three later runs of Kintsugi did not stall. Those of the peer did, for exactly 120 s, because [PgBouncer was missing](../row-locks.md#the-cost-of-transactions). |
+| A build of a global index failed twice, once with `XX000` and an index left behind. | Builds through pauses for 4 minutes, and beside writes, pauses and kills for 10 minutes on one core, gave no such error and left no index. [A drop that timed out](../global-indexes.md#building) had left one, and is fixed. The `XX000` is unexplained. |

@@ -16,7 +16,7 @@ ClockReporter::ClockReporter(replication::Host& host) : host_(host) { tasks_.Spa
 
 void ClockReporter::HandleUpdate(const rpc::PrimaryMessage& update) {
   // Reports on the previous connection may be lost.
-  if (update.is_complete() || first_reported_index_ == 0) {
+  if (update.is_complete() || update.is_resumed() || first_reported_index_ == 0) {
     first_reported_index_ = update.metadata_index();
   }
   if (update.metadata_time_us() == 0) return;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/global_indexes.h"
 #include "common/status.h"
 #include "metadata/cluster_content.h"
 
@@ -104,14 +105,14 @@ DependentTables FindDependentTables(const metadata::ClusterContent& archived,
   const catalog::Catalog catalog(current.catalog());
   const bool are_references_changed = archived.reference_version() != current.reference_version();
   DependentTables tables;
-  for (const catalog::Table& old_table : old_catalog.data().tables()) {
+  for (const catalog::Table& old_table : catalog::ListVisibleTables(old_catalog.data())) {
     const catalog::Table* table = catalog.FindTable(old_table.id());
     if (table == nullptr || HasLaterStep(archived, current, *table, rpc::SchemaStep::DROP_TABLE) ||
         (!colocation_ids.contains(table->colocation_id()) && HasLostColumn(old_table, *table))) {
       tables.source_names.push_back(old_table.name());
     }
   }
-  for (const catalog::Table& table : catalog.data().tables()) {
+  for (const catalog::Table& table : catalog::ListVisibleTables(catalog.data())) {
     if (!colocation_ids.contains(table.colocation_id()) || table.is_unwritten()) continue;
     const catalog::Table* old_table = old_catalog.FindTable(table.id());
     if (old_table == nullptr || old_table->colocation_id() != table.colocation_id()) {
@@ -125,15 +126,17 @@ DependentTables FindDependentTables(const metadata::ClusterContent& archived,
         (are_references_changed && HasReferenceParent(catalog, table))) {
       tables.constrained_names.push_back(table.name());
     }
-    if (is_converted || HasNewIndex(*old_table, table))
+    if (is_converted || HasNewIndex(*old_table, table)) {
       tables.rebuilt_names.push_back(table.name());
+      tables.rebuilt_table_ids.push_back(table.id());
+    }
   }
   return tables;
 }
 
 std::string DescribeTablesAtRisk(const catalog::Catalog& catalog, ColocationId colocation_id) {
   std::vector<std::string> names;
-  for (const catalog::Table& table : catalog.data().tables()) {
+  for (const catalog::Table& table : catalog::ListVisibleTables(catalog.data())) {
     if (table.colocation_id() != colocation_id || table.is_unwritten()) continue;
     catalog::Table unconstrained;
     for (const catalog::Column& column : table.columns())

@@ -27,6 +27,7 @@ struct DependentTables {
   std::vector<std::string> constrained_names;
   // A shard builds or converts them from its rows, and stops serving them if that fails.
   std::vector<std::string> rebuilt_names;
+  std::vector<TableId> rebuilt_table_ids;
 };
 
 // The shards, which are in `colocation_ids`, have all writes that precede `archived`.

@@ -6,6 +6,7 @@
 #include "common/probe.h"
 #include "io/event_loop.h"
 #include "metadata/cluster_content.h"
+#include "metadata/shard_map_codec.h"
 #include "storage/reference/reference_snapshot.h"
 
 namespace kintsugi::backup {
@@ -13,9 +14,8 @@ namespace kintsugi::backup {
 ShardGroups RestorePoint::ListShards() const {
   ShardGroups shards;
   for (const metadata::ClusterContent::Group& group : content.groups()) {
-    for (uint32_t index = 0; index < group.shard_count(); ++index) {
-      shards[group.first_shard_id() + index] = group.id();
-    }
+    const metadata::ShardMap shard_map = metadata::DecodeShardMap(group, group.shard_count());
+    for (const ShardId id : shard_map.ListShardIds()) shards[id] = group.id();
   }
   return shards;
 }

@@ -94,6 +94,14 @@ bool ShardArchiver::NeedsLog(ShardId shard_id, uint64_t free_disk_bytes) const {
          ListUnarchivedShardIds().contains(shard_id);
 }
 
+bool ShardArchiver::NoteImport(ShardId child_id, Lsn parent_lsn) {
+  if (!is_enabled()) return true;
+  const auto found = chains_.find(child_id);
+  if (found == chains_.end()) return false;
+  found->second->NoteImport(parent_lsn);
+  return found->second->CoversParent();
+}
+
 void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
   if (settings.backup_id() != settings_.backup_id()) {
     needs_new_segment_ = true;
@@ -240,7 +248,11 @@ Task<Status> ShardArchiver::ResumeChains() {
 Task<Result<bool>> ShardArchiver::WriteRound() {
   const uint64_t closed_index = metadata_index_;
   for (const auto& [shard_id, chain] : chains_) {
-    if (chain->has_position()) chain->BeginClosure(*find_placement_(shard_id), closed_index);
+    if (!chain->has_position()) continue;
+    shard::Placement& placement = *find_placement_(shard_id);
+    const ShardId parent_id = placement.config().split_parent_shard_id();
+    chain->BeginClosure(placement, parent_id != 0 ? find_placement_(parent_id) : nullptr,
+                        closed_index);
   }
   co_await Sleep(host_.loop(), kClosureDelayUs);
   std::vector<ChainPointer> chains;

@@ -28,6 +28,9 @@ class ShardArchiver {
   void FillReport(rpc::BackupReport& report);
   // Whether a removed placement should keep its log, because the archive lacks entries of it.
   bool NeedsLog(ShardId shard_id, uint64_t free_disk_bytes) const;
+  // See ShardChain::NoteImport(). Returns whether the child may replace its parent: backups are
+  // off, or the archive could restore it.
+  bool NoteImport(ShardId child_id, Lsn parent_lsn);
   // Whether it is writing entries of ended leaderships, which may be in no other leader's log.
   bool IsHandingOver() const { return log_status_.ok() && !ListUnarchivedShardIds().empty(); }
 

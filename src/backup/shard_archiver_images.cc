@@ -108,7 +108,7 @@ Task<Result<bool>> ShardArchiver::CopyPages(std::shared_ptr<const storage::Shard
     const int64_t start_time_us = loop.GetMonotonicTimeUs();
     const auto read = ReadChunk(host_, snapshot, copied_bytes_);
     Result<std::string> pages = co_await read;
-    if (!pages.ok() && IsCurrent(chain)) {
+    if (!pages.ok() && !storage::IsLostPageError(pages.status()) && IsCurrent(chain)) {
       find_placement_(chain->position().shard_id())->store().ReportFault(pages.status());
     }
     CO_RETURN_IF_ERROR(pages.status());

@@ -33,11 +33,17 @@ class ShardBuilder {
     RETURN_IF_ERROR(file_.Open());
     ASSIGN_OR_RETURN(state_, ShardState::Parse(file_.state()));
     RETURN_IF_ERROR(state_.ReadPreparedTables(file_.database(), file_.pool()));
+    last_whole_lsn_ = state_.applied_lsn();
     for (const ChunkLocation& chunk : build_.plan.chunks) {
       RETURN_IF_ERROR(ReplayChunk(chunk));
       if (!state_.has_fragments() && file_.GetUncommittedBytes() >= kCommitSizeBytes) {
         RETURN_IF_ERROR(Commit());
       }
+    }
+    if (state_.has_fragments() && build_.will_be_continued && max_lsn_ == UINT64_MAX) {
+      max_lsn_ = last_whole_lsn_;
+      file_.Close();
+      return FillFile();
     }
     // An entry whose last fragment is missing has no effect.
     if (state_.has_fragments()) state_.Record(state_.applied_lsn(), MakeEmptyEntry(), {});
@@ -60,10 +66,11 @@ class ShardBuilder {
 
   Status ReplayChunk(const ChunkLocation& location) {
     const auto replay = [this](Lsn lsn, std::string_view entry) {
-      return lsn == state_.applied_lsn() + 1 ? ReplayEntry(lsn, entry) : Status();
+      return lsn == state_.applied_lsn() + 1 && lsn <= max_lsn_ ? ReplayEntry(lsn, entry)
+                                                                : Status();
     };
     RETURN_IF_ERROR(VisitEntries(build_.archive, build_.shard_id, location, replay));
-    if (state_.applied_lsn() == location.last_lsn) return {};
+    if (state_.applied_lsn() == std::min<Lsn>(location.last_lsn, max_lsn_)) return {};
     return MakeError(sqlstate::kDataCorrupted, "{} lacks the entry at LSN {} of shard {}",
                      *location.path, state_.applied_lsn() + 1, build_.shard_id);
   }
@@ -71,7 +78,9 @@ class ShardBuilder {
   Status ReplayEntry(Lsn lsn, std::string_view entry) {
     replication::ReplayTarget target{file_.database(), state_, build_.shard_id, file_.pool()};
     if (build_.cut) target.edit_entry = [this](rpc::LogEntry& parsed) { ApplyCut(parsed); };
-    return replication::ReplayEntry(target, lsn, entry).status();
+    RETURN_IF_ERROR(replication::ReplayEntry(target, lsn, entry).status());
+    if (!state_.has_fragments()) last_whole_lsn_ = lsn;
+    return {};
   }
 
   // Removes the effect of an entry that is beyond the cut.
@@ -106,6 +115,8 @@ class ShardBuilder {
   storage::ShardDirectory& directory_;
   storage::ShardFile file_;
   ShardState state_;
+  Lsn last_whole_lsn_ = 0;
+  Lsn max_lsn_ = UINT64_MAX;
   bool has_excluded_entry_ = false;
   bool has_excluded_migration_ = false;
 };

@@ -17,6 +17,8 @@ struct ShardBuild {
   std::shared_ptr<const rpc::RestoreCut> cut;
   // Random. It names the scratch file, because an earlier attempt's may still be awaiting removal.
   uint32_t attempt_id = 0;
+  // Later log entries may follow, so the result must not end between the fragments of one.
+  bool will_be_continued = false;
 };
 
 // Blocking. Replays a plan in a scratch file of `directory`, and returns that file for

@@ -91,11 +91,16 @@ std::optional<ShardIncrement> ShardChain::ResumeRetired(replication::Host& host,
 
 bool ShardChain::has_searches_left() const { return search_count_ < kMaxSearchCount; }
 
-void ShardChain::BeginClosure(shard::Placement& placement, uint64_t metadata_index) {
+void ShardChain::BeginClosure(shard::Placement& placement, shard::Placement* parent,
+                              uint64_t metadata_index) {
   if (closure_ || metadata_index <= closed_index_ || !IsStateSettled(placement)) return;
   Closure closure{.metadata_index = metadata_index, .lsn = placement.store().last_lsn()};
   for (const auto& [key, prepared] : placement.store().state().prepared()) {
     if (KINTSUGI_SAFETY_RULE("backup_awaits_prepared")) closure.prepared_keys.push_back(key);
+  }
+  if (parent != nullptr && imported_parent_lsn_) {
+    closure.parent_lsn = parent->store().last_lsn();
+    closure.awaits_import = true;
   }
   closure_ = std::move(closure);
 }
@@ -122,6 +127,15 @@ ShardIncrement ShardChain::MakeIncrement(replication::Host& host, shard::Placeme
   const Lsn last_lsn = leader == nullptr ? Lsn() : leader->replicator().commit_lsn();
   ShardIncrement increment = SelectEntries(host, last_lsn, kIncrementSizeBytes);
   if (!closure_) return increment;
+  if (closure_->awaits_import) {
+    const bool is_split_running = placement.config().split_parent_shard_id() != 0;
+    if ((is_split_running && imported_parent_lsn_ < closure_->parent_lsn) ||
+        !IsStateSettled(placement)) {
+      return increment;
+    }
+    closure_->awaits_import = false;
+    closure_->lsn = store.last_lsn();
+  }
   if (!closure_->prepared_keys.empty() && IsStateSettled(placement)) {
     std::erase_if(closure_->prepared_keys,
                   [&](const auto& key) { return !store.state().prepared().contains(key); });
@@ -155,7 +169,9 @@ void ShardChain::NoteWritten(const ShardIncrement& increment) {
   recorded_backup_id_ = increment.position.backup_id();
   is_log_unreadable_ = increment.read_status.HasCode(sqlstate::kDataCorrupted);
   closed_index_ = increment.closed_index;
-  if (closure_ && closure_->metadata_index <= closed_index_) closure_.reset();
+  if (!closure_ || closure_->metadata_index > closed_index_) return;
+  has_closed_import_ |= closure_->parent_lsn.has_value();
+  closure_.reset();
 }
 
 bool ShardChain::IsReadyForImage(shard::Placement& placement, BackupId backup_id) const {

@@ -15,6 +15,9 @@ namespace kintsugi::backup {
 //     N, and so does every later leader and the decider of every transaction that prepares later.
 //  2. The transactions that were prepared at that moment have ended.
 //  3. The entries up to then are committed and archived.
+//
+// The child of a running split lacks acknowledged writes until it has imported them. Once its copy
+// has caught up, step 2 also waits for the import of the entries that the parent had at step 1.
 class ShardChain {
  public:
   // `writer_node_ids` may have archived the shard before. With `has_predecessor`, one of them has.
@@ -45,10 +48,15 @@ class ShardChain {
                                               const ShardPosition* archived);
   bool has_searches_left() const;
 
+  // For the child of a split, which has logged its rows of the parent's entries up to `parent_lsn`.
+  void NoteImport(Lsn parent_lsn) { imported_parent_lsn_ = parent_lsn; }
+  // Whether a restore of that child would have the parent's writes up to closed_index().
+  bool CoversParent() const { return has_closed_import_ && recorded_backup_id_ != 0; }
+
   // The rest require has_position().
 
-  // Step 1, unless an earlier closure is unfinished.
-  void BeginClosure(shard::Placement& placement, uint64_t metadata_index);
+  // Step 1, unless an earlier closure is unfinished. `parent` is null except during a split.
+  void BeginClosure(shard::Placement& placement, shard::Placement* parent, uint64_t metadata_index);
   // Starts the chain anew and returns true if the log lacks the entries after the position.
   bool RestartAfterGap(replication::Host& host, shard::Placement& placement);
   ShardIncrement MakeIncrement(replication::Host& host, shard::Placement& placement,
@@ -67,7 +75,9 @@ class ShardChain {
   struct Closure {
     uint64_t metadata_index = 0;
     std::vector<replication::TransactionKey> prepared_keys;
-    Lsn lsn = 0;  // Valid once `prepared_keys` is empty.
+    Lsn lsn = 0;  // Valid once `prepared_keys` is empty, and `awaits_import` is false.
+    std::optional<Lsn> parent_lsn;
+    bool awaits_import = false;
   };
 
   void Restart(const replication::ShardStore& store);
@@ -85,6 +95,8 @@ class ShardChain {
   bool is_log_unreadable_ = false;
   uint64_t closed_index_ = 0;
   std::optional<Closure> closure_;
+  std::optional<Lsn> imported_parent_lsn_;
+  bool has_closed_import_ = false;
   // The backup that receives the entries after `first_backup_lsn_`.
   BackupId current_backup_id_ = 0;
   Lsn first_backup_lsn_ = 0;

@@ -127,6 +127,7 @@ Task<Status> ShardRestorer::RestoreShard(ShardBuild build, Epoch epoch) {
   if (build.plan.closed_index < ordered->config().restore().min_closed_index()) {
     co_return MakeError(sqlstate::kDataCorrupted, "the backup has lost files since the request");
   }
+  build.will_be_continued = ordered->members().HasWitness();
   const auto future = RunInBackground(
       host_.loop(), Lane::kArchive,
       [build = std::move(build), directory = directory_] { return BuildShard(build, directory); });
@@ -143,7 +144,12 @@ Task<Status> ShardRestorer::RestoreShard(ShardBuild build, Epoch epoch) {
   }
   const Future<Status> installed = installation.GetFuture();
   CO_RETURN_IF_ERROR(co_await installed);
-  if (FindOrderedPlacement(shard_id, epoch) == nullptr) co_return Status();
+  while (true) {
+    shard::Placement* placement = FindOrderedPlacement(shard_id, epoch);
+    if (placement == nullptr) co_return Status();
+    if (placement->FetchWitnessLog()) break;
+    co_await Sleep(host_.loop(), kPollIntervalUs);
+  }
   KINTSUGI_PROBE("restore.shard_installed");
   pending_epochs_.erase(shard_id);
   restored_epochs_[shard_id] = epoch;

@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/database_view.h"
+#include "catalog/names.h"
+#include "common/members.h"
+
 namespace kintsugi::catalog {
 namespace {
 
@@ -65,7 +69,8 @@ const Index* FindIndex(const Table& table, ObjectId id) { return FindById(table.
 
 const Index* FindExpiryIndex(const Table& table) {
   for (const Index& index : table.indexes()) {
-    if (!index.has_predicate() && index.keys(0).column_id() == table.expiry().column_id()) {
+    if (!index.has_predicate() && !index.is_inverted() &&
+        index.keys(0).column_id() == table.expiry().column_id()) {
       return &index;
     }
   }
@@ -79,12 +84,21 @@ const Index* FindPrimaryKey(const Table& table) {
   return nullptr;
 }
 
+const Index* FindClusteringKey(const Table& table) {
+  return std::ranges::any_of(table.columns(), &Column::is_external) ? nullptr
+                                                                    : FindPrimaryKey(table);
+}
+
 const Constraint* FindConstraint(const Table& table, ObjectId id) {
   return FindById(table.constraints(), id);
 }
 
 const Constraint* FindConstraint(const Table& table, std::string_view name) {
   return FindByName(table.constraints(), name);
+}
+
+int GetPlacementCount(const ColocationGroup& group) {
+  return std::max(static_cast<int>(group.placement_count()), kMinPlacementCount);
 }
 
 CatalogData MakeInitialCatalog(std::string_view role_name, std::string_view password_verifier) {
@@ -102,8 +116,7 @@ CatalogData MakeInitialCatalog(std::string_view role_name, std::string_view pass
   role.set_password_verifier(std::string(password_verifier));
   role.set_is_superuser(true);
   role.set_can_login(true);
-  data.mutable_schema_access()->set_owner_role_id(kBootstrapRoleId);
-  data.mutable_schema_access()->add_grants()->set_privileges(PRIVILEGE_USAGE);
+  AddInitialDatabase(&data);
   return data;
 }
 
@@ -131,6 +144,7 @@ Catalog::Catalog(Definitions definitions)
   BorrowElements(definitions_.tables, *data_.mutable_tables());
   BorrowElements(definitions_.views, *data_.mutable_views());
   BorrowElements(definitions_.sequences, *data_.mutable_sequences());
+  BorrowElements(definitions_.types, *data_.mutable_types());
   tables_.reserve(data_.tables_size());
   for (const Table& table : data_.tables()) {
     tables_[table.id()] = &table;
@@ -142,16 +156,18 @@ Catalog::~Catalog() {
   ReturnElements(*data_.mutable_tables());
   ReturnElements(*data_.mutable_views());
   ReturnElements(*data_.mutable_sequences());
+  ReturnElements(*data_.mutable_types());
 }
 
 const Catalog::ObjectIndex& Catalog::GetObjectIndex() const {
-  absl::call_once(object_index_flag_, [this] {
+  std::call_once(object_index_flag_, [this] {
     const ThrowingAllocationScope scope(/*may_throw=*/false);
     auto& [relation_ids, roles_by_name, indexes, constraints] = object_index_;
     for (const Table& table : data_.tables()) {
-      relation_ids[table.name()] = table.id();
+      relation_ids[GetFullName(table)] = table.id();
       for (const Index& index : table.indexes()) {
-        relation_ids[index.name()] = index.id();
+        if (!index.is_null_guard())
+          relation_ids[MakeFullName(table.schema_id(), index.name())] = index.id();
         indexes[index.id()] = {&table, &index};
       }
       for (const Constraint& constraint : table.constraints()) {
@@ -159,15 +175,15 @@ const Catalog::ObjectIndex& Catalog::GetObjectIndex() const {
       }
     }
     for (const Sequence& sequence : data_.sequences())
-      relation_ids[sequence.name()] = sequence.id();
-    for (const Table& view : data_.views()) relation_ids[view.name()] = view.id();
+      relation_ids[GetFullName(sequence)] = sequence.id();
+    for (const Table& view : data_.views()) relation_ids[GetFullName(view)] = view.id();
     for (const Role& role : data_.roles()) roles_by_name[role.name()] = &role;
   });
   return object_index_;
 }
 
 const Catalog::ForeignKeyIndex& Catalog::GetForeignKeyIndex() const {
-  absl::call_once(foreign_key_index_flag_, [this] {
+  std::call_once(foreign_key_index_flag_, [this] {
     const ThrowingAllocationScope scope(/*may_throw=*/false);
     auto& [reference_tables, referencing_constraints] = foreign_key_index_;
     for (const Table& table : data_.tables()) {
@@ -191,16 +207,29 @@ const Catalog::ForeignKeyIndex& Catalog::GetForeignKeyIndex() const {
   return foreign_key_index_;
 }
 
+const Catalog& Catalog::GetDatabaseView(ObjectId database_id) const {
+  const std::lock_guard lock(view_mutex_);
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  const auto [entry, is_new] = database_views_.try_emplace(database_id);
+  if (auto view = is_new ? MakeDatabaseView(definitions_, database_id) : std::nullopt)
+    entry->second = std::make_unique<const Catalog>(*std::move(view));
+  return entry->second != nullptr ? *entry->second : *this;
+}
+
+ObjectId Catalog::FindRelationId(std::string_view full_name) const {
+  return GetOrDefault(GetObjectIndex().relation_ids, std::string(full_name));
+}
+
 const Table* Catalog::FindTable(TableId id) const { return GetOrDefault(tables_, id); }
 
-const Table* Catalog::FindTable(std::string_view name) const {
-  return FindTable(GetOrDefault(GetObjectIndex().relation_ids, name));
+const Table* Catalog::FindTable(std::string_view full_name) const {
+  return FindTable(FindRelationId(full_name));
 }
 
 const Table* Catalog::FindView(ObjectId id) const { return FindById(data_.views(), id); }
 
-const Table* Catalog::FindView(std::string_view name) const {
-  return FindView(GetOrDefault(GetObjectIndex().relation_ids, name));
+const Table* Catalog::FindView(std::string_view full_name) const {
+  return FindView(FindRelationId(full_name));
 }
 
 const Table* Catalog::FindTableOrView(ObjectId id) const {
@@ -212,8 +241,8 @@ TableIndex Catalog::FindIndex(ObjectId id) const {
   return GetOrDefault(GetObjectIndex().indexes, id);
 }
 
-TableIndex Catalog::FindIndex(std::string_view name) const {
-  return FindIndex(GetOrDefault(GetObjectIndex().relation_ids, name));
+TableIndex Catalog::FindIndex(std::string_view full_name) const {
+  return FindIndex(FindRelationId(full_name));
 }
 
 TableConstraint Catalog::FindConstraint(ObjectId id) const {
@@ -222,8 +251,8 @@ TableConstraint Catalog::FindConstraint(ObjectId id) const {
 
 const Sequence* Catalog::FindSequence(ObjectId id) const { return FindById(data_.sequences(), id); }
 
-const Sequence* Catalog::FindSequence(std::string_view name) const {
-  return FindSequence(GetOrDefault(GetObjectIndex().relation_ids, name));
+const Sequence* Catalog::FindSequence(std::string_view full_name) const {
+  return FindSequence(FindRelationId(full_name));
 }
 
 const Role* Catalog::FindRole(RoleId id) const { return FindById(data_.roles(), id); }

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <absl/base/call_once.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -27,7 +28,7 @@ inline constexpr RoleId kPublicRoleId = 0;
 inline constexpr RoleId kBootstrapRoleId = 10;
 inline constexpr ObjectId kFirstObjectId = 16384;
 inline constexpr ColumnId kMaxColumnId = 1600;
-inline constexpr std::string_view kSchemaName = "public";
+
 // Rises when the triggers that an earlier version has created must be generated again.
 inline constexpr uint32_t kTriggerRevision = 1;
 
@@ -41,10 +42,15 @@ const Column* FindColumn(const Table& table, ColumnId id);
 const Column* FindColumn(const Table& table, std::string_view name);
 const Index* FindIndex(const Table& table, ObjectId id);
 const Index* FindPrimaryKey(const Table& table);
+// The primary key, if shards store the table's rows in it. Other tables have row ids, and their
+// primary key is an ordinary unique index. That suits wide rows.
+const Index* FindClusteringKey(const Table& table);
 // An index of all rows that starts with the column of the table's expiry.
 const Index* FindExpiryIndex(const Table& table);
 const Constraint* FindConstraint(const Table& table, ObjectId id);
 const Constraint* FindConstraint(const Table& table, std::string_view name);
+
+int GetPlacementCount(const ColocationGroup& group);
 
 // The catalog of a new cluster: version 1, the plain tables' group and one superuser.
 CatalogData MakeInitialCatalog(std::string_view role_name, std::string_view password_verifier);
@@ -84,16 +90,21 @@ class Catalog {
   int64_t memory_bytes() const { return size_.memory_bytes; }
   size_t serialized_bytes() const { return size_.serialized_bytes; }
 
+  // See MakeDatabaseView.
+  const Catalog& GetDatabaseView(ObjectId database_id) const;
+
+  // `full_name` is a result of MakeFullName. Returns 0 if there is no match.
+  ObjectId FindRelationId(std::string_view full_name) const;
   const Table* FindTable(TableId id) const;
-  const Table* FindTable(std::string_view name) const;
+  const Table* FindTable(std::string_view full_name) const;
   const Table* FindView(ObjectId id) const;
-  const Table* FindView(std::string_view name) const;
+  const Table* FindView(std::string_view full_name) const;
   const Table* FindTableOrView(ObjectId id) const;
   TableIndex FindIndex(ObjectId id) const;
-  TableIndex FindIndex(std::string_view name) const;
+  TableIndex FindIndex(std::string_view full_name) const;
   TableConstraint FindConstraint(ObjectId id) const;
   const Sequence* FindSequence(ObjectId id) const;
-  const Sequence* FindSequence(std::string_view name) const;
+  const Sequence* FindSequence(std::string_view full_name) const;
   const Role* FindRole(RoleId id) const;
   const Role* FindRole(std::string_view name) const;
   const ColocationGroup* FindGroup(ColocationId id) const;
@@ -116,7 +127,7 @@ class Catalog {
  private:
   struct ObjectIndex {
     // Tables, views, indexes and sequences share one name space.
-    absl::flat_hash_map<std::string_view, ObjectId> relation_ids;
+    absl::flat_hash_map<std::string, ObjectId> relation_ids;
     absl::flat_hash_map<std::string_view, const Role*> roles_by_name;
     absl::flat_hash_map<ObjectId, TableIndex> indexes;
     absl::flat_hash_map<ObjectId, TableConstraint> constraints;
@@ -127,6 +138,7 @@ class Catalog {
   };
 
   // Built on first use, since most versions of a series of schema changes serve no query.
+  // ThreadSanitizer cannot see a wait in absl::call_once, whose library is not instrumented.
   const ObjectIndex& GetObjectIndex() const;
   const ForeignKeyIndex& GetForeignKeyIndex() const;
 
@@ -136,10 +148,13 @@ class Catalog {
   CatalogData data_;  // Its tables, views and sequences belong to `definitions_`.
   absl::flat_hash_map<TableId, const Table*> tables_;
   absl::flat_hash_map<ColocationId, std::vector<const Table*>> group_tables_;
-  mutable absl::once_flag object_index_flag_;
+  mutable std::once_flag object_index_flag_;
   mutable ObjectIndex object_index_;
-  mutable absl::once_flag foreign_key_index_flag_;
+  mutable std::once_flag foreign_key_index_flag_;
   mutable ForeignKeyIndex foreign_key_index_;
+  mutable std::mutex view_mutex_;
+  // Guarded by `view_mutex_`. Null where the view is this catalog.
+  mutable std::map<ObjectId, std::unique_ptr<const Catalog>> database_views_;
 };
 
 using CatalogPtr = std::shared_ptr<const Catalog>;

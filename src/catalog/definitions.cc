@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "catalog/names.h"
+
 namespace kintsugi::catalog {
 namespace {
 
@@ -43,6 +45,12 @@ size_t EstimateOverheadBytes(const Sequence& /*sequence*/) {
   return EstimateElementBytes<Sequence>(1);
 }
 
+size_t EstimateOverheadBytes(const UserType& type) {
+  return EstimateElementBytes<UserType>(1) +
+         EstimateElementBytes<EnumValue>(type.enum_values_size()) +
+         EstimateElementBytes<Constraint>(type.domain().checks_size());
+}
+
 size_t EstimateHeaderBytes(const CatalogData& header) {
   return header.ByteSizeLong() + EstimateElementBytes<Role>(header.roles_size());
 }
@@ -64,6 +72,7 @@ DefinitionSize Definitions::Measure() const {
   tables.Measure(size);
   views.Measure(size);
   sequences.Measure(size);
+  types.Measure(size);
   return size;
 }
 
@@ -73,6 +82,7 @@ CatalogDelta Definitions::MakeDelta(const Definitions& base, CatalogData* data) 
   AddDifferences(base.tables, tables, *data->mutable_tables(), delta);
   AddDifferences(base.views, views, *data->mutable_views(), delta);
   AddDifferences(base.sequences, sequences, *data->mutable_sequences(), delta);
+  AddDifferences(base.types, types, *data->mutable_types(), delta);
   return delta;
 }
 
@@ -87,7 +97,9 @@ void Definitions::ApplyDelta(const CatalogDelta& delta, CatalogData data) {
   apply(tables, data.mutable_tables());
   apply(views, data.mutable_views());
   apply(sequences, data.mutable_sequences());
+  apply(types, data.mutable_types());
   header = std::move(data);
+  AddInitialDatabase(&header);
 }
 
 }  // namespace kintsugi::catalog

@@ -25,6 +25,7 @@ struct Definitions {
   SharedList<Table> tables;
   SharedList<Table> views;
   SharedList<Sequence> sequences;
+  SharedList<UserType> types;
 };
 
 }  // namespace kintsugi::catalog

@@ -17,6 +17,7 @@ namespace kintsugi::catalog {
 // The memory of a parsed definition beyond its serialized size.
 size_t EstimateOverheadBytes(const Table& table);
 size_t EstimateOverheadBytes(const Sequence& sequence);
+size_t EstimateOverheadBytes(const UserType& type);
 
 struct DefinitionSize {
   size_t serialized_bytes = 0;
@@ -69,7 +70,11 @@ class SharedList {
   Iterator end() const { return Iterator(entries_.data() + entries_.size()); }
   size_t size() const { return entries_.size(); }
 
-  // Returns nullptr if there is no match.
+  // These return nullptr if there is no match. Find requires id order.
+  const Message* Find(uint32_t id) const {
+    const auto entry = std::ranges::lower_bound(entries_, id, {}, GetId);
+    return entry != entries_.end() && GetId(*entry) == id ? &(*entry)->value : nullptr;
+  }
   Message* Edit(uint32_t id) {
     const auto entry = std::ranges::find(entries_, id, GetId);
     return entry != entries_.end() ? &Unshare(*entry) : nullptr;

@@ -1,5 +1,4 @@
 kintsugi_library(cli kintsugi_coordinator kintsugi_worker kintsugi_io third_party::re2 ${libpq_path})
-target_compile_definitions(kintsugi_cli PRIVATE KINTSUGI_VERSION="${PROJECT_VERSION}")
 # For node/memory_limits.cc. The symbol is operator new(size_t).
 target_link_options(kintsugi_cli INTERFACE LINKER:--wrap=_Znwm)
 
@@ -17,3 +16,7 @@ foreach(name schema foreign_keys)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
 endforeach()
 configure_file(bench/workload_sql.h.in ${PROJECT_BINARY_DIR}/generated/cli/bench/workload_sql.h @ONLY)
+
+file(READ node/status_page.html status_page_html)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS node/status_page.html)
+configure_file(node/status_page.h.in ${PROJECT_BINARY_DIR}/generated/cli/node/status_page.h @ONLY)

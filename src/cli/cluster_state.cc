@@ -15,7 +15,8 @@ Result<std::set<ShardId>> FetchDegradedShards(SqlClient& client) {
         "SELECT shard_id FROM kintsugi.placements WHERE state = 'active' AND node_name IN "
         "(SELECT node_name FROM kintsugi.nodes WHERE NOT is_up)");
   }
-  queries.emplace_back("SELECT shard_id FROM kintsugi.shards WHERE active_placement_count < 2");
+  queries.emplace_back(
+      "SELECT shard_id FROM kintsugi.shards WHERE active_placement_count < placement_count");
   std::set<ShardId> shard_ids;
   for (const std::string_view sql : queries) {
     ASSIGN_OR_RETURN(const Response rows, client.Read(sql));

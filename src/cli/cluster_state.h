@@ -10,7 +10,7 @@
 // What the commands read from the kintsugi views.
 namespace kintsugi::cli {
 
-// Returns the shards that have fewer than two active placements on nodes that are up.
+// Returns the shards that have fewer than placement_count active placements on nodes that are up.
 Result<std::set<ShardId>> FetchDegradedShards(SqlClient& client);
 
 // A row of kintsugi.repairs.

@@ -13,6 +13,7 @@
 #include "cli/node/node_process.h"
 #include "cli/status.h"
 #include "common/function.h"
+#include "common/version.h"
 #include "io/file_system.h"
 #include "io/tls.h"
 
@@ -115,6 +116,8 @@ void AddTopologyOptions(CLI::App* command, ClusterOptions& options) {
   command->add_option("--coordinators", options.coordinator_count)->check(CLI::Range(1, 128));
   command->add_option("--workers", options.worker_count)->check(CLI::Range(1, 10000));
   command->add_option("--racks", options.rack_count)->check(CLI::Range(1, 10000));
+  command->add_option("--zones", options.zone_count, "Assigns racks and coordinators round-robin")
+      ->check(CLI::Range(1, 10000));
   command->add_option("--base-port", options.base_port, "The first coordinator's SQL port")
       ->check(CLI::Range(1, 65526));
 }
@@ -233,6 +236,10 @@ void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
   add_number("--connections", options->connection_count, 0,
              "Over all URLs; 0 is 192 for Kintsugi, else 64");
   add_number("--pipeline", options->pipeline_depth, 1, "The most requests on one connection");
+  command
+      ->add_flag("--transactions", options->uses_transactions,
+                 "Makes each write a transaction that inserts an event and updates its parcel")
+      ->excludes("--pipeline");
   add_number("--request-timeout", options->request_timeout_seconds, 1, "Seconds, with retries");
   add_number("--server-timeout-ms", options->server_timeout_ms, 0,
              "Leaves a URL that is silent for this long while another answers");
@@ -243,9 +250,10 @@ void AddBenchCommand(CLI::App& app, Dispatcher& dispatcher) {
   add_number("--partition", options->partition.index, 0,
              "This generator's index; those above 0 run until their input ends");
 
-  CLI::Option* kill = command->add_option("--kill", options->kill_names, "Racks or nodes to kill");
+  CLI::Option* kill =
+      command->add_option("--kill", options->kill_names, "Zones, racks or nodes to kill");
   CLI::Option* pause =
-      command->add_option("--pause", options->pause_names, "Racks or nodes to pause");
+      command->add_option("--pause", options->pause_names, "Zones, racks or nodes to pause");
   kill->needs(directory)->default_str("");
   pause->needs(directory)->excludes(kill)->default_str("");
   command->add_option("--fault-command", options->fault_command, "A shell command as the fault")
@@ -297,7 +305,7 @@ int RunCommandLine(int argument_count, char** arguments) {
 
   CLI::App app("A sharded SQL database that repairs lost shard copies online", "kintsugi");
   app.option_defaults()->always_capture_default();
-  app.set_version_flag("--version", KINTSUGI_VERSION);
+  app.set_version_flag("--version", std::string(GetReleaseName()));
   app.require_subcommand(1);
   Dispatcher dispatcher;
   AddDemoCommand(app, dispatcher);

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cli/cluster_state.h"
+#include "cli/failure_tolerance.h"
 #include "cli/polling.h"
 
 namespace kintsugi::cli {
@@ -21,9 +22,11 @@ struct Observation {
   Response shard_totals;
   Response unavailable_shards;
   size_t degraded_shard_count = 0;
+  int64_t unwitnessed_shard_count = 0;
   bool are_repairs_paused = false;
   bool is_expiry_paused = false;
   std::vector<RepairState> repairs;
+  std::string failure_tolerance;
 };
 
 Result<Observation> Observe(SqlClient& client) {
@@ -36,13 +39,20 @@ Result<Observation> Observe(SqlClient& client) {
       observation.placement_counts,
       client.Read("SELECT node_name, count(*), count(*) FILTER (WHERE is_leader) "
                   "FROM kintsugi.placements WHERE state = 'active' GROUP BY node_name"));
-  ASSIGN_OR_RETURN(observation.shard_totals,
-                   client.Read("SELECT count(*), sum(size_bytes) FROM kintsugi.shards"));
+  ASSIGN_OR_RETURN(
+      observation.shard_totals,
+      client.Read("SELECT count(*), sum(size_bytes), max(placement_count) FROM kintsugi.shards"));
   ASSIGN_OR_RETURN(observation.unavailable_shards,
                    client.Read("SELECT shard_id, unavailable_reason FROM kintsugi.shards "
                                "WHERE NOT is_available ORDER BY shard_id"));
   ASSIGN_OR_RETURN(const std::set<ShardId> degraded, FetchDegradedShards(client));
   observation.degraded_shard_count = degraded.size();
+  ASSIGN_OR_RETURN(
+      const Response unwitnessed,
+      client.Read("SELECT count(*) FROM kintsugi.shards WHERE active_placement_count < 2 "
+                  "AND shard_id NOT IN (SELECT shard_id FROM kintsugi.witnesses)"));
+  observation.unwitnessed_shard_count = unwitnessed.GetInteger(0, 0);
+  ASSIGN_OR_RETURN(observation.failure_tolerance, DescribeFailureTolerance(client));
   ASSIGN_OR_RETURN(observation.repairs, FetchRepairs(client));
   ASSIGN_OR_RETURN(
       const Response settings,
@@ -140,15 +150,21 @@ std::string FormatRedundancy(const Observation& observation) {
     }
     return text;
   }
+  const char* required_count =
+      observation.shard_totals.GetInteger(0, 2) == 2 ? "two" : "placement_count";
   return observation.degraded_shard_count == 0
-             ? fmt::format("all {} shards have two active placements", shard_count)
-             : fmt::format("DEGRADED, {} of {} shards have fewer than two active placements",
-                           observation.degraded_shard_count, shard_count);
+             ? fmt::format("all {} shards have {} active placements", shard_count, required_count)
+             : fmt::format(
+                   "DEGRADED, {} of {} shards have fewer than {} active placements, {} of them "
+                   "without a witness",
+                   observation.degraded_shard_count, shard_count, required_count,
+                   observation.unwitnessed_shard_count);
 }
 
 std::string FormatStatus(const Observation& current, const Observation& previous) {
   return fmt::format(
-      "{}\nRedundancy: {}\nData: {}\n{}{}{}", FormatNodes(current), FormatRedundancy(current),
+      "{}\nRedundancy: {}\n{}Data: {}\n{}{}{}", FormatNodes(current), FormatRedundancy(current),
+      current.failure_tolerance,
       FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)),
       current.are_repairs_paused ? "Repairs are PAUSED until kintsugi.resume_repairs()\n" : "",
       current.is_expiry_paused ? "Expiry is PAUSED until kintsugi.resume_expiry()\n" : "",

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "common/log.h"
+#include "common/members.h"
 
 namespace kintsugi {
 namespace {
@@ -137,6 +138,15 @@ std::string ParseLostCoordinator(NodeConfig& config, const std::string& value) {
   return "";
 }
 
+std::string ParseVoterCount(NodeConfig& config, const std::string& value) {
+  int64_t count = 0;
+  if (!absl::SimpleAtoi(value, &count) || (count != 0 && count != 3 && count != 5)) {
+    return "0, 3 or 5";
+  }
+  config.voter_count = count;
+  return "";
+}
+
 const std::vector<Setting>& GetSettings() {
   using C = NodeConfig;
   static const std::vector<Setting> settings = {
@@ -144,6 +154,9 @@ const std::vector<Setting>& GetSettings() {
       DefineText("rack", &C::rack,
                  "The node's failure domain. A shard's placements, and the voters, go to different "
                  "racks. Required unless listen_address is a loopback address."),
+      DefineText("zone", &C::zone,
+                 "A failure domain that contains racks. Placements, witnesses and voters spread "
+                 "over zones first. The nodes without a zone form one."),
       DefineText("data_directory", &C::data_directory,
                  "Where the node keeps its data. Created if it is missing. Required."),
       DefineAddress("listen_address", &C::listen_address,
@@ -160,15 +173,24 @@ const std::vector<Setting>& GetSettings() {
        "too. Required.",
        ParseCoordinators, FormatCoordinators},
       {"lost_coordinator",
-       "A voter that is gone for good, as name or name:generation; the coordinator's errors give "
-       "the value. A restarting coordinator does not wait for it, which loses metadata changes if "
+       "A voter that is gone for good, as name or name:generation, or two of five as name,name; "
+       "the coordinator's errors give the value. A restarting coordinator does not wait for it, "
+       "which loses metadata changes if "
        "its own disk is old or empty. Any name, also its own, makes it accept metadata that is "
        "older than other nodes have seen. A value counts for one start and one recovery.",
        ParseLostCoordinator,
        [](const NodeConfig& config) { return QuoteToml(config.lost_coordinator.ToString()); }},
+      {"voter_count",
+       "The nodes that vote on the metadata: 3 tolerate one failure, and 5 two. 0 means 5 while "
+       "any shard has a placement_count of 3, and else 3. The coordinators' highest value applies.",
+       ParseVoterCount,
+       [](const NodeConfig& config) { return std::to_string(config.voter_count); }},
       DefineText("cluster_secret", &C::cluster_secret,
                  "The secret with which nodes authenticate each other, at least 16 characters. "
                  "Required."),
+      DefineText("alternate_cluster_secret", &C::alternate_cluster_secret,
+                 "A second secret that this node accepts from others, while cluster_secret is "
+                 "being replaced."),
       DefineText("admin_user", &C::admin_user, "The SQL user name."),
       DefineText("admin_password", &C::admin_password,
                  "The password of admin_user. Required on coordinators."),
@@ -211,6 +233,10 @@ const std::vector<Setting>& GetSettings() {
           "The most SQL clients that a coordinator accepts. It is lowered to fit RLIMIT_NOFILE."),
       DefineInteger("default_shard_count", &C::default_shard_count, 1, 1000000,
                     "The shard count of create_distributed_table when the call gives none."),
+      DefineInteger("default_placement_count", &C::default_placement_count, kMinPlacementCount,
+                    kMaxPlacementCount,
+                    "The placement_count of create_distributed_table when the call gives none, "
+                    "and of a new cluster's plain tables."),
       DefineInteger("cache_size_bytes", &C::cache_size_bytes, 0, kUnlimited,
                     "A worker's page cache, for all its shards together: at least 1 MiB. 0 means a "
                     "quarter of what the machine, cgroup and rlimits allow. A value that does not "
@@ -254,8 +280,8 @@ const std::vector<Setting>& GetSettings() {
                     "A machine with over 3 "
                     "runnable threads per core extends it, up to tenfold. Heartbeats are 30 times "
                     "as frequent."),
-      DefineChoice("read_proof", &C::read_proof, {"confirmation", "lease", "parallel_confirmation"},
-                   "What proves that a leader may answer reads: confirmation, lease or "
+      DefineChoice("read_proof", &C::read_proof, {"confirmation", "parallel_confirmation"},
+                   "What proves that a leader may answer reads: confirmation or "
                    "parallel_confirmation."),
       DefineInteger("session_lease_ms", &C::session_lease_ms, 100, kDayMs,
                     "How long a silent coordinator keeps its locks."),
@@ -286,6 +312,9 @@ const std::vector<Setting>& GetSettings() {
                     "The number of other workers with which a worker shares shards."),
       DefineBoolean("balance_leaders", &C::balance_leaders,
                     "Swaps the roles of placements until all workers lead about as many shards."),
+      DefineBoolean(
+          "use_witnesses", &C::use_witnesses,
+          "A shard with one active placement also stores its new writes on another worker."),
       DefineText("log_level", &C::log_level, "debug, info, warning, error or off."),
   };
   return settings;
@@ -426,6 +455,12 @@ Status ValidateClusterAccess(const NodeConfig& config) {
   if (config.coordinators.empty()) return MakeMissingKeyError("coordinators");
   if (config.cluster_secret.size() < kMinSecretLength) {
     return MakeMissingKeyError("cluster_secret", ", with at least 16 characters");
+  }
+  if (!config.alternate_cluster_secret.empty() &&
+      config.alternate_cluster_secret.size() < kMinSecretLength) {
+    return MakeError(sqlstate::kConfigFileError,
+                     "setting \"alternate_cluster_secret\" has fewer than {} characters",
+                     kMinSecretLength);
   }
   return ValidateTls(config);
 }

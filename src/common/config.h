@@ -12,7 +12,7 @@ namespace kintsugi {
 enum class NodeRole { kCoordinator, kWorker };
 enum class RepairMode { kOnline, kBlockWrites };
 enum class RepairCompression { kOff, kOn, kAuto };
-enum class ReadProof { kConfirmation, kLease, kParallelConfirmation };
+enum class ReadProof { kConfirmation, kParallelConfirmation };
 enum class IoBackend { kEpoll, kIoUring };
 
 // Written as "name=host:port".
@@ -36,6 +36,7 @@ struct NodeConfig {
 
   std::string name;
   std::string rack;  // ValidateConfig() defaults it on a loopback address.
+  std::string zone;
   std::string data_directory;
 
   std::string listen_address = "127.0.0.1:7440";
@@ -45,8 +46,10 @@ struct NodeConfig {
   // All coordinators, in the same order on every node.
   std::vector<CoordinatorAddress> coordinators;
   LostNode lost_coordinator;
+  int64_t voter_count = 0;  // 3 or 5. See metadata::GetVoterCount for 0.
 
   std::string cluster_secret;
+  std::string alternate_cluster_secret;
   std::string admin_user = "kintsugi";
   std::string admin_password;
   std::string database_name = "kintsugi";
@@ -69,6 +72,7 @@ struct NodeConfig {
   int64_t busy_poll_us = 1000;
   int64_t max_connections = 4096;
   int64_t default_shard_count = 32;
+  int64_t default_placement_count = 2;
   int64_t cache_size_bytes = 0;  // The process replaces 0 with a share of its memory limit.
   int64_t huge_page_threshold_bytes = 64 << 20;
   int64_t max_open_shard_count = 1024;
@@ -85,8 +89,6 @@ struct NodeConfig {
   int64_t failure_timeout_ms = 300;
   // kConfirmation moves one message per read from the coordinator to the leader, but adds a round
   // trip. Use it if coordinators are short of CPU. See journal/parallel-read-confirmation.md.
-  // kLease saves a message on each read, but a clock that runs 10% slow could allow a stale read.
-  // Use it only where clock rates are trusted. See journal/trade-offs.md.
   ReadProof read_proof = ReadProof::kParallelConfirmation;
   int64_t session_lease_ms = 3000;
   int64_t request_timeout_ms = 30000;
@@ -108,6 +110,7 @@ struct NodeConfig {
   int64_t repair_grace_ms = 2000;
   int64_t copyset_width = 20;
   bool balance_leaders = true;
+  bool use_witnesses = true;
 
   std::string log_level = "info";
 };

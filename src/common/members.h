@@ -1,16 +1,19 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <cstdint>
 #include <initializer_list>
 #include <span>
+#include <utility>
 
 #include "common/ids.h"
 
 namespace kintsugi {
 
-// The number of active placements that repair restores.
-inline constexpr int kPlacementCount = 2;
+// The range of a co-location group's placement_count: the active placements that repair restores.
+inline constexpr int kMinPlacementCount = 2;
+inline constexpr int kMaxPlacementCount = 3;
 inline constexpr size_t kMaxMemberCount = 3;
 
 enum class ServiceState : uint8_t {
@@ -33,8 +36,29 @@ struct Member {
   Incarnation incarnation = 0;
 };
 
-// The members of a shard in one epoch. The order gives the roles: the first active placement is the
-// leader, and the others are its followers. A shard that is not placed yet has no member.
+// Identifies a log entry. Of two logs, the one that ends at the higher position is the newer.
+struct LogPosition {
+  bool operator==(const LogPosition&) const = default;
+  std::strong_ordering operator<=>(const LogPosition& other) const {
+    return std::pair<uint64_t, uint64_t>(epoch, lsn) <=>
+           std::pair<uint64_t, uint64_t>(other.epoch, other.lsn);
+  }
+
+  Epoch epoch = 0;
+  Lsn lsn = 0;
+};
+
+// A worker that stores the new log entries of a shard with one active placement. See
+// docs/witnesses.md.
+struct Witness : Member {
+  bool operator==(const Witness&) const = default;
+
+  Epoch appointment_epoch = 0;  // Zero in a proposal that asks for a new witness.
+  LogPosition min_position;     // Of the last entry that may have committed without this witness.
+};
+
+// The members of a shard in one epoch: its leader, and either followers or at most one witness. The
+// leader is the first active placement. A shard that is not placed yet has no member.
 // It never allocates, because each request copies one.
 class Members {
  public:
@@ -50,6 +74,11 @@ class Members {
   // The follower that leads after a swap of roles.
   Member successor() const { return HasFollower() ? members_[1] : Member(); }
 
+  // Its node_id is 0 unless HasWitness().
+  const Witness& witness() const { return witness_; }
+  void set_witness(const Witness& witness) { witness_ = witness; }
+
+  bool HasWitness() const { return witness_.node_id != 0; }
   bool HasFollower() const { return placement_count_ > 1; }
   // Returns null unless the worker has an active placement.
   const Member* FindPlacement(NodeId node_id) const {
@@ -63,7 +92,7 @@ class Members {
     return node_id != leader().node_id && IsActiveOn(node_id);
   }
 
-  // Returns the placements on other workers than `node_id`, in the same order.
+  // Returns the placements on other workers than `node_id`, in the same order, and no witness.
   Members ListPeers(NodeId node_id) const;
 
   // Appends an active placement, unless its node_id is 0. Requires room for it.
@@ -72,6 +101,7 @@ class Members {
  private:
   std::array<Member, kMaxMemberCount> members_{};
   uint8_t placement_count_ = 0;
+  Witness witness_;
 };
 
 }  // namespace kintsugi

@@ -8,15 +8,16 @@ namespace lock_mode {
 namespace {
 
 // Each requested mode, and the held modes that it waits for.
-constexpr std::array<std::pair<LockModes, LockModes>, 10> kConflicts = {{
+constexpr std::array<std::pair<LockModes, LockModes>, 11> kConflicts = {{
     {kKeyShare, kUpdate},
     {kShare, kNoKeyUpdate | kUpdate},
     {kNoKeyUpdate, kShare | kNoKeyUpdate | kUpdate},
     {kUpdate, kKeyShare | kShare | kNoKeyUpdate | kUpdate},
-    {kWrite, kWrite},
+    {kWrite, kWrite | kRead},
     {kRemove, kDereference},
     {kAccess, kExclusive},
-    {kExclusive, kAccess | kExclusive},
+    {kExclusive, kAccess | kExclusive | kRead},
+    {kRead, kWrite | kExclusive},
     {kAwaitWrite, kWrite},
     {kAwaitRemove, kRemove},
 }};

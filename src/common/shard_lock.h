@@ -24,6 +24,8 @@ inline constexpr LockModes kExclusive = 1 << 8;  // The holder needs no other lo
 // These wait for kWrite and for kRemove, and block nobody.
 inline constexpr LockModes kAwaitWrite = 1 << 9;
 inline constexpr LockModes kAwaitRemove = 1 << 10;
+// On any resource: the holder has read all rows there, or found that there is none.
+inline constexpr LockModes kRead = 1 << 11;
 
 }  // namespace lock_mode
 

@@ -35,6 +35,10 @@ bool IsVoter(const Configuration& configuration, const PeerId& id) {
   });
 }
 
+bool ToleratesTwoFailures(const Configuration& configuration) {
+  return std::max(configuration.voters_size(), configuration.previous_voters_size()) >= 5;
+}
+
 std::vector<Member> ListMembers(const Configuration& configuration) {
   std::vector<Member> members(configuration.voters().begin(), configuration.voters().end());
   for (const Member& member : configuration.previous_voters()) {

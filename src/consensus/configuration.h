@@ -19,6 +19,9 @@ std::vector<PeerId> ListVoterIds(const Configuration& configuration);
 bool IsSoleVoter(const Configuration& configuration, const PeerId& id);
 bool IsVoter(const Configuration& configuration, const PeerId& id);
 
+// Whether a voter set is so large that a member can recover without hearing from another.
+bool ToleratesTwoFailures(const Configuration& configuration);
+
 // The members are `voters` and `previous_voters`, whichever of them vote in the stage.
 std::vector<Member> ListMembers(const Configuration& configuration);
 // These return null if `id` is absent.

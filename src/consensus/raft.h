@@ -51,6 +51,11 @@ struct RaftOptions {
 // configuration has answered, it follows a leader but counts toward no quorum. Afterwards it
 // abstains in the highest reported term, and treats the highest reported position as its own when
 // it compares logs. That covers any vote or entry that it has forgotten.
+//
+// With five voters, the answers of three that have recovered suffice. One of those is in every
+// quorum with an earlier process of the member. Either its answer shows what that quorum did, or
+// its vote or acknowledgment names the new process, which voids those of the earlier one. See
+// journal/five-voters.md.
 class Raft {
  public:
   enum class Role { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };
@@ -63,6 +68,9 @@ class Raft {
   void Receive(const Message& message, Time now);
   // If `peer_id` is the leader, starts an election without waiting for the timeout.
   void ReportDisconnected(const PeerId& peer_id, Time now);
+  // The same if several members have seen it fail. Standby voters, which observe nobody, then vote
+  // without waiting for their own timeout.
+  void ReportAgreedFailure(const PeerId& peer_id, Time now);
   // Part of a large message from `peer_id` has arrived. Its heartbeats are queued behind that.
   void ReportPartialMessage(const PeerId& peer_id, Time now);
   // Recovery does not wait for these members. An entry that only they and this member's lost disk
@@ -167,6 +175,11 @@ class Raft {
   }
   const Configuration& GetNewestConfiguration() const;
   bool IsConfirmedNonMember() const;
+  // Whether the answers let this voter recover without the silent members.
+  bool HasIntactMajority() const;
+  // If most voters have restarted, they may have forgotten a process that only they had accepted.
+  // Tells the others to recover again, and returns whether there are any.
+  bool RestartSurvivingVoters();
   // The members that have not answered this recovery, lost ones included.
   std::vector<PeerId> ListSilentPeers() const;
   // The generation that a recovery without `id` starts, or 0 if it must wait for that member.
@@ -175,10 +188,15 @@ class Raft {
   bool IsFromForgottenGroup(const Message& message) const;
   void RecordIncarnation(const PeerId& id, uint64_t incarnation);
   void AddPeerIncarnations(Message& message) const;
+  // For a vote or an acknowledgment.
+  void AddIncarnationsForQuorum(Message& message) const;
   // Whether the sender of `message` accepts the same processes of the other members as this one.
   bool HasSameIncarnations(const Message& message) const;
   // Returns false, and tells the sender, if it must recover again.
   bool AdmitSender(const Message& message);
+  // Whether the sender of `refusal` has not been asked by this process, and cannot have accepted
+  // another process of this member since this one recovered.
+  bool HasOnlyMissedStart(const Message& refusal) const;
   void HandleSupersession(const Message& message);
   void SendRecoveryRequest(const PeerId& to);
   void RequestRecovery();
@@ -202,6 +220,7 @@ class Raft {
   void HandleVoteResponse(const Message& message);
   void CountVotes();
   void BecomeLeader();
+  bool IsStandby(const PeerId& id) const;
   int GetLeaderPriority(const PeerId& id) const;
   PeerId ChooseSuccessor() const;
 
@@ -253,6 +272,11 @@ class Raft {
   std::set<PeerId> answered_peer_ids_;
   std::set<PeerId> informed_peer_ids_;  // Any process of theirs has ever answered incarnation_.
   std::set<PeerId> intact_peer_ids_;    // Those that answered with is_log_intact.
+  // The configurations in the answers.
+  std::map<PeerId, Configuration> answered_configurations_;
+  // The processes without which this one has recovered.
+  std::map<PeerId, uint64_t> skipped_incarnations_;
+  LogPosition position_at_recovery_;  // The highest that any member had then.
   LostPeers lost_peers_;
   Configuration reported_configuration_;         // Of the most up-to-date log in the answers,
   LogPosition reported_configuration_position_;  // which ends here.
@@ -262,6 +286,7 @@ class Raft {
   Time election_deadline_;
   Time leader_heard_at_{};
   int fast_elections_left_ = 0;
+  Time agreed_failure_expires_at_{};
   // The last pre-vote request that came while the leader seemed alive, and its time of arrival.
   std::optional<std::pair<Message, Time>> postponed_pre_vote_;
   std::set<PeerId> granted_vote_ids_;

@@ -20,10 +20,12 @@ void Raft::ResetElectionDeadline() {
   election_deadline_ = now_ + timeout + Time(random_() % (timeout.count() / 2 + 1));
 }
 
-// Voters campaign in the configuration's order, which avoids split votes.
+// Voters campaign in the configuration's order, which avoids split votes. Standbys come last.
 int Raft::GetCampaignRank(const PeerId& id, const PeerId& excluded_id) const {
   std::vector<PeerId> ids = ListVoterIds(configuration());
   std::erase(ids, excluded_id);
+  std::stable_partition(ids.begin(), ids.end(),
+                        [this](const PeerId& each) { return !IsStandby(each); });
   return static_cast<int>(std::ranges::find(ids, id) - ids.begin());
 }
 
@@ -45,6 +47,12 @@ void Raft::ReportDisconnected(const PeerId& peer_id, Time now) {
   Tick(now);
 }
 
+void Raft::ReportAgreedFailure(const PeerId& peer_id, Time now) {
+  if (role_ != Role::kFollower || peer_id != leader_id_) return;
+  agreed_failure_expires_at_ = now + options_.election_timeout;
+  ReportDisconnected(peer_id, now);
+}
+
 void Raft::BecomeFollower(Term term, const PeerId& leader_id) {
   if (term > term_) {
     term_ = term;
@@ -56,6 +64,7 @@ void Raft::BecomeFollower(Term term, const PeerId& leader_id) {
   if (!leader_id.empty()) {
     leader_heard_at_ = now_;
     fast_elections_left_ = 0;
+    agreed_failure_expires_at_ = {};
   }
   if (!leader_id.empty() || role_ == Role::kLeader) ResetElectionDeadline();
   if (role_ != Role::kRecovering) role_ = Role::kFollower;
@@ -84,7 +93,7 @@ void Raft::Campaign(bool is_pre_vote, bool is_transfer) {
     Message message = MakeMessage(id);
     VoteRequest& request = *message.mutable_vote_request();
     request.set_is_pre_vote(is_pre_vote);
-    request.set_is_transfer(is_transfer);
+    request.set_is_transfer(is_transfer || (now_ < agreed_failure_expires_at_ && IsStandby(id)));
     request.set_last_term(log_.last().term);
     request.set_last_index(log_.last().index);
     if (is_pre_vote) {
@@ -140,6 +149,7 @@ void Raft::HandleVoteRequest(const Message& message) {
   is_vote_unwritten_ = true;
   fast_elections_left_ = 0;
   ResetElectionDeadline();
+  AddIncarnationsForQuorum(reply);
   SendWhenDurable(std::move(reply));
 }
 
@@ -173,6 +183,11 @@ void Raft::BecomeLeader() {
   Configuration first = configuration();
   first.set_stage(Configuration::STABLE);
   AppendConfiguration(std::move(first));
+}
+
+bool Raft::IsStandby(const PeerId& id) const {
+  const Member* member = FindMember(configuration(), id);
+  return member != nullptr && member->is_standby();
 }
 
 // A leader transfers its role to a voter with a higher priority.

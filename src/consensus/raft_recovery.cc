@@ -24,6 +24,39 @@ bool Raft::IsConfirmedNonMember() const {
          HasQuorum(newest, [&](const PeerId& id) { return intact_peer_ids_.contains(id); });
 }
 
+// Three such voters complete any change of voters by themselves, so recovery can wait for that.
+bool Raft::HasIntactMajority() const {
+  const Configuration& newest = GetNewestConfiguration();
+  if (newest.stage() != Configuration::STABLE || !ToleratesTwoFailures(newest)) return false;
+  return HasQuorum(newest, [&](const PeerId& id) {
+    if (!answered_peer_ids_.contains(id)) return false;
+    const Configuration& answered = answered_configurations_.at(id);
+    return (intact_peer_ids_.contains(id) || !KINTSUGI_SAFETY_RULE("raft_needs_intact_majority")) &&
+           answered.stage() == Configuration::STABLE &&
+           HaveSameIds(answered.voters(), newest.voters());
+  });
+}
+
+bool Raft::RestartSurvivingVoters() {
+  const Configuration& newest = GetNewestConfiguration();
+  if (role_ != Role::kRecovering || !ToleratesTwoFailures(newest) ||
+      !IsVoter(newest, options_.id) || !ListSilentPeers().empty() ||
+      HasQuorum(newest, [&](const PeerId& id) { return intact_peer_ids_.contains(id); }) ||
+      !KINTSUGI_SAFETY_RULE("raft_restarts_surviving_voters")) {
+    return false;
+  }
+  bool has_survivor = false;
+  for (const PeerId& id : ListVoterIds(newest)) {
+    if (id == options_.id || announced_incarnations_[id] == peer_incarnations_[id]) continue;
+    has_survivor = true;
+    answered_peer_ids_.erase(id);
+    if (!intact_peer_ids_.contains(id)) continue;  // Its own request will follow.
+    // A difference of one would only make it announce itself.
+    outbox_.emplace_back(MakeMessage(id)).set_superseding_incarnation(peer_incarnations_[id] + 2);
+  }
+  return has_survivor;
+}
+
 std::vector<PeerId> Raft::ListSilentPeers() const {
   const Configuration& newest = GetNewestConfiguration();
   std::set<PeerId> ids;
@@ -106,6 +139,10 @@ void Raft::RecordIncarnation(const PeerId& id, uint64_t incarnation) {
   if (std::exchange(known, incarnation) == 0) return;
   answered_peer_ids_.erase(id);
   intact_peer_ids_.erase(id);
+  if (FindMember(configuration(), id) == nullptr) return;
+  // The new process may have recovered without this member, and so without what it had promised.
+  granted_vote_ids_.erase(id);
+  if (auto found = progress_.find(id); found != progress_.end()) found->second.match_index = 0;
 }
 
 void Raft::AddPeerIncarnations(Message& message) const {
@@ -114,6 +151,13 @@ void Raft::AddPeerIncarnations(Message& message) const {
     MemberIncarnation& member = *message.add_peer_incarnations();
     member.set_id(id);
     member.set_incarnation(incarnation);
+  }
+}
+
+void Raft::AddIncarnationsForQuorum(Message& message) const {
+  if (ToleratesTwoFailures(GetNewestConfiguration()) &&
+      KINTSUGI_SAFETY_RULE("raft_quorum_names_incarnations")) {
+    AddPeerIncarnations(message);
   }
 }
 
@@ -144,11 +188,17 @@ bool Raft::AdmitSender(const Message& message) {
   const bool is_unannounced = accepted != 0 && message.incarnation() > accepted &&
                               message.incarnation() >= known && !message.has_recovery_request();
   if (message.incarnation() < known || is_unannounced) {
-    outbox_.emplace_back(MakeMessage(message.from()))
-        .set_superseding_incarnation(is_unannounced ? message.incarnation() + 1 : known);
+    Message& refusal = outbox_.emplace_back(MakeMessage(message.from()));
+    refusal.set_superseding_incarnation(is_unannounced ? message.incarnation() + 1 : known);
+    if (message.incarnation() > known && FindMember(newest, options_.id) != nullptr) {
+      refusal.set_unaware_last_term(log_.last().term);
+      refusal.set_unaware_last_index(log_.last().index);
+    }
     return false;
   }
   RecordIncarnation(message.from(), message.incarnation());
+  // A learner's acknowledgment counts toward no quorum, and its list may be obsolete.
+  if (message.has_append_response() && FindMember(newest, message.from()) == nullptr) return true;
   if (!message.peer_incarnations().empty()) next_incarnation_notice_at_ = now_;
   for (const MemberIncarnation& member : message.peer_incarnations()) {
     if (member.id() != options_.id) RecordIncarnation(member.id(), member.incarnation());
@@ -156,15 +206,30 @@ bool Raft::AdmitSender(const Message& message) {
   return true;
 }
 
+bool Raft::HasOnlyMissedStart(const Message& refusal) const {
+  if (informed_peer_ids_.contains(refusal.from())) return false;
+  // A skipped voter that has restarted since may have recovered with another process of this one.
+  if (const auto skipped = skipped_incarnations_.find(refusal.from());
+      skipped != skipped_incarnations_.end()) {
+    return skipped->second == refusal.incarnation() ||
+           !KINTSUGI_SAFETY_RULE("raft_announces_to_skipped_process");
+  }
+  // A former voter's log ends earlier. A voter that was added since has the leader's list, so that
+  // leader had forgotten this process.
+  return LogPosition{refusal.unaware_last_term(), refusal.unaware_last_index()} <=
+             position_at_recovery_ ||
+         role_ == Role::kRecovering || !KINTSUGI_SAFETY_RULE("raft_recovers_for_added_voter");
+}
+
 // The other process may have voted and stored entries, just like this one before a restart.
 void Raft::HandleSupersession(const Message& message) {
   const uint64_t incarnation = message.superseding_incarnation();
   if (incarnation <= incarnation_) return;
-  // A peer that this process has never asked, such as a former voter, has missed its start.
-  if (incarnation == incarnation_ + 1 && !informed_peer_ids_.contains(message.from())) {
+  if (incarnation == incarnation_ + 1 && HasOnlyMissedStart(message)) {
     return SendRecoveryRequest(message.from());
   }
   informed_peer_ids_.clear();
+  skipped_incarnations_.clear();
   incarnation_ = ((incarnation >> 32) + 1) << 32 | random_() >> 32;
   if (role_ != Role::kRecovering) BecomeFollower(term_, {});
   role_ = Role::kRecovering;
@@ -254,6 +319,7 @@ void Raft::HandleRecoveryResponse(const Message& message) {
   }
   if (!HasSameIncarnations(message)) return SendRecoveryRequest(message.from());
   answered_peer_ids_.insert(message.from());
+  answered_configurations_[message.from()] = response.configuration();
   if (response.is_log_intact()) intact_peer_ids_.insert(message.from());
   if (role_ == Role::kRecovering && message.term() > term_ &&
       KINTSUGI_SAFETY_RULE("raft_recovers_term")) {
@@ -268,13 +334,22 @@ void Raft::FinishRecoveryIfComplete() {
   };
   const bool has_heard_all =
       HasQuorum(GetNewestConfiguration(), has_answered) && ListAwaitedPeers().empty();
-  if ((!has_heard_all && !IsConfirmedNonMember()) || IsAwaitingLog()) return;
+  const bool has_intact_majority = HasIntactMajority();
+  if ((!has_heard_all && !has_intact_majority && !IsConfirmedNonMember()) || IsAwaitingLog() ||
+      RestartSurvivingVoters()) {
+    return;
+  }
   if (role_ != Role::kRecovering) {
     recovered_position_ = std::min(recovered_position_, reported_position_);
     return;
   }
   if (KINTSUGI_SAFETY_RULE("raft_recovers_log_position")) recovered_position_ = reported_position_;
-  RaiseGenerationIfWaived();
+  position_at_recovery_ = std::max(log_.last(), reported_configuration_position_);
+  if (has_intact_majority) {
+    for (const PeerId& id : ListSilentPeers()) skipped_incarnations_[id] = peer_incarnations_[id];
+  } else {
+    RaiseGenerationIfWaived();
+  }
   has_recovered_alone_ = IsSoleVoter(GetNewestConfiguration(), options_.id);
   role_ = Role::kFollower;
   voted_for_ = options_.id;  // Abstains in a term in which it may have voted.

@@ -145,6 +145,7 @@ Message Raft::MakeAppendResponse(const PeerId& to, bool is_accepted, Index index
   response.set_index(index);
   response.set_round(round);
   response.set_is_recovering(role_ == Role::kRecovering);
+  AddIncarnationsForQuorum(message);
   return message;
 }
 

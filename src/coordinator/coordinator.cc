@@ -1,15 +1,18 @@
 #include "coordinator/coordinator.h"
 
+#include <mutex>
 #include <string>
 #include <utility>
 
 #include "backup/metadata_archiver.h"
 #include "backup/restore_pinner.h"
+#include "coordinator/cluster_metrics.h"
 #include "coordinator/execution/dropped_groups.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/expiry/expiry_service.h"
 #include "coordinator/refresh/definition_refresher.h"
 #include "coordinator/session/sql_server.h"
+#include "coordinator/subscriptions/subscription_service.h"
 #include "metadata/service.h"
 #include "pgwire/scram.h"
 #include "rpc/channel.h"
@@ -79,6 +82,12 @@ class Coordinator::Implementation {
     expiry_ = std::make_unique<ExpiryService>(*contexts.back());
     group_collector_ = std::make_unique<DroppedGroupCollector>(*contexts.back());
     definition_refresher_ = std::make_unique<DefinitionRefresher>(*contexts.back());
+    subscriptions_ = std::make_unique<SubscriptionService>(*contexts.back());
+    contexts.back()->metadata().AddListener([this, context = contexts.back()] {
+      metadata::SnapshotPtr snapshot = context->snapshot();
+      const std::lock_guard lock(snapshot_mutex_);
+      snapshot_.swap(snapshot);
+    });
     RETURN_IF_ERROR(metadata_.Start(resources_.credentials));
     sql_server_ = std::make_unique<SqlServer>(config_, std::move(contexts), resources_.credentials,
                                               metadata_.GetChannelServer());
@@ -96,6 +105,13 @@ class Coordinator::Implementation {
     }));
   }
 
+  std::string FormatMetrics() const {
+    std::unique_lock lock(snapshot_mutex_);
+    const metadata::SnapshotPtr snapshot = snapshot_;
+    lock.unlock();
+    return snapshot == nullptr ? "" : FormatClusterMetrics(*snapshot);
+  }
+
  private:
   const NodeConfig config_;
   EventLoop& control_loop_;
@@ -104,13 +120,16 @@ class Coordinator::Implementation {
   NodeResources resources_;
   metadata::Service metadata_;
   std::vector<std::unique_ptr<LoopContext>> contexts_;
-  // These five run on the last SQL loop, which gets sessions last.
+  // These services run on the last SQL loop, which gets sessions last.
   std::unique_ptr<backup::MetadataArchiver> archiver_;
   std::unique_ptr<backup::RestorePinner> restore_pinner_;
   std::unique_ptr<ExpiryService> expiry_;
   std::unique_ptr<DroppedGroupCollector> group_collector_;
   std::unique_ptr<DefinitionRefresher> definition_refresher_;
+  std::unique_ptr<SubscriptionService> subscriptions_;
   std::unique_ptr<SqlServer> sql_server_;
+  mutable std::mutex snapshot_mutex_;
+  metadata::SnapshotPtr snapshot_;  // Guarded by snapshot_mutex_.
   Callback on_shutdown_;
   Lifetime lifetime_;
 };
@@ -126,5 +145,7 @@ Coordinator::~Coordinator() = default;
 Status Coordinator::Start() { return implementation_->Start(); }
 
 void Coordinator::Shutdown(Callback done) { implementation_->Shutdown(std::move(done)); }
+
+std::string Coordinator::FormatMetrics() const { return implementation_->FormatMetrics(); }
 
 }  // namespace kintsugi::coordinator

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "common/config.h"
@@ -27,6 +28,8 @@ class Coordinator {
   // Closes the SQL port, lets running statements end, and hands over the primary's role. Called on
   // the control loop, where `done` then runs.
   void Shutdown(Callback done);
+  // See FormatClusterMetrics. Thread-safe.
+  std::string FormatMetrics() const;
 
  private:
   class Implementation;

@@ -1,6 +1,7 @@
 #include "health/arbiter.h"
 
 #include <algorithm>
+#include <string_view>
 #include <utility>
 
 #include "common/probe.h"
@@ -16,6 +17,8 @@ constexpr double kMaxBudget = 8;
 // Light traffic has a budget of this many requests, up to kIdleBudget.
 constexpr double kMinBudgetRequestCount = 100;
 constexpr double kBudgetPerTransientCost = 4;
+// The share of all requests that may miss their latency target while a slow rack is drained.
+constexpr double kMaxDrainCostRate = 0.02;
 
 // Durations in failure timeouts.
 constexpr int64_t kMaxSilence = 4;
@@ -27,15 +30,25 @@ constexpr int64_t kMaxTransientEpisode = 10;
 // A worker is chronically slow after this long as a deactivated suspect, or as an active one.
 constexpr int64_t kMaxPostponement = 100;
 constexpr int64_t kMaxSuspicion = 1000;
+// Or once its recent episodes as an active worker add up to this.
+constexpr int64_t kMinFlappingTime = 20;
 // A worker that answers, and is inactive for this long, is about to have its placements rebuilt.
 constexpr int64_t kMinLastingSlowness = 6;
 constexpr int64_t kMaxPauseOfSlowWorker = 2;
+// Noise is widespread while that many racks have had a symptom within this time.
+constexpr int64_t kNoiseWindow = 30;
+constexpr size_t kMinNoisyRackCount = 4;
 // Peers may act on a verdict after it has ended.
 constexpr int64_t kMaxRemovalDelay = 1;
 
 constexpr double kPlacementsPerRequest = 2;
 // So that repairs and drains find other targets.
 constexpr size_t kWorkersPerQuarantine = 10;
+
+// A tenth of a small cluster, and nearly a quarter of a large one.
+size_t ComputeMaxQuarantinedCount(size_t worker_count) {
+  return worker_count < kWorkersPerQuarantine ? 0 : 1 + (worker_count - kWorkersPerQuarantine) / 4;
+}
 
 }  // namespace
 
@@ -54,6 +67,10 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
   Conditions conditions =
       ring_.FindAgreedConditions(reports, [this](NodeId id) { return HasSymptom(id); });
   std::map<NodeId, RackSilence> rack_silences = ring_.FindSilentRackWorkers(conditions);
+  silent_ids_.clear();
+  for (const auto& [id, condition] : conditions) {
+    if (condition.IsSilent()) silent_ids_.insert(id);
+  }
   if (KINTSUGI_SAFETY_RULE("limit_suspects")) IgnoreGeneralFaults(conditions);
   EndEpisodes(conditions);
   for (const auto& [id, condition] : conditions) {
@@ -66,6 +83,7 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
   }
   ExtendEpisodes(conditions, elapsed_us);
   UpdateBudget();
+  UpdateDrains();
   for (const auto& [id, condition] : conditions) {
     Episode& episode = histories_[id].episode;
     if (episode.is_tentative) {
@@ -122,16 +140,27 @@ bool Arbiter::IsRecent(const Episode& episode) const {
   return now_us_ - episode.started_at_us < kMaxTransientEpisode * failure_timeout_us_;
 }
 
+bool Arbiter::IsNoiseWidespread() const {
+  std::set<std::string_view> racks;
+  for (const auto& [id, history] : histories_) {
+    if (!history.suspicious_at_us ||
+        now_us_ - *history.suspicious_at_us > kNoiseWindow * failure_timeout_us_) {
+      continue;
+    }
+    racks.insert(ring_.FindWorker(id)->rack);
+    if (racks.size() >= kMinNoisyRackCount) return true;
+  }
+  return false;
+}
+
 // Silence is judged by itself, so that slow machines elsewhere do not hide the loss of a rack.
 void Arbiter::IgnoreGeneralFaults(Conditions& conditions) const {
   std::set<NodeId> reported_ids;
-  std::set<NodeId> silent_ids;
   for (const auto& [id, condition] : conditions) {
     if (condition.symptom != SHORT_SILENCE) reported_ids.insert(id);
-    if (condition.IsSilent()) silent_ids.insert(id);
   }
   const bool is_slowness_general = ring_.IsGeneralFault(reported_ids);
-  const bool is_silence_general = ring_.IsGeneralFault(silent_ids);
+  const bool is_silence_general = ring_.IsGeneralSilence(silent_ids_);
   std::erase_if(conditions, [&](const auto& entry) {
     return (entry.second.IsSilent() ? is_silence_general : is_slowness_general) &&
            !HasSymptom(entry.first);
@@ -173,7 +202,9 @@ void Arbiter::UpdateBudget() {
 
 // The workers of a machine or a rack have one cause, and their requests wait together. Heartbeats
 // do not show the queue of a worker that is short of CPU time, so exhausted sessions count against
-// the most delayed rack.
+// the most delayed rack. After another rack's failover they are its backlog, and each further
+// deactivation would add to that. Under widespread noise some rack is always the most delayed one,
+// whatever has filled the sessions, so only a lasting coincidence counts.
 void Arbiter::ExtendEpisodes(const Conditions& conditions, int64_t elapsed_us) {
   struct Group {
     size_t worker_count = 0;
@@ -188,15 +219,21 @@ void Arbiter::ExtendEpisodes(const Conditions& conditions, int64_t elapsed_us) {
     ++group.worker_count;
     max_delay_sum_us = std::max(max_delay_sum_us, group.delay_sum_us += condition.delay_us);
   }
+  const ExhaustionBlame blame = !client_load_.AreSessionsExhausted() ? ExhaustionBlame::kNone
+                                : IsNoiseWidespread()                ? ExhaustionBlame::kPossible
+                                                                     : ExhaustionBlame::kProbable;
   for (const auto& [id, condition] : conditions) {
-    const Group& group = groups[ring_.FindWorker(id)->rack];
+    const std::string& rack = ring_.FindWorker(id)->rack;
+    const Group& group = groups[rack];
+    const bool is_blamed = blame != ExhaustionBlame::kNone &&
+                           group.delay_sum_us == max_delay_sum_us && !FindOtherRacksLoss(rack);
     ExtendEpisode(histories_[id], condition, elapsed_us, ComputeRequestShare(group.worker_count),
-                  client_load_.AreSessionsExhausted() && group.delay_sum_us == max_delay_sum_us);
+                  is_blamed ? blame : ExhaustionBlame::kNone);
   }
 }
 
 void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elapsed_us,
-                            double request_share, bool exhausts_sessions) const {
+                            double request_share, ExhaustionBlame blame) const {
   Episode& episode = history.episode;
   if (std::exchange(episode.symptom, condition.symptom) == HEALTHY) {
     episode.started_at_us = now_us_;
@@ -204,6 +241,7 @@ void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elaps
                      ? 0
                      : static_cast<int64_t>(kSlownessDetectionTime * failure_timeout_us_);
   }
+  if (episode.IsSuspicious()) history.suspicious_at_us = now_us_;
   episode.has_stalled |= condition.symptom == STALL;
   double cost_us = 0;
   if (condition.IsSilent()) {
@@ -217,13 +255,22 @@ void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elaps
   } else {
     episode.silence_us = 0;
     episode.silence_cost_us = 0;
-    cost_us = exhausts_sessions
+    cost_us = blame == ExhaustionBlame::kProbable
                   ? ComputeExhaustionCostUs(elapsed_us)
                   : EstimateWaitingCostUs(condition, elapsed_us, request_share, client_load_);
   }
-  episode.slow_time_us += elapsed_us * condition.EstimateSeverity();
+  const double slow_time_us =
+      elapsed_us * (blame == ExhaustionBlame::kPossible ? 1 : condition.EstimateSeverity());
+  episode.slow_time_us += slow_time_us;
+  if (!history.backoff.is_postponed() && condition.symptom != SILENCE) {
+    history.active_slow_time_us.AddAmount(slow_time_us, now_us_);
+  }
   episode.cost_us += cost_us;
-  history.recent_cost_us.AddAmount(cost_us, now_us_);
+  if (blame == ExhaustionBlame::kProbable || !IsTolerableDuringDrain(condition, request_share)) {
+    history.recent_cost_us.AddAmount(cost_us, now_us_);
+  } else if (blame == ExhaustionBlame::kNone) {
+    episode.tolerable_time_us += slow_time_us;
+  }
 }
 
 bool Arbiter::ShouldDeactivate(NodeId node_id, const Condition& condition,
@@ -237,17 +284,59 @@ bool Arbiter::ShouldDeactivate(NodeId node_id, const Condition& condition,
           (is_rack_silent ? ComputeMinBudgetUs() : budget_us_) ||
       history.episode.silence_us >=
           (is_rack_silent ? kMaxRackSilence : kMaxSilence) * failure_timeout_us_ ||
-      history.episode.slow_time_us >= kMaxTransientEpisode * failure_timeout_us_;
-  return is_over_budget && (condition.IsSilent() || !IsOtherRackUnderRepair(node_id));
+      history.episode.slow_time_us -
+              (history.needs_drain ? history.episode.tolerable_time_us : 0) >=
+          kMaxTransientEpisode * failure_timeout_us_;
+  return is_over_budget && (condition.IsSilent() || !AreSurvivorsOverloaded(node_id));
 }
 
-bool Arbiter::IsOtherRackUnderRepair(NodeId node_id) const {
-  if (!has_degraded_shards_) return false;
+std::optional<size_t> Arbiter::FindOtherRacksLoss(const std::string& rack) const {
+  if (!has_degraded_shards_) return std::nullopt;
+  const size_t postponed_count = std::ranges::count_if(suspects_, [&](const auto& entry) {
+    if (!entry.second.is_activation_postponed) return false;
+    const ObserverRing::Worker& worker = *ring_.FindWorker(entry.first);
+    return worker.is_up && worker.rack != rack;
+  });
+  if (postponed_count == 0 && !ring_.HasDownWorkerOutside(rack)) return std::nullopt;
+  return postponed_count;
+}
+
+bool Arbiter::AreSurvivorsOverloaded(NodeId node_id) const {
   const std::string& rack = ring_.FindWorker(node_id)->rack;
-  return ring_.HasDownWorkerOutside(rack) || std::ranges::any_of(suspects_, [&](const auto& entry) {
-           return entry.second.is_activation_postponed &&
-                  ring_.FindWorker(entry.first)->rack != rack;
-         });
+  const std::optional<size_t> postponed_count = FindOtherRacksLoss(rack);
+  return postponed_count && ring_.IsLossLarge(rack, *postponed_count);
+}
+
+// The severity overestimates a delay far below the latency target, so it counts twice. See
+// journal/draining-slow-workers.md.
+bool Arbiter::IsTolerableDuringDrain(const Condition& condition, double request_share) const {
+  const double cost_rate = EstimateWaitingCostUs(condition, 1, request_share, client_load_);
+  const bool fills_sessions = cost_rate > request_share;
+  return GetMaxDrainedCount() != 0 && !condition.IsSilent() && !fills_sessions &&
+         condition.delay_us < failure_timeout_us_ &&
+         cost_rate * condition.EstimateSeverity() <= kMaxDrainCostRate;
+}
+
+size_t Arbiter::GetMaxDrainedCount() const { return ring_.size() / kWorkersPerQuarantine; }
+
+void Arbiter::UpdateDrains() {
+  const auto threshold_us = static_cast<double>(kMinFlappingTime * failure_timeout_us_);
+  size_t drained_count = 0;
+  for (auto& [id, history] : histories_) {
+    history.needs_drain =
+        history.needs_drain && history.active_slow_time_us.GetValue(now_us_) >= threshold_us / 2;
+    drained_count += history.needs_drain;
+  }
+  for (auto& [id, history] : histories_) {
+    const Episode& episode = history.episode;
+    if (drained_count >= GetMaxDrainedCount()) return;
+    if (history.needs_drain || !episode.IsSuspicious()) continue;
+    history.needs_drain =
+        history.active_slow_time_us.GetValue(now_us_) >= threshold_us ||
+        (episode.slow_time_us >= kMaxTransientEpisode * failure_timeout_us_ &&
+         2 * episode.tolerable_time_us > episode.slow_time_us && !episode.is_deactivated);
+    drained_count += history.needs_drain;
+  }
 }
 
 void Arbiter::UpdateVerdicts(int64_t elapsed_us) {
@@ -261,7 +350,7 @@ void Arbiter::UpdateVerdicts(int64_t elapsed_us) {
     if (history.backoff.is_postponed() &&
         episode.silence_us < kMaxPauseOfSlowWorker * failure_timeout_us_)
       history.inactive_slow_time_us += elapsed_us;
-    if (is_healthy && !history.backoff.is_postponed()) {
+    if (is_healthy && !history.backoff.is_postponed() && !history.needs_drain) {
       const bool was_drained = std::exchange(history.is_chronic, false) &&
                                !history.backoff.WasActivatedAfter(now_us_ - 1);
       if (std::exchange(history.inactive_slow_time_us, 0) >=
@@ -270,11 +359,12 @@ void Arbiter::UpdateVerdicts(int64_t elapsed_us) {
         history.quarantine.Start(now_us_);
       }
       if (history.quarantine.IsActive(now_us_) &&
-          ++quarantined_count <= ring_.size() / kWorkersPerQuarantine) {
+          ++quarantined_count <= ComputeMaxQuarantinedCount(ring_.size())) {
         suspects_[id] = {};
       }
       continue;
     }
+    history.is_chronic |= history.needs_drain;
     history.is_chronic |=
         !is_healthy &&
         (history.backoff.GetPostponedTimeUs(now_us_) >= kMaxPostponement * failure_timeout_us_ ||
@@ -283,6 +373,7 @@ void Arbiter::UpdateVerdicts(int64_t elapsed_us) {
                      .has_stalled = episode.has_stalled,
                      .is_deactivated = episode.is_deactivated,
                      .is_confirmed = episode.is_confirmed,
+                     .is_silent = episode.is_deactivated && episode.silence_us != 0,
                      .is_activation_postponed = history.backoff.is_postponed(),
                      .is_chronic = history.is_chronic};
   }

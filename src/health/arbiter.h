@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "health/activation_backoff.h"
@@ -22,7 +24,8 @@ inline constexpr int64_t kMaxUpdateIntervalUs = 50'000;
 // A suspicion changes no epoch, so a false one costs nothing. A deactivation leaves shards on one
 // placement, so it follows only once the cost of waiting exceeds a budget. The budget rises with
 // the cost of other workers' recent symptoms that ended by themselves. Machines pause
-// independently, so a silent rack is not waited for.
+// independently, so a silent rack is not waited for. A worker that stays slow at a low cost is
+// drained instead, and so its shards keep all their placements.
 class Arbiter {
  public:
   // All timeouts and budgets are proportional to `failure_timeout_us`.
@@ -41,9 +44,13 @@ class Arbiter {
   int64_t ComputePrimaryTimeoutUs() const;
   // Requires a suspect. It is HEALTHY during the backoff.
   Symptom GetSymptom(NodeId node_id) const { return histories_.at(node_id).episode.symptom; }
+  // Whether its observers agree on a silence, also one that is too short or too general for a
+  // suspicion.
+  bool IsSilent(NodeId node_id) const { return silent_ids_.contains(node_id); }
 
   void set_has_degraded_shards(bool value) { has_degraded_shards_ = value; }
   void set_client_load(const ClientLoad& load) { client_load_ = load; }
+  const ClientLoad& client_load() const { return client_load_; }
   const ObserverRing& ring() const { return ring_; }
   const Suspects& suspects() const { return suspects_; }
 
@@ -55,7 +62,8 @@ class Arbiter {
     Symptom symptom = HEALTHY;  // The latest.
     int64_t started_at_us = 0;
     double cost_us = 0;
-    double slow_time_us = 0;  // Weighted by the severity.
+    double slow_time_us = 0;       // Weighted by the severity.
+    double tolerable_time_us = 0;  // The part of slow_time_us that a drain could have tolerated.
     // Of the current silence, or zero.
     int64_t silence_us = 0;
     double silence_cost_us = 0;
@@ -67,27 +75,44 @@ class Arbiter {
   };
   struct History {
     Episode episode;
+    std::optional<int64_t> suspicious_at_us;  // The last time that it had a suspicious symptom.
     DecayingValue<2'000'000> recent_cost_us;  // Episodes in close succession add up.
     DecayingValue<120'000'000> peak_transient_cost_us;
+    DecayingValue<30'000'000> active_slow_time_us;  // Weighted by the severity.
+    bool needs_drain = false;  // It stays slow, at a cost that is too low for a deactivation.
     ActivationBackoff backoff;
     int64_t inactive_slow_time_us = 0;  // Of the current postponement, without long silences.
     Quarantine quarantine;
     bool is_chronic = false;
   };
 
+  // Whether a worker is the cause of exhausted client sessions.
+  enum class ExhaustionBlame { kNone, kPossible, kProbable };
+
   bool HasSymptom(NodeId node_id) const;
   bool MayBeTentative(const History& history) const;
   bool IsRecent(const Episode& episode) const;
+  // Whether so many racks have had symptoms lately that each further one is probably transient.
+  bool IsNoiseWidespread() const;
   // Drops the workers that are not suspected yet, if too many have the same kind of symptom.
   void IgnoreGeneralFaults(Conditions& conditions) const;
   void EndEpisodes(const Conditions& conditions);
   void UpdateBudget();
   void ExtendEpisodes(const Conditions& conditions, int64_t elapsed_us);
   void ExtendEpisode(History& history, Condition condition, int64_t elapsed_us,
-                     double request_share, bool exhausts_sessions) const;
+                     double request_share, ExhaustionBlame blame) const;
   bool ShouldDeactivate(NodeId node_id, const Condition& condition, RackSilence rack_silence) const;
-  // The survivors are then overloaded, and removing the slowest would add to their load.
-  bool IsOtherRackUnderRepair(NodeId node_id) const;
+  // Returns the number of workers outside `rack` that are up and have lost their placements, or
+  // nothing if no shard waits for the repair of a worker outside it.
+  std::optional<size_t> FindOtherRacksLoss(const std::string& rack) const;
+  // Whether another rack is under repair, and the survivors could not carry this rack's load too.
+  // Their slowness is then overload, and removing the slowest would add to it.
+  bool AreSurvivorsOverloaded(NodeId node_id) const;
+  // Whether workers that `request_share` of all requests need may stay active with `condition`
+  // until their placements have been replaced.
+  bool IsTolerableDuringDrain(const Condition& condition, double request_share) const;
+  size_t GetMaxDrainedCount() const;
+  void UpdateDrains();
   void UpdateVerdicts(int64_t elapsed_us);
   double ComputeRequestShare(size_t worker_count) const;
   double ComputeMinBudgetUs() const;
@@ -96,6 +121,7 @@ class Arbiter {
   ObserverRing ring_;
   std::map<NodeId, History> histories_;  // Of the workers that have ever been suspected.
   Suspects suspects_;
+  std::set<NodeId> silent_ids_;
   ClientLoad client_load_;
   double budget_us_ = 0;
   int64_t now_us_ = 0;

@@ -7,6 +7,8 @@ namespace kintsugi::health {
 namespace {
 
 constexpr double kUsualLoadPeriodUs = 2'000'000;
+// Among hundreds of workers, some are nearly always suspected.
+constexpr double kDisturbedLoadPeriodUs = 10'000'000;
 // The rate of a shorter period is that of a burst.
 constexpr int64_t kMinRatePeriodUs = 100'000;
 
@@ -38,10 +40,8 @@ ClientLoad ClientLoadMeter::TakeSample(const MetricRegistry& metrics, bool is_di
                2 * elapsed_us * session_count);
   const double busy_count = std::min<double>(unassigned_time_us_ / elapsed_us, session_count);
   unassigned_time_us_ -= busy_count * elapsed_us;
-  if (!is_disturbed) {
-    usual_busy_count_ +=
-        (busy_count - usual_busy_count_) * std::min(elapsed_us / kUsualLoadPeriodUs, 1.0);
-  }
+  const double period_us = is_disturbed ? kDisturbedLoadPeriodUs : kUsualLoadPeriodUs;
+  usual_busy_count_ += (busy_count - usual_busy_count_) * std::min(elapsed_us / period_us, 1.0);
   return {.session_count = session_count,
           .statements_per_second = std::llround(peak_rate_.GetValue(now_us)),
           .busy_session_count = std::llround(busy_count),

@@ -13,13 +13,13 @@ namespace {
 constexpr int64_t kCoordinatorHeartbeatCount = 30;
 constexpr int64_t kWorkerHeartbeatCount = 20;
 constexpr int64_t kMinFailureTimeoutMs = 150;
-// A changed report and an announcement are sent in this many consecutive ticks, in case of loss.
+// A changed report is sent in this many consecutive ticks, in case of loss.
 constexpr int kTransmissionCount = 3;
 // In intervals.
 constexpr int64_t kReportPeriod = 7;
 constexpr int64_t kDelayReportPeriod = 2;  // While only the delays change.
 constexpr int64_t kMaxReportedDelay = 100;
-constexpr int64_t kIdleTickPeriod = 8;  // A node without peers only looks for announcements.
+constexpr int64_t kIdleTickPeriod = 8;  // Of a node without peers.
 constexpr int64_t kReportLifetime = 35;
 
 constexpr int64_t kClientLoadLifetimeUs = 2 * kMicrosecondsPerSecond;
@@ -56,7 +56,7 @@ Monitor::Monitor(const NodeConfig& config, EventLoop& owner_loop, EventLoop& pro
       interval_us_(GetFailureTimeoutUs(config) / (config.role == NodeRole::kWorker
                                                       ? kWorkerHeartbeatCount
                                                       : kCoordinatorHeartbeatCount)),
-      codec_(config.cluster_secret),
+      codec_(config.cluster_secret, config.alternate_cluster_secret),
       silence_timeout_ms_(owner_loop.metrics().AddGauge(
           "kintsugi_heartbeat_timeout_milliseconds",
           "The longest silence that this node tolerates of a peer; 0 without UDP heartbeats.")),
@@ -100,21 +100,11 @@ void Monitor::SetTopology(Topology topology) {
 }
 
 void Monitor::ResolveNewRecipients(const Topology& topology) {
-  for (const auto list : {&Topology::report_recipients, &Topology::announcement_recipients}) {
-    for (const Endpoint& recipient : topology.*list) {
-      if (std::ranges::count(topology_.*list, recipient) == 0) socket_->Send(recipient.address, "");
+  for (const Endpoint& recipient : topology.report_recipients) {
+    if (std::ranges::count(topology_.report_recipients, recipient) == 0) {
+      socket_->Send(recipient.address, "");
     }
   }
-}
-
-void Monitor::Announce(Announcement announcement) {
-  loop_.Post(lifetime_.Guard([this, announcement = std::move(announcement)]() mutable {
-    if (socket_ == nullptr) return;
-    announcement_ = std::move(announcement);
-    remaining_announcement_count_ = kTransmissionCount;
-    next_tick_time_us_ = 0;
-    Tick();
-  }));
 }
 
 void Monitor::SendClientLoad(const ClientLoad& load) {
@@ -133,8 +123,7 @@ void Monitor::SendClientLoad(const ClientLoad& load) {
 
 void Monitor::Tick() {
   ReceiveDatagrams();
-  const bool is_idle = topology_.peers.empty() && remaining_announcement_count_ == 0;
-  const int64_t delay_us = interval_us_ * (is_idle ? kIdleTickPeriod : 1);
+  const int64_t delay_us = interval_us_ * (topology_.peers.empty() ? kIdleTickPeriod : 1);
   next_tick_time_us_ += delay_us;
   if (next_tick_time_us_ <= now_us_) next_tick_time_us_ = now_us_ + delay_us;
   tick_timer_.Start(next_tick_time_us_ - now_us_, [this] { Tick(); });
@@ -144,11 +133,6 @@ void Monitor::Tick() {
   for (const Endpoint& peer : topology_.peers) {
     *datagram.mutable_heartbeat() = observer_.MakeHeartbeat(peer.node_id);
     Send(datagram, peer);
-  }
-  if (remaining_announcement_count_ > 0) {
-    --remaining_announcement_count_;
-    *datagram.mutable_announcement() = announcement_;
-    for (const Endpoint& recipient : topology_.announcement_recipients) Send(datagram, recipient);
   }
   if (has_local_peer_) SampleMachineLoad();
   SendReport();
@@ -180,10 +164,6 @@ void Monitor::HandleDatagram(const Datagram& datagram, int64_t received_at_us) {
     StoreReport(datagram, received_at_us);
   } else if (datagram.has_load() && handlers_.on_client_load) {
     StoreLoad(datagram, received_at_us);
-  } else if (datagram.has_announcement() && handlers_.on_announcement) {
-    owner_loop_.Post(lifetime_.Guard([this, announcement = datagram.announcement()] {
-      handlers_.on_announcement(announcement);
-    }));
   }
 }
 

@@ -25,11 +25,9 @@ class Monitor {
     Endpoint self;
     std::vector<Endpoint> peers;
     std::vector<Endpoint> report_recipients;
-    std::vector<Endpoint> announcement_recipients;
   };
-  // A worker sets only the first, and a coordinator only the others.
+  // Only a coordinator sets them.
   struct Handlers {
-    Function<void(const Announcement&)> on_announcement;
     // Runs when any finding changes. The reports include this node's.
     Function<void(Reports)> on_reports;
     // Gets the sum of the coordinators' latest loads.
@@ -42,7 +40,6 @@ class Monitor {
   // Call it before the loops run. Without its UDP port the node relies on failure_timeout_ms.
   void Start();
   void SetTopology(Topology topology);
-  void Announce(Announcement announcement);
   // To the report recipients, and to this node.
   void SendClientLoad(const ClientLoad& load);
   // Whether heartbeats pass between this node and a peer.
@@ -57,7 +54,7 @@ class Monitor {
 
   // These run on the probe loop.
   void Tick();
-  // So that the first report or announcement waits for no name lookup.
+  // So that the first report waits for no name lookup.
   void ResolveNewRecipients(const Topology& topology);
   void ReceiveDatagrams();
   void HandleDatagram(const Datagram& datagram, int64_t received_at_us);
@@ -96,9 +93,6 @@ class Monitor {
   bool are_delays_changed_ = false;  // That is published only in a tick.
 
   std::map<NodeId, ReceivedDatagram> loads_;
-
-  Announcement announcement_;
-  int remaining_announcement_count_ = 0;
 
   bool has_local_peer_ = false;
   int64_t load_sampled_at_us_ = 0;

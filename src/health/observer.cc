@@ -64,7 +64,8 @@ void Observer::AdvanceClock(int64_t now_us) {
 void Observer::Tick(int64_t own_stall_us) {
   ++tick_count_;
   ticked_at_us_ = now_us_;
-  own_stall_us_ = own_stall_us;
+  // The peers have seen a pause of the whole process as silence, and it has ended.
+  own_stall_us_ = std::min(own_stall_us, now_us_ - resumed_at_us_);
   peak_own_stall_.Record(now_us_, own_stall_us);
   UpdateMean(mean_own_stall_us_, own_stall_us);
   for (auto& [node_id, link] : links_) {
@@ -200,10 +201,14 @@ int64_t Observer::EstimateDelayUs(NodeId node_id) const {
   if (link.is_silence_long || GetSymptom(node_id) == SHORT_SILENCE) {
     return std::max<int64_t>(lateness_us + link.interval_us / 2, 0);
   }
-  const size_t loss_count =
-      (link.loss_history << (link.loss_history.size() - kRecentHeartbeatCount)).count();
+  const auto estimate_loss_delay_us = [&link](size_t heartbeat_count) {
+    const auto losses = link.loss_history << (link.loss_history.size() - heartbeat_count);
+    return static_cast<int64_t>(kFullLossDelayUs * losses.count() / heartbeat_count);
+  };
+  // The longer window underestimates a loss that has just begun.
   return std::max({lateness_us, link.network.delay_us(), link.stall.delay_us(),
-                   static_cast<int64_t>(kFullLossDelayUs * loss_count / kRecentHeartbeatCount)});
+                   estimate_loss_delay_us(kRecentHeartbeatCount),
+                   estimate_loss_delay_us(kRecentHeartbeatCount / 2)});
 }
 
 int64_t Observer::GetMaxSilenceTimeoutUs() const {

@@ -1,6 +1,9 @@
 #include "health/observer_ring.h"
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "common/probe.h"
 
@@ -10,6 +13,7 @@ namespace {
 constexpr size_t kObserversPerSide = 2;
 constexpr int kMinReportCount = 2;
 constexpr size_t kWorkersPerExtraSuspect = 10;
+constexpr size_t kWorkersPerTolerableLoss = 5;
 
 // The observers that report one kind of symptom.
 struct Tally {
@@ -29,6 +33,23 @@ struct Tally {
   int total_count = 0;
   int healthy_count = 0;
   int64_t delay_sum_us = 0;
+};
+
+// What the counted observers report about one worker.
+struct Tallies {
+  void AddFinding(NodeId observer_id, const Finding& finding, bool is_observer_healthy) {
+    if (std::exchange(last_observer_id, observer_id) == observer_id) return;
+    const Condition condition{finding.symptom(), finding.delay_us()};
+    if (condition.IsSilent()) silences.AddReport(condition, is_observer_healthy);
+    if (condition.symptom == HEALTHY || condition.symptom == SHORT_SILENCE) return;
+    faults.AddReport(condition, is_observer_healthy);
+    if (is_observer_healthy) fault_symptom = condition.symptom;
+  }
+
+  Tally faults;
+  Tally silences;
+  Symptom fault_symptom = HEALTHY;
+  NodeId last_observer_id;
 };
 
 }  // namespace
@@ -53,6 +74,8 @@ ObserverRing::ObserverRing(const std::vector<Worker>& workers) {
   for (size_t index = 0; index < count; ++index) {
     const Worker& worker = workers[index];
     up_counts_by_rack_[worker.rack] += worker.is_up;
+    up_counts_by_zone_[worker.zone] += worker.is_up;
+    down_count_ += !worker.is_up;
     if (!worker.is_up) racks_with_down_workers_.insert(worker.rack);
     has_one_machine_ &= worker.host == workers[0].host;
     std::set<NodeId> observer_ids;
@@ -62,6 +85,20 @@ ObserverRing::ObserverRing(const std::vector<Worker>& workers) {
     }
     members_[worker.node_id] = {worker, {observer_ids.begin(), observer_ids.end()}};
   }
+  for (auto& [node_id, member] : members_) SelectCountedObservers(member);
+}
+
+void ObserverRing::SelectCountedObservers(Member& member) const {
+  std::vector<NodeId>& ids = member.counted_observer_ids = member.observer_ids;
+  for (const Domain domain : {&Worker::rack, &Worker::zone}) {
+    const auto is_in_own_domain = [&](NodeId id) {
+      return members_.at(id).worker.*domain == member.worker.*domain;
+    };
+    if (std::ssize(ids) - std::ranges::count_if(ids, is_in_own_domain) >= kMinReportCount) {
+      std::erase_if(ids, is_in_own_domain);
+    }
+  }
+  std::erase_if(ids, [this](NodeId id) { return !members_.at(id).worker.is_up; });
 }
 
 const ObserverRing::Worker* ObserverRing::FindWorker(NodeId node_id) const {
@@ -76,78 +113,89 @@ std::vector<NodeId> ObserverRing::GetObserverIds(NodeId node_id) const {
 
 Conditions ObserverRing::FindAgreedConditions(const Reports& reports,
                                               WorkerPredicate has_symptom) const {
-  Conditions conditions;
+  absl::btree_map<NodeId, Tallies> tallies_by_subject;
   for (const auto& [observer_id, datagram] : reports) {
+    const Worker* observer = FindWorker(observer_id);
+    if (observer == nullptr || observer->incarnation != datagram.sender_incarnation()) continue;
+    const bool is_healthy = !has_symptom(observer_id);
     for (const Finding& finding : datagram.report().findings()) {
       const auto subject = members_.find(finding.node_id());
-      if (subject == members_.end() || conditions.contains(subject->first)) continue;
-      conditions[subject->first] = FindAgreedCondition(subject->second, reports, has_symptom);
+      if (subject != members_.end() &&
+          subject->second.worker.incarnation == finding.incarnation() &&
+          std::ranges::count(subject->second.counted_observer_ids, observer_id) != 0) {
+        tallies_by_subject[finding.node_id()].AddFinding(observer_id, finding, is_healthy);
+      }
     }
   }
-  std::erase_if(conditions, [](const auto& entry) { return entry.second.symptom == HEALTHY; });
-  return conditions;
-}
-
-Condition ObserverRing::FindAgreedCondition(const Member& subject, const Reports& reports,
-                                            WorkerPredicate has_symptom) const {
-  const auto is_in_other_rack = [&](NodeId node_id) {
-    return members_.at(node_id).worker.rack != subject.worker.rack;
-  };
-  const bool ignores_own_rack =
-      std::ranges::count_if(subject.observer_ids, is_in_other_rack) >= kMinReportCount;
-  int healthy_observer_count = 0;
-  Tally faults;
-  Tally silences;
-  Symptom fault_symptom = HEALTHY;
-  for (const NodeId observer_id : subject.observer_ids) {
-    const Worker& observer = members_.at(observer_id).worker;
-    if (!observer.is_up || (ignores_own_rack && !is_in_other_rack(observer_id))) continue;
-    const bool is_healthy = !has_symptom(observer_id);
-    healthy_observer_count += is_healthy;
-    const Condition condition =
-        FindReportedCondition(reports, observer_id, observer.incarnation, subject.worker.node_id,
-                              subject.worker.incarnation);
-    if (condition.IsSilent()) silences.AddReport(condition, is_healthy);
-    if (condition.symptom == HEALTHY || condition.symptom == SHORT_SILENCE) continue;
-    faults.AddReport(condition, is_healthy);
-    if (is_healthy) fault_symptom = condition.symptom;
+  Conditions conditions;
+  for (const auto& [id, tallies] : tallies_by_subject) {
+    if (tallies.faults.healthy_count + tallies.silences.healthy_count == 0) continue;
+    const auto healthy_count = static_cast<int>(std::ranges::count_if(
+        members_.at(id).counted_observer_ids, [&](NodeId other) { return !has_symptom(other); }));
+    if (tallies.faults.IsAgreed(healthy_count)) {
+      conditions[id] = tallies.faults.MakeCondition(tallies.fault_symptom);
+    } else if (tallies.silences.IsAgreed(healthy_count)) {
+      conditions[id] = tallies.silences.MakeCondition(SHORT_SILENCE);
+    }
   }
-  if (faults.IsAgreed(healthy_observer_count)) return faults.MakeCondition(fault_symptom);
-  return silences.IsAgreed(healthy_observer_count) ? silences.MakeCondition(SHORT_SILENCE)
-                                                   : Condition();
+  return conditions;
 }
 
 std::map<NodeId, RackSilence> ObserverRing::FindSilentRackWorkers(
     const Conditions& conditions) const {
-  std::map<std::string, std::vector<NodeId>> silent_ids_by_rack;
-  for (const auto& [node_id, condition] : conditions) {
-    const Worker& worker = members_.at(node_id).worker;
-    if (worker.is_up && condition.IsSilent()) silent_ids_by_rack[worker.rack].push_back(node_id);
+  std::map<NodeId, RackSilence> silences;
+  AddSilentDomainWorkers(conditions, &Worker::rack, up_counts_by_rack_, silences);
+  if (up_counts_by_zone_.size() > 1) {
+    AddSilentDomainWorkers(conditions, &Worker::zone, up_counts_by_zone_, silences);
   }
-  std::map<NodeId, RackSilence> result;
-  for (const auto& [rack, node_ids] : silent_ids_by_rack) {
-    std::set<std::string_view> hosts;
-    for (const NodeId node_id : node_ids) hosts.insert(members_.at(node_id).worker.host);
-    if (node_ids.size() < 2 || 2 * node_ids.size() <= up_counts_by_rack_.at(rack)) continue;
-    for (const NodeId node_id : node_ids) {
-      result[node_id] = hosts.size() > 1 ? RackSilence::kSeveralMachines : RackSilence::kOneMachine;
-    }
-  }
-  return result;
+  return silences;
 }
 
-bool ObserverRing::IsGeneralFault(const std::set<NodeId>& node_ids) const {
-  std::map<std::string_view, size_t> counts_by_rack;
+void ObserverRing::AddSilentDomainWorkers(const Conditions& conditions, Domain domain,
+                                          const std::map<std::string, size_t>& up_counts,
+                                          std::map<NodeId, RackSilence>& silences) const {
+  std::map<std::string, std::vector<NodeId>> silent_ids_by_domain;
+  for (const auto& [node_id, condition] : conditions) {
+    const Worker& worker = members_.at(node_id).worker;
+    if (worker.is_up && condition.IsSilent())
+      silent_ids_by_domain[worker.*domain].push_back(node_id);
+  }
+  for (const auto& [name, node_ids] : silent_ids_by_domain) {
+    std::set<std::string_view> hosts;
+    for (const NodeId node_id : node_ids) hosts.insert(members_.at(node_id).worker.host);
+    if (node_ids.size() < 2 || 2 * node_ids.size() <= up_counts.at(name)) continue;
+    for (const NodeId node_id : node_ids) {
+      silences[node_id] =
+          hosts.size() > 1 ? RackSilence::kSeveralMachines : RackSilence::kOneMachine;
+    }
+  }
+}
+
+bool ObserverRing::ExceedsOneDomain(const std::set<NodeId>& node_ids, Domain domain) const {
+  std::map<std::string_view, size_t> counts_by_domain;
   size_t total_count = 0;
-  size_t max_rack_count = 0;
+  size_t max_domain_count = 0;
   for (const NodeId node_id : node_ids) {
     const Worker& worker = members_.at(node_id).worker;
     if (!worker.is_up) continue;
     ++total_count;
-    max_rack_count = std::max(max_rack_count, ++counts_by_rack[worker.rack]);
+    max_domain_count = std::max(max_domain_count, ++counts_by_domain[worker.*domain]);
   }
   return total_count > size() / 2 ||
-         total_count - max_rack_count > size() / kWorkersPerExtraSuspect;
+         total_count - max_domain_count > size() / kWorkersPerExtraSuspect;
+}
+
+bool ObserverRing::IsGeneralFault(const std::set<NodeId>& node_ids) const {
+  return ExceedsOneDomain(node_ids, &Worker::rack);
+}
+
+bool ObserverRing::IsGeneralSilence(const std::set<NodeId>& node_ids) const {
+  return ExceedsOneDomain(node_ids, up_counts_by_zone_.size() > 1 ? &Worker::zone : &Worker::rack);
+}
+
+bool ObserverRing::IsLossLarge(const std::string& rack, size_t other_count) const {
+  return down_count_ + up_counts_by_rack_.at(rack) + other_count >
+         size() / kWorkersPerTolerableLoss;
 }
 
 }  // namespace kintsugi::health

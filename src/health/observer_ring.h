@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -34,9 +35,10 @@ class ObserverRing {
   struct Worker {
     NodeId node_id = 0;
     Incarnation incarnation = 0;
-    std::string rack;
+    std::string rack;  // Unique among all zones.
     bool is_up = false;
     std::string host;
+    std::string zone = {};
   };
   using WorkerPredicate = absl::FunctionRef<bool(NodeId)>;
 
@@ -50,10 +52,15 @@ class ObserverRing {
   // Returns the workers that most of their healthy observers in other racks report, and at least
   // two observers in all. An observer for which `has_symptom` holds can only second a report.
   Conditions FindAgreedConditions(const Reports& reports, WorkerPredicate has_symptom) const;
-  // Returns the silent workers of the racks in which they are most, and at least two.
+  // Returns the silent workers of the racks and zones in which they are most, and at least two.
   std::map<NodeId, RackSilence> FindSilentRackWorkers(const Conditions& conditions) const;
   // Whether `node_ids` are more than one rack and a tenth of the workers.
   bool IsGeneralFault(const std::set<NodeId>& node_ids) const;
+  // The same for silent workers, of which one zone of several may have any number.
+  bool IsGeneralSilence(const std::set<NodeId>& node_ids) const;
+  // Whether that rack's workers and `other_count` workers outside it, with those that are down, are
+  // so many that the rest could not carry their load.
+  bool IsLossLarge(const std::string& rack, size_t other_count) const;
   bool HasDownWorkerOutside(const std::string& rack) const {
     return racks_with_down_workers_.size() > racks_with_down_workers_.count(rack);
   }
@@ -65,13 +72,22 @@ class ObserverRing {
   struct Member {
     Worker worker;
     std::vector<NodeId> observer_ids;
+    std::vector<NodeId>
+        counted_observer_ids;  // Those that are up, and preferably in other domains.
   };
 
-  Condition FindAgreedCondition(const Member& subject, const Reports& reports,
-                                WorkerPredicate has_symptom) const;
+  using Domain = std::string Worker::*;
 
-  std::map<NodeId, Member> members_;
+  void SelectCountedObservers(Member& member) const;
+  void AddSilentDomainWorkers(const Conditions& conditions, Domain domain,
+                              const std::map<std::string, size_t>& up_counts,
+                              std::map<NodeId, RackSilence>& silences) const;
+  bool ExceedsOneDomain(const std::set<NodeId>& node_ids, Domain domain) const;
+
+  absl::flat_hash_map<uint32_t, Member> members_;  // By node id. Its order is random.
+  size_t down_count_ = 0;
   std::map<std::string, size_t> up_counts_by_rack_;
+  std::map<std::string, size_t> up_counts_by_zone_;
   std::set<std::string> racks_with_down_workers_;
   bool has_one_machine_ = true;
 };

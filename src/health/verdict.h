@@ -16,6 +16,7 @@ struct Verdict {
   // Waiting costs too much, so its peers remove it from the shards without an open transaction.
   bool is_deactivated = false;
   bool is_confirmed = false;  // They remove it from the other shards too.
+  bool is_silent = false;     // Peers that are deactivated for slowness remove it too.
   // It has been deactivated, and its placements may only follow the log.
   bool is_activation_postponed = false;
   bool is_chronic = false;  // Its placements belong on other workers.

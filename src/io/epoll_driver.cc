@@ -1,5 +1,8 @@
 #include "io/epoll_driver.h"
 
+#include <sys/ioctl.h>
+
+#include <algorithm>
 #include <cerrno>
 #include <span>
 
@@ -7,6 +10,13 @@ namespace kintsugi {
 namespace {
 
 constexpr size_t kReceiveBufferSizeBytes = size_t{256} << 10;
+// These apply after AwaitInput(). A receive ends this far beyond the awaited message, so that it
+// includes the next one's header. The next receive then delivers that message in one piece.
+constexpr size_t kLookaheadBytes = 64;
+// Fewer missing bytes are not worth a change of SO_RCVLOWAT.
+constexpr size_t kMinLowWatermarkBytes = 16 << 10;
+// Messages that have already arrived share an iteration, and their replies a packet.
+constexpr int kMaxReceiveCount = 8;
 
 class EpollSocket final : public StreamSocket, private Poller::Handler {
  public:
@@ -43,9 +53,32 @@ class EpollSocket final : public StreamSocket, private Poller::Handler {
     if (size > 0) HandleSent(size);
   }
 
+  void SetMissingBytes(size_t missing_bytes) override {
+    missing_bytes_ = std::min(missing_bytes, receive_buffer_.size() - 2 * kLookaheadBytes);
+    const int size = missing_bytes_ < kMinLowWatermarkBytes ? 1 : static_cast<int>(missing_bytes_);
+    if (std::exchange(low_watermark_bytes_, size) == size) return;
+    setsockopt(descriptor(), SOL_SOCKET, SO_RCVLOWAT, &size, sizeof(size));
+  }
+
+  bool HasAwaitedInput() const {
+    int size = 0;
+    return missing_bytes_ != 0 && wants_input() && ioctl(descriptor(), FIONREAD, &size) == 0 &&
+           std::cmp_greater_equal(size, missing_bytes_);
+  }
+
   void Receive() {
-    const ssize_t size = recv(descriptor(), receive_buffer_.data(), receive_buffer_.size(), 0);
-    if (size > 0) return HandleReceived(std::string_view(receive_buffer_.data(), size));
+    std::span<char> buffer = receive_buffer_;
+    size_t prefix_size = 0;
+    if (missing_bytes_ != 0) {
+      if (input().size() <= kLookaheadBytes)
+        prefix_size = input().copy(buffer.data(), kLookaheadBytes);
+      buffer = buffer.subspan(prefix_size, missing_bytes_ + kLookaheadBytes);
+    }
+    const ssize_t size = recv(descriptor(), buffer.data(), buffer.size(), 0);
+    if (size > 0) {
+      if (prefix_size != 0) input().clear();
+      return HandleReceived(std::string_view(receive_buffer_.data(), prefix_size + size));
+    }
     if (size == 0) return HandleEndOfInput();
     if (errno != EAGAIN && errno != EINTR) HandleError("receive from", errno);
   }
@@ -58,6 +91,7 @@ class EpollSocket final : public StreamSocket, private Poller::Handler {
     if (has_failed || (events & EPOLLIN) != 0) {
       // A pause reaches the kernel only here, so one that ends before more input arrives is free.
       wants_input() ? Receive() : UpdateInterest();
+      for (int count = 1; count < kMaxReceiveCount && HasAwaitedInput(); ++count) Receive();
     }
     if ((events & EPOLLOUT) != 0 && is_open() && std::exchange(is_send_blocked_, false)) Send();
   }
@@ -66,6 +100,8 @@ class EpollSocket final : public StreamSocket, private Poller::Handler {
   std::span<char> receive_buffer_;
   uint32_t events_ = 0;  // 0 while the descriptor is not in the poller.
   bool is_send_blocked_ = false;
+  size_t missing_bytes_ = 0;  // 0 unless the owner calls AwaitInput().
+  int low_watermark_bytes_ = 1;
 };
 
 class EpollDriver final : public SocketDriver {

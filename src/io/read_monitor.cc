@@ -59,15 +59,18 @@ MonitoredRead::~MonitoredRead() {
 void MonitoredRead::ExemptThread() { is_thread_exempt = true; }
 
 int64_t ReadMonitor::MeasureStallUs(int64_t now_us) {
-  const std::map<uint64_t, int64_t> previous = std::exchange(first_seen_us_, {});
+  const std::map<uint64_t, int64_t> previous = std::exchange(blocked_durations_us_, {});
+  const int64_t interval_us = now_us - std::exchange(sample_time_us_, now_us);
   int64_t stall_us = 0;
   for (const Slot& slot : GetSlots(kind_)) {
     const uint64_t read_id = slot.read_id;
     if (read_id == 0) continue;
     const auto found = previous.find(read_id);
-    const bool is_blocked = found != previous.end() && !IsThreadRunnable(read_id >> kThreadIdShift);
-    first_seen_us_[read_id] = is_blocked ? found->second : now_us;
-    if (is_blocked) stall_us = std::max(stall_us, now_us - found->second);
+    int64_t& blocked_us = blocked_durations_us_[read_id];
+    if (found == previous.end()) continue;
+    // A call that hangs may still wake up to poll or retry, which must not restart its time.
+    blocked_us = found->second + (IsThreadRunnable(read_id >> kThreadIdShift) ? 0 : interval_us);
+    stall_us = std::max(stall_us, blocked_us);
   }
   return stall_us;
 }

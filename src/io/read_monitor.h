@@ -34,12 +34,14 @@ class ReadMonitor {
   explicit ReadMonitor(FileCallKind kind = FileCallKind::kRead) : kind_(kind) {}
 
   // Call it periodically. Returns the longest time for which these calls have seen one read in
-  // progress. A read whose thread waits for a core, and not for the disk, does not count.
+  // progress. An interval at whose end its thread waits for a core, and not for the disk, does not
+  // count.
   int64_t MeasureStallUs(int64_t now_us);
 
  private:
   const FileCallKind kind_;
-  std::map<uint64_t, int64_t> first_seen_us_;  // By read id.
+  std::map<uint64_t, int64_t> blocked_durations_us_;  // By read id.
+  int64_t sample_time_us_ = 0;
 };
 
 }  // namespace kintsugi

@@ -15,6 +15,18 @@ constexpr std::array<int64_t, kWorkClassCount> kToleratedDebtUs = {15'000, 5'000
 constexpr std::array<double, kWorkClassCount> kMinShares = {0.25, 0.1, 0.05, 0.02};
 // However long slices take, the classes' shares of the CPU are shares of at least this.
 constexpr double kMinSlicesPerSecond = 100;
+// The range of the rate that a repair gets for blocks of at least kMinCopyBlockBytes, whatever the
+// limits are. On a shared host, pauses look like a disk's quota and lengthen each slice, though a
+// slower copy ends neither. The maximum is below the 125 MiB/s of a small cloud volume. The rate
+// falls while requests are about to queue at the clients. See journal/resource-scheduler.md.
+constexpr double kMinCopyByteRate = 32 << 20;
+constexpr double kMaxCopyByteRate = 96 << 20;
+constexpr double kCopySessionShare = 0.7;  // Of the idle sessions.
+// Factors for one window.
+constexpr double kCopyDecreaseFactor = 0.85;
+constexpr double kCopyIncreaseFactor = 1.01;
+constexpr int64_t kMinCopyBlockBytes = 512 << 10;
+constexpr int64_t kMaxRepairLatenessUs = 20'000;
 constexpr int64_t kSmoothedSliceCount = 8;
 
 constexpr double kMinCheckpointDutyCycle = 0.05;
@@ -48,8 +60,10 @@ constexpr double kDiskHoldFactor = 1.0002;
 // A target relative to the delay without background work would load the busiest machines most.
 constexpr double kTargetLoopDelayUs = 3000;
 constexpr double kThreadGain = 0.1;
-// Background work may take half of the sessions that are idle without it, plus this share. Clients
-// that never pause leave none idle, and no throttling would change that.
+// The shares of the idle sessions that repair and other background work may take, plus a margin.
+// Clients that never pause leave none idle, and no throttling would change that.
+constexpr double kRepairSessionShare = 0.5;
+constexpr double kOtherSessionShare = 0.25;
 constexpr double kOccupancyMargin = 0.03;
 // The excess at which the error is -1.
 constexpr double kOccupancyErrorUnit = 0.08;
@@ -61,7 +75,7 @@ constexpr double kMaxHeadroomFactor = 2;
 constexpr double kBaselineWeight = 0.02;
 constexpr double kLoadedBaselineWeight = 0.0001;
 constexpr double kOccupancyWeight = 0.05;
-constexpr double kLoadedOccupancyWeight = 0.002;
+constexpr double kThrottledOccupancyWeight = 0.005;
 
 }  // namespace
 
@@ -73,6 +87,7 @@ void ResourceBudget::Delay::Record(int64_t delay_us) {
 
 ResourceBudget::ResourceBudget(bool repair_yields)
     : repair_yields_(repair_yields),
+      copy_byte_rate_(kMinCopyByteRate),
       operations_(kMinOperationRate, kInitialOperationRate),
       bytes_(kMinByteRate, kInitialByteRate),
       thread_seconds_(kMinThreadCount, kInitialThreadCount) {}
@@ -140,14 +155,22 @@ void ResourceBudget::Consume(int64_t now_us, WorkClass work_class, DiskCost cost
   double thread_interval_us =
       std::min(thread_seconds_.GetDurationUs(thread_seconds), 1e6 / kMinSlicesPerSecond) / share;
   if (work_class == WorkClass::kRepair) {
+    repair_end_time_us_ = now_us + kIdleTimeoutUs;
     thread_interval_us = std::min(thread_interval_us, 1e6 * thread_seconds / kMinRepairThreadCount);
   }
-  const double interval_us = std::max(
+  double interval_us = std::max(
       {operations_.GetDurationUs(static_cast<double>(cost.operation_count)) / share,
        bytes_.GetDurationUs(static_cast<double>(cost.size_bytes)) / share, thread_interval_us});
+  if (work_class == WorkClass::kRepair && cost.size_bytes >= kMinCopyBlockBytes) {
+    interval_us =
+        std::min(interval_us, 1e6 * static_cast<double>(cost.size_bytes) / copy_byte_rate_);
+  }
   int64_t& time_us = guaranteed_times_us_[static_cast<size_t>(work_class)];
   // What a class gets beyond its minimum share is not held against it for long.
-  time_us = std::min<int64_t>(std::max(time_us, now_us) + std::llround(interval_us),
+  // A repair's late slice does not delay its next one, so that pauses do not lower its rate.
+  const int64_t start_time_us =
+      now_us - (work_class == WorkClass::kRepair ? kMaxRepairLatenessUs : 0);
+  time_us = std::min<int64_t>(std::max(time_us, start_time_us) + std::llround(interval_us),
                               now_us + kIdleTimeoutUs);
 }
 
@@ -191,6 +214,7 @@ void ResourceBudget::RecordSample(int64_t now_us, int64_t loop_delay_us, DiskCos
   const Window window = std::exchange(window_, {.start_time_us = now_us});
   AdjustDiskLimits(now_us, window);
   AdjustThreadLimit(now_us, window);
+  AdjustCopyRate(now_us, window);
   const double weight =
       thread_seconds_.rate() < kMinDelayedThreadCount / 2 ? kBaselineWeight : kLoadedBaselineWeight;
   if (window.io_latency.count == 0) return;
@@ -227,20 +251,26 @@ void ResourceBudget::AdjustDiskLimits(int64_t now_us, const Window& window) {
                    std::max(is_at_quota ? 0 : busiest.limit(), busiest.rate()));
 }
 
-double ResourceBudget::ComputeOccupancyError(const Window& window, bool has_background_work) {
+double ResourceBudget::ComputeOccupancyError(int64_t now_us, const Window& window,
+                                             bool is_limiting) {
   if (window.occupancy_count == 0) return 1;
   const double occupancy = window.occupancy_sum / static_cast<double>(window.occupancy_count);
-  baseline_occupancy_ += (occupancy - baseline_occupancy_) *
-                         (has_background_work ? kLoadedOccupancyWeight : kOccupancyWeight);
-  return ((1 + baseline_occupancy_) / 2 + kOccupancyMargin - occupancy) / kOccupancyErrorUnit;
+  // A baseline that followed the work's own effect would let long work saturate the clients.
+  if (!is_limiting && thread_seconds_.rate() < kMinRepairThreadCount) {
+    baseline_occupancy_ += (occupancy - baseline_occupancy_) * kOccupancyWeight;
+  } else if (thread_seconds_.limit() <= kMinThreadCount && copy_byte_rate_ <= kMinCopyByteRate) {
+    baseline_occupancy_ += (occupancy - baseline_occupancy_) * kThrottledOccupancyWeight;
+  }
+  const double share = now_us < repair_end_time_us_ ? kRepairSessionShare : kOtherSessionShare;
+  const double target = baseline_occupancy_ + share * (1 - baseline_occupancy_) + kOccupancyMargin;
+  return (target - occupancy) / kOccupancyErrorUnit;
 }
 
 void ResourceBudget::AdjustThreadLimit(int64_t now_us, const Window& window) {
   const bool is_limiting = thread_seconds_.EndWindow(now_us - window.start_time_us);
   const double limit = thread_seconds_.limit();
   const double delay_error = 1 - window.loop_delay.GetMeanUs() / kTargetLoopDelayUs;
-  const double occupancy_error =
-      ComputeOccupancyError(window, is_limiting || thread_seconds_.rate() > kMinRepairThreadCount);
+  const double occupancy_error = ComputeOccupancyError(now_us, window, is_limiting);
   // The second term stops the decrease at kMinDelayedThreadCount.
   const double error = std::clamp(
       std::min(occupancy_error,
@@ -253,6 +283,18 @@ void ResourceBudget::AdjustThreadLimit(int64_t now_us, const Window& window) {
     return thread_seconds_.SetLimit(std::min(limit, max_limit));
   }
   thread_seconds_.SetLimit(limit * (1 + kThreadGain * error));
+}
+
+// A repair starts at the minimum, because the caches of a rack's survivors are cold at first.
+void ResourceBudget::AdjustCopyRate(int64_t now_us, const Window& window) {
+  const double max_occupancy =
+      baseline_occupancy_ + kCopySessionShare * (1 - baseline_occupancy_) + kOccupancyMargin;
+  const bool should_decrease =
+      now_us >= repair_end_time_us_ ||
+      window.occupancy_sum > max_occupancy * static_cast<double>(window.occupancy_count);
+  copy_byte_rate_ =
+      std::clamp(copy_byte_rate_ * (should_decrease ? kCopyDecreaseFactor : kCopyIncreaseFactor),
+                 kMinCopyByteRate, kMaxCopyByteRate);
 }
 
 int64_t ResourceBudget::TakeDiskStallUs() {

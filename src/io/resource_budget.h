@@ -81,11 +81,13 @@ class ResourceBudget {
   void ConsumeDisk(int64_t now_us, DiskCost cost);
   void AdjustDiskLimits(int64_t now_us, const Window& window);
   // Returns a value up to 1 that is negative if the sessions are too busy.
-  double ComputeOccupancyError(const Window& window, bool has_background_work);
+  double ComputeOccupancyError(int64_t now_us, const Window& window, bool is_limiting);
   void AdjustThreadLimit(int64_t now_us, const Window& window);
+  void AdjustCopyRate(int64_t now_us, const Window& window);
 
   const bool repair_yields_;
   mutable std::mutex mutex_;
+  double copy_byte_rate_;  // What a repair's copies get at least, per second.
   DiskLimit operations_;
   DiskLimit bytes_;
   RateLimit thread_seconds_;
@@ -102,6 +104,7 @@ class ResourceBudget {
   int64_t disk_stall_us_ = 0;
   double baseline_io_latency_us_ = 0;
   double baseline_occupancy_ = 0;
+  int64_t repair_end_time_us_ = 0;  // Until then, a repair counts as running.
   // Until then, long statements wait for the threads' limit too.
   int64_t thread_shortage_end_time_us_ = 0;
 };

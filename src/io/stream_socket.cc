@@ -2,7 +2,10 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/socket.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 
 namespace kintsugi {
@@ -166,6 +169,20 @@ void StreamSocket::HandleEndOfInput() {
   has_input_ended_ = true;
   UpdateInterest();
   ScheduleDelivery();
+}
+
+void StreamSocket::WriteDirectly(std::string_view bytes) {
+  if (is_open() && tls_ == nullptr && !is_sending_) {
+    std::array<iovec, 2> ranges = {
+        {{output_.data(), output_.size()}, {const_cast<char*>(bytes.data()), bytes.size()}}};
+    const msghdr message{.msg_iov = ranges.data(), .msg_iovlen = ranges.size()};
+    // After a failure, the flush fails too, and reports it.
+    const size_t sent_size =
+        std::max<ssize_t>(sendmsg(descriptor(), &message, MSG_NOSIGNAL | MSG_DONTWAIT), 0);
+    bytes.remove_prefix(sent_size - std::min(sent_size, output_.size()));
+    output_.erase(0, sent_size);
+  }
+  if (!bytes.empty()) GetOutputBuffer().append(bytes);
 }
 
 void StreamSocket::ScheduleFlush() {

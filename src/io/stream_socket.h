@@ -62,11 +62,15 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   // Closes this socket but not its connection. The descriptor is closed if the socket was not idle.
   Transport ReleaseTransport();
 
-  // See Connection.
+  // See BulkConnection.
   void Start(Connection::Handlers handlers);
   std::string& GetOutputBuffer() {
     if (!is_flush_scheduled_) ScheduleFlush();
     return output_;
+  }
+  void WriteDirectly(std::string_view bytes);
+  void AwaitInput(size_t missing_bytes) {
+    if (tls_ == nullptr && is_open()) SetMissingBytes(missing_bytes);
   }
   size_t GetPendingOutputSize() const { return output_.size() + GetUnsentBytes().size(); }
   bool IsIdle() const { return is_open() && input_.empty() && GetPendingOutputSize() == 0; }
@@ -91,6 +95,8 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   virtual void Detach() = 0;
   // Whether the kernel may still be reading GetUnsentBytes().
   virtual bool IsSendInFlight() const { return false; }
+  // AwaitInput() for an open socket without TLS.
+  virtual void SetMissingBytes(size_t /*missing_bytes*/) {}
 
   void HandleConnectResult();
   void HandleReceived(std::string_view bytes);
@@ -99,6 +105,8 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   void HandleError(std::string_view operation, int error);
 
   std::string_view GetUnsentBytes() const { return std::string_view(sending_).substr(sent_size_); }
+  // Its user may prepend it to the next bytes for HandleReceived(), and clear it.
+  std::string& input() { return input_; }
   int descriptor() const { return descriptor_.get(); }
   bool is_connecting() const { return state_ == State::kConnecting; }
   bool is_open() const { return state_ == State::kOpen; }

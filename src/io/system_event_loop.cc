@@ -1,6 +1,5 @@
 #include "io/system_event_loop.h"
 
-#include <openssl/rand.h>
 #include <sys/eventfd.h>
 
 #include <atomic>
@@ -13,9 +12,11 @@
 
 #include "io/address_cache.h"
 #include "io/background_pool.h"
+#include "io/bulk_connection.h"
 #include "io/busy_poll_policy.h"
 #include "io/contention_meter.h"
 #include "io/epoll_driver.h"
+#include "io/secure_random.h"
 #include "io/tcp_listener.h"
 #include "io/timer_queue.h"
 #include "io/udp_socket.h"
@@ -35,7 +36,7 @@ int64_t ReadClockUs(clockid_t clock) {
   return time.tv_sec * kMicrosecondsPerSecond + time.tv_nsec / 1000;
 }
 
-class SocketConnection final : public Connection {
+class SocketConnection final : public BulkConnection {
  public:
   SocketConnection(std::shared_ptr<StreamSocket> socket, std::shared_ptr<void> loop_token)
       : socket_(std::move(socket)), loop_token_(std::move(loop_token)) {}
@@ -43,6 +44,8 @@ class SocketConnection final : public Connection {
 
   void Start(Handlers handlers) override { socket_->Start(std::move(handlers)); }
   std::string& GetOutputBuffer() override { return socket_->GetOutputBuffer(); }
+  void WriteDirectly(std::string_view bytes) override { socket_->WriteDirectly(bytes); }
+  void AwaitInput(size_t missing_bytes) override { socket_->AwaitInput(missing_bytes); }
   size_t GetPendingOutputSize() const override { return socket_->GetPendingOutputSize(); }
   bool IsIdle() const override { return socket_->IsIdle(); }
   void SetSendInterval(int64_t interval_us, PacingRole role) override {
@@ -113,9 +116,7 @@ class LinuxEventLoop final : public SystemEventLoop {
   int64_t GetMonotonicTimeUs() override { return ReadClockUs(CLOCK_BOOTTIME); }
   int64_t GetWallTimeUs() override { return ReadClockUs(CLOCK_REALTIME); }
   uint64_t GetRandom() override { return random_(); }
-  void FillSecureRandom(std::span<char> bytes) override {
-    KINTSUGI_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
-  }
+  void FillSecureRandom(std::span<char> bytes) override { secure_random_.FillBytes(bytes); }
 
   void Post(Callback callback) override {
     std::unique_lock lock(post_mutex_);
@@ -141,8 +142,8 @@ class LinuxEventLoop final : public SystemEventLoop {
   int64_t GetBatchIntervalUs() const override { return coalescer_.interval_us(); }
 
   bool IsLatencyBound() const override {
-    return polls_on_suggestion_ ? polling_suggestions_ == UINT32_MAX
-                                : connection_token_.use_count() <= kMaxPolledConnectionCount;
+    return polling_suggestions_ == UINT32_MAX &&
+           (polls_on_suggestion_ || connection_token_.use_count() <= kMaxPolledConnectionCount);
   }
   void SuggestBusyPolling(bool is_latency_bound) override {
     polling_suggestions_ = polling_suggestions_ << 1 | (is_latency_bound ? 1 : 0);
@@ -373,7 +374,8 @@ class LinuxEventLoop final : public SystemEventLoop {
   BusyPollPolicy busy_poll_policy_;
   std::optional<ContentionMeter> contention_;
   const bool polls_on_suggestion_;
-  uint32_t polling_suggestions_ = 0;  // One bit for each of the last 32.
+  // One bit for each of the last 32.
+  uint32_t polling_suggestions_ = polls_on_suggestion_ ? 0 : UINT32_MAX;
   // Each connection holds a reference, which counts them.
   std::shared_ptr<void> connection_token_ = std::make_shared<char>();
   Poller poller_;
@@ -382,6 +384,7 @@ class LinuxEventLoop final : public SystemEventLoop {
   std::vector<Callback> deferred_;
   std::vector<Callback> batch_;
   std::mt19937_64 random_;
+  SecureRandom secure_random_;
   int64_t last_end_time_us_ = 0;
   int64_t last_send_time_us_ = 0;
   // As of, and since, the last MeasureUtilization().

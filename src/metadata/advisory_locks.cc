@@ -55,7 +55,7 @@ std::vector<const Lock*> AdvisoryLockQueues::FindBlockers(const Lock& request,
 }
 
 bool AdvisoryLockQueues::CausesDeadlock(const Lock& request) const {
-  const auto first_held = held_keys_.lower_bound({GetOwner(request), {INT64_MIN, false}});
+  const auto first_held = held_keys_.lower_bound({GetOwner(request), {INT64_MIN, false, 0}});
   if (first_held == held_keys_.end() || first_held->first != GetOwner(request)) return false;
   return IsBlockedBy(request, GetOwner(request));
 }

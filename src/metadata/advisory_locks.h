@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -33,10 +34,12 @@ class AdvisoryLockQueues {
   std::vector<const Lock*> FindBlockers(const Lock& request, size_t max_count) const;
 
  private:
-  using Key = std::pair<int64_t, bool>;
+  using Key = std::tuple<int64_t, bool, uint32_t>;
   using Entry = const std::shared_ptr<const Lock>*;
 
-  static Key GetKey(const Lock& lock) { return {lock.advisory.key(), lock.advisory.is_key_pair()}; }
+  static Key GetKey(const Lock& lock) {
+    return {lock.advisory.key(), lock.advisory.is_key_pair(), lock.advisory.database_id()};
+  }
   static Owner GetOwner(const Lock& lock) { return {lock.session_id, lock.advisory.process_id()}; }
   bool IsBlockedBy(const Lock& request, Owner holder) const;
 

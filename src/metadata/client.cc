@@ -34,9 +34,10 @@ Status MakeLockLostError() {
 Status PlaceNewGroups(const Snapshot& snapshot, const NodeConfig& config, SchemaChange& change) {
   for (const catalog::ColocationGroup& group : change.catalog().groups()) {
     if (snapshot.FindGroup(group.id()) != nullptr) continue;
-    ASSIGN_OR_RETURN(
-        *change.add_placements(),
-        PlacementPolicy(snapshot, config).PlaceGroup(snapshot, group.id(), group.shard_count()));
+    ASSIGN_OR_RETURN(*change.add_placements(),
+                     PlacementPolicy(snapshot, config)
+                         .PlaceGroup(snapshot, group.id(), group.shard_count(),
+                                     catalog::GetPlacementCount(group)));
     RETURN_IF_ERROR(CheckPlacementCounts(snapshot, change.placements()));
   }
   return {};
@@ -240,6 +241,22 @@ Task<Result<LockHandle>> Client::AcquireAdvisoryLock(const AdvisoryLock& lock, b
   request.set_is_nowait(!waits);
   return RequestLock(std::move(request),
                      timeout_us == 0 ? kNoDeadline : loop_.GetMonotonicTimeUs() + timeout_us);
+}
+
+Task<Result<LockHandle>> Client::AcquireExplicitLock(ExplicitLock lock,
+                                                     std::vector<TableId> table_ids,
+                                                     int64_t timeout_us) {
+  const int64_t deadline_us =
+      timeout_us == 0 ? kNoDeadline : loop_.GetMonotonicTimeUs() + timeout_us;
+  LockRequest request;
+  request.set_mode(LOCK_TABLE);
+  request.mutable_table_ids()->Add(table_ids.begin(), table_ids.end());
+  *request.mutable_explicit_lock() = lock;
+  CO_ASSIGN_OR_RETURN(LockHandle handle,
+                      co_await RequestLock(std::move(request), deadline_us, lock.process_id()));
+  CO_ASSIGN_OR_RETURN(const bool is_drained, co_await WaitUntilDrained(handle.id(), deadline_us));
+  if (!is_drained) co_return MakeLockTimeoutError();
+  co_return MarkAcquired(std::move(handle));
 }
 
 Task<Result<LockHandle>> Client::RequestLocks(LockMode mode, std::vector<TableId> table_ids,

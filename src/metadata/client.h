@@ -127,6 +127,9 @@ class Client {
   // 40P01.
   Task<Result<LockHandle>> AcquireAdvisoryLock(const AdvisoryLock& lock, bool waits,
                                                int64_t timeout_us);
+  // Requests a LOCK_TABLE, and waits for its acknowledgements. Fails as AcquireLocks() does.
+  Task<Result<LockHandle>> AcquireExplicitLock(ExplicitLock lock, std::vector<TableId> table_ids,
+                                               int64_t timeout_us);
   // Of the locks that AcquireLocks() has requested with a `process_id`, until their release.
   const std::map<LockId, LockOwner>& lock_owners() const { return lock_owners_; }
   // Says that this loop has ended the statements that an element of

@@ -1,5 +1,6 @@
 #include "metadata/cluster_content.h"
 
+#include "metadata/shard_map_codec.h"
 #include "storage/base/checksum.h"
 
 namespace kintsugi::metadata {
@@ -24,8 +25,8 @@ ClusterContent ExportContent(const Snapshot& snapshot) {
     if (snapshot.catalog->FindGroup(group.id)->is_dropped()) return;
     ClusterContent::Group& output = *content.add_groups();
     output.set_id(group.id);
-    output.set_first_shard_id(group.first_shard_id);
-    output.set_shard_count(group.shard_count);
+    EncodeShardMap(group.shard_map, output);
+    output.set_shard_count(group.shard_map.shard_count());
     for (const auto& change : *group.schema_history) *output.add_schema_history() = *change;
   });
   snapshot.sequences.Visit([&](const SequenceCounter& counter) {

@@ -44,12 +44,34 @@ void CoordinatorHealth::Tick(bool is_heartbeat_due) {
   monitor_.NoteActivity();
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   if (is_heartbeat_due) UpdateTopology();
+  // The primary sets it from its planner. A successor acts on its own verdicts at once.
+  if (is_heartbeat_due && log_.raft().role() != Role::kLeader && !arbiter_.suspects().empty()) {
+    arbiter_.set_has_degraded_shards(degraded_shard_count_ != 0);
+  }
   const bool is_disturbed = health::HasRecentSuspect(arbiter_.suspects());
   if (is_heartbeat_due || is_disturbed) {
     monitor_.SendClientLoad(load_meter_.TakeSample(loop_.metrics(), is_disturbed, now_us));
   }
   arbiter_.Update(reports_, now_us);
   SupervisePrimary();
+}
+
+void CoordinatorHealth::CountShard(const Shard* shard, int delta) {
+  if (shard == nullptr || shard->epoch == 0) return;  // Changes omits shards that are not placed.
+  if (!shard->HasAllPlacements()) degraded_shard_count_ += delta;
+  if (shard->GetActiveCount() == 1) sole_placement_count_ += delta;
+}
+
+void CoordinatorHealth::CountShards() {
+  degraded_shard_count_ = sole_placement_count_ = 0;
+  log_.state().shards.Visit([this](const Shard& shard) { CountShard(&shard, +1); });
+}
+
+void CoordinatorHealth::UpdateShardCounts(std::span<const ShardChange> changes) {
+  for (const ShardChange& change : changes) {
+    CountShard(change.previous, -1);
+    CountShard(change.current, +1);
+  }
 }
 
 void CoordinatorHealth::HandleReports(health::Reports reports) {
@@ -63,27 +85,11 @@ void CoordinatorHealth::UpdateRing() {
   std::vector<health::ObserverRing::Worker> workers;
   for (const NodeId id : BuildRing(log_.state())) {
     const Node& node = *log_.state().FindNode(id);
-    workers.push_back({id, node.incarnation, node.rack, node.is_up,
-                       std::string(health::GetMachineName(node.address))});
+    workers.push_back({id, node.incarnation, fmt::format("{}/{}", node.zone, node.rack), node.is_up,
+                       std::string(health::GetMachineName(node.address)), node.zone});
   }
   arbiter_.SetRing(health::ObserverRing(workers));
   arbiter_.Update(reports_, loop_.GetMonotonicTimeUs());
-}
-
-// A candidate has won the pre-vote, so it will almost certainly lead. The workers connect to it
-// during the rest of the election.
-void CoordinatorHealth::AnnounceCandidacy() {
-  const consensus::Raft& raft = log_.raft();
-  if (raft.role() != Role::kCandidate && raft.role() != Role::kLeader) return;
-  if (std::exchange(announced_term_, raft.term()) == raft.term()) return;
-  const Node* self = log_.state().FindNode(config_.name);
-  if (self == nullptr) return;
-  health::Announcement announcement;
-  announcement.set_term(raft.term());
-  announcement.set_node_name(self->name);
-  announcement.set_address(self->address);
-  UpdateTopology();
-  monitor_.Announce(std::move(announcement));
 }
 
 void CoordinatorHealth::UpdateTopology() {
@@ -91,9 +97,6 @@ void CoordinatorHealth::UpdateTopology() {
   health::Monitor::Topology topology{.cluster_id = log_.state().cluster_id};
   const bool is_voter = IsVoter(configuration, config_.name);
   log_.state().nodes.Visit([&](const Node& node) {
-    if (is_voter && node.role == NodeRole::kWorker && !node.IsForgotten()) {
-      topology.announcement_recipients.push_back(MakeEndpoint(node));
-    }
     if (!node.IsCurrentCoordinator()) return;
     if (node.name == config_.name) {
       topology.self = MakeEndpoint(node);
@@ -126,7 +129,7 @@ void CoordinatorHealth::SupervisePrimary() {
     KINTSUGI_PROBE("health.primary_suspected");
     LOG_WARNING("suspecting the primary", "primary", primary->name, "symptom",
                 health::Symptom_Name(condition.symptom));
-    return log_.ReportDisconnected(primary->name);
+    return log_.ReportAgreedFailure(primary->name);
   }
   if (now_us < next_transfer_time_us_ || !log_.TransferLeadership()) return;
   KINTSUGI_PROBE("health.slow_primary_resigns");
@@ -163,15 +166,14 @@ bool CoordinatorHealth::ShouldReplacePrimary(const health::Condition& condition)
 }
 
 bool CoordinatorHealth::IsPrimaryAwaited() const {
-  const State& state = log_.state();
-  // A worker that is down, or chronically slow, has lost its placements already.
-  bool is_awaited = std::ranges::any_of(arbiter_.suspects(), [&](const auto& entry) {
-    return entry.second.is_deactivated && !entry.second.is_chronic &&
-           state.FindNode(entry.first)->is_up;
+  if (sole_placement_count_ != 0) return true;
+  // A worker that is down, or chronically slow, has lost its placements already. The election for a
+  // silent one overlaps the wait for its deactivation.
+  return std::ranges::any_of(arbiter_.suspects(), [this](const auto& entry) {
+    const auto& [id, verdict] = entry;
+    return (verdict.is_deactivated || health::Condition{arbiter_.GetSymptom(id)}.IsSilent()) &&
+           !verdict.is_chronic && log_.state().FindNode(id)->is_up;
   });
-  if (is_awaited) return true;
-  state.shards.Visit([&](const Shard& shard) { is_awaited |= shard.GetActiveCount() == 1; });
-  return is_awaited;
 }
 
 }  // namespace kintsugi::metadata

@@ -1,16 +1,18 @@
 #pragma once
 
+#include <span>
+
 #include "health/arbiter.h"
 #include "health/client_load_meter.h"
 #include "health/monitor.h"
+#include "metadata/primary/shard_index.h"
 #include "metadata/replicated_log.h"
 
 namespace kintsugi::metadata {
 
-// A coordinator's part in failure detection. The voting coordinators observe each other, replace a
-// primary that is silent or slow, and tell the workers of its successor. All coordinators judge
-// the workers' reports, so that they know whether a failover waits for the primary, and a new
-// primary can act at once.
+// A coordinator's part in failure detection. The voting coordinators observe each other, and
+// replace a primary that is silent or slow. All coordinators judge the workers' reports, so that
+// they know whether a failover waits for the primary, and a new primary can act at once.
 class CoordinatorHealth {
  public:
   // `on_reports` runs after the arbiter has seen changed reports.
@@ -20,18 +22,20 @@ class CoordinatorHealth {
   health::Arbiter& arbiter() { return arbiter_; }
   // Call it after each change of a node.
   void UpdateRing();
+  // Call the first after the installation of an image, and the second after other changes.
+  void CountShards();
+  void UpdateShardCounts(std::span<const ShardChange> changes);
   void Tick(bool is_heartbeat_due);
-  // Call it whenever Raft's role may have changed.
-  void AnnounceCandidacy();
 
  private:
   void HandleReports(health::Reports reports);
+  void CountShard(const Shard* shard, int delta);
   void UpdateTopology();
   void SupervisePrimary();
   // Returns what at least two observers report, by the milder report.
   health::Condition FindAgreedCondition(const Node& subject) const;
   bool ShouldReplacePrimary(const health::Condition& condition) const;
-  // Whether a failover, or the writes of a sole placement, wait for the primary.
+  // Whether a failover, or the writes of a sole placement, wait for the primary or are about to.
   bool IsPrimaryAwaited() const;
 
   const NodeConfig& config_;
@@ -42,11 +46,12 @@ class CoordinatorHealth {
   health::Reports reports_;
   health::Arbiter arbiter_;
   health::ClientLoadMeter load_meter_;
+  int64_t degraded_shard_count_ = 0;
+  int64_t sole_placement_count_ = 0;
   // For how long the current primary has had symptoms, weighted by their severity.
   double primary_slow_time_us_ = 0;
   NodeId supervised_id_;
   int64_t supervised_at_us_ = 0;
-  consensus::Term announced_term_ = 0;
   int64_t next_transfer_time_us_ = 0;
 };
 

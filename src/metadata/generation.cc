@@ -75,6 +75,7 @@ void AdvanceEpoch(Shard& shard, LogIndex index) {
   shard.repair_id = 0;
   shard.evicted_node_id = 0;
   shard.is_swap_requested = false;
+  shard.members.set_witness({});
   shard.is_unconfirmed = true;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -9,7 +11,9 @@
 namespace kintsugi::metadata {
 
 // A map from nearly consecutive ids to values, with O(1) look-up. A copy shares its chunks of
-// values with the original, and the first change of a chunk after a copy duplicates that chunk.
+// values with the original. A chunk consists of leaves, and the first change of a value after a
+// copy duplicates its leaf and the chunk's pointers. So scattered changes copy little, although
+// there are few chunks to share.
 //
 // Making a copy counts as a change of the original: only its owning thread may do it.
 template <typename Value, size_t ChunkSize = 128>
@@ -30,7 +34,9 @@ class IdTable {
   const Value* Find(uint64_t id) const {
     uint64_t index = id / ChunkSize - first_chunk_number_;
     if (index >= chunks_.size() || chunks_[index] == nullptr) return nullptr;
-    const std::optional<Value>& slot = chunks_[index]->slots[id % ChunkSize];
+    const Leaf* leaf = chunks_[index]->leaves[id % ChunkSize / kLeafSize].get();
+    if (leaf == nullptr) return nullptr;
+    const std::optional<Value>& slot = leaf->slots[id % kLeafSize];
     return slot ? &*slot : nullptr;
   }
 
@@ -38,9 +44,9 @@ class IdTable {
   // the table is copied.
   Value& Edit(uint64_t id) {
     Chunk& chunk = EditChunk(id / ChunkSize);
-    std::optional<Value>& slot = chunk.slots[id % ChunkSize];
+    std::optional<Value>& slot = EditSlot(chunk, id);
     if (!slot) {
-      slot.emplace();
+      slot.emplace(Value());  // Clang finds no default constructor of some nested classes.
       ++chunk.size;
       ++size_;
     }
@@ -50,7 +56,7 @@ class IdTable {
   void Erase(uint64_t id) {
     if (Find(id) == nullptr) return;
     Chunk& chunk = EditChunk(id / ChunkSize);
-    chunk.slots[id % ChunkSize].reset();
+    EditSlot(chunk, id).reset();
     --size_;
     if (--chunk.size > 0) return;
     chunks_[id / ChunkSize - first_chunk_number_] = nullptr;
@@ -65,18 +71,47 @@ class IdTable {
   void Visit(Visitor visitor) const {
     for (const std::shared_ptr<Chunk>& chunk : chunks_) {
       if (chunk == nullptr) continue;
-      for (const std::optional<Value>& slot : chunk->slots) {
-        if (slot) visitor(*slot);
+      for (const std::shared_ptr<Leaf>& leaf : chunk->leaves) {
+        if (leaf == nullptr) continue;
+        for (const std::optional<Value>& slot : leaf->slots) {
+          if (slot) visitor(*slot);
+        }
       }
     }
   }
 
  private:
-  struct Chunk {
-    std::array<std::optional<Value>, ChunkSize> slots;
-    size_t size = 0;
-    uint64_t generation = 0;  // Equals the table's only while no other table shares the chunk.
+  static constexpr size_t kMaxLeafBytes = 2048;
+  static constexpr size_t kLeafSize = std::clamp<size_t>(
+      std::bit_floor(kMaxLeafBytes / sizeof(std::optional<Value>)), 1, ChunkSize);
+  static_assert(ChunkSize % kLeafSize == 0);
+
+  // In both, `generation` equals the table's only while no other table shares the object.
+  struct Leaf {
+    std::array<std::optional<Value>, kLeafSize> slots;
+    uint64_t generation = 0;
   };
+  struct Chunk {
+    std::array<std::shared_ptr<Leaf>, ChunkSize / kLeafSize> leaves;
+    size_t size = 0;
+    uint64_t generation = 0;
+  };
+
+  // Creates or copies the object if necessary.
+  template <typename Object>
+  Object& MakeExclusive(std::shared_ptr<Object>& object) {
+    if (object == nullptr) {
+      object = std::make_shared<Object>();
+    } else if (object->generation != generation_) {
+      object = std::make_shared<Object>(*object);
+    }
+    object->generation = generation_;
+    return *object;
+  }
+
+  std::optional<Value>& EditSlot(Chunk& chunk, uint64_t id) {
+    return MakeExclusive(chunk.leaves[id % ChunkSize / kLeafSize]).slots[id % kLeafSize];
+  }
 
   Chunk& EditChunk(uint64_t number) {
     if (chunks_.empty()) first_chunk_number_ = number;
@@ -86,14 +121,7 @@ class IdTable {
     }
     size_t index = number - first_chunk_number_;
     if (index >= chunks_.size()) chunks_.resize(index + 1);
-    std::shared_ptr<Chunk>& chunk = chunks_[index];
-    if (chunk == nullptr) {
-      chunk = std::make_shared<Chunk>();
-    } else if (chunk->generation != generation_) {
-      chunk = std::make_shared<Chunk>(*chunk);
-    }
-    chunk->generation = generation_;
-    return *chunk;
+    return MakeExclusive(chunks_[index]);
   }
 
   std::vector<std::shared_ptr<Chunk>> chunks_;

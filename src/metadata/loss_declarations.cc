@@ -1,5 +1,7 @@
 #include "metadata/loss_declarations.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "common/log.h"
@@ -34,8 +36,10 @@ Result<LossDeclarations> LossDeclarations::Load(const NodeConfig& config, FileSy
   use.set_generation(generation);
   use.set_process_id(process_id);
   RETURN_IF_ERROR(file_system.WriteFileAtomically(path, declarations.SerializeUses()));
-  declarations.entries_.emplace_back().set_node_name(node_name);
-  declarations.entries_.back().set_generation(generation);
+  for (const absl::string_view name : absl::StrSplit(node_name, ',')) {
+    declarations.entries_.emplace_back().set_node_name(std::string(name));
+    declarations.entries_.back().set_generation(generation);
+  }
   return declarations;
 }
 

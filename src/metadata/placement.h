@@ -13,7 +13,10 @@ namespace kintsugi::metadata {
 
 std::string_view GetHost(const Node& node);
 
-// Returns the workers that are members, with those of each rack and machine spaced evenly.
+// The highest placement_count of any group that has tables.
+int GetMaxPlacementCount(const Snapshot& snapshot);
+
+// Returns the workers that are members, with those of each zone, rack and machine spaced evenly.
 std::vector<NodeId> BuildRing(const Snapshot& snapshot);
 
 // What each worker holds or is about to hold, indexed by node id.
@@ -21,6 +24,7 @@ struct WorkerLoad {
   int64_t placement_count = 0;
   int64_t leader_count = 0;
   int64_t incoming_bytes = 0;  // Of repairs that have not ended.
+  int64_t active_bytes = 0;    // The primary updates it only while it plans third placements.
   double pressure = 0;         // See LoadModel.
 };
 using WorkerLoads = std::vector<WorkerLoad>;
@@ -33,10 +37,11 @@ Status CheckPlacementCounts(const Snapshot& snapshot,
                             const google::protobuf::RepeatedPtrField<GroupPlacement>& new_groups,
                             int64_t max_placement_count = kMaxWorkerPlacementCount);
 
-// Chooses workers for placements. A shard's two placements go to different machines, to different
-// racks where possible, and to partners: workers form a ring in which racks alternate, and each is
-// a partner of about copyset_width neighbours in other racks. Few partners make it unlikely that
-// two failed workers share a shard. More partners give a failed worker more repair sources.
+// Chooses workers for placements. A shard's placements go to different machines, to different zones
+// and then racks where possible, and to partners: workers form a ring in which zones and racks
+// alternate, and each is a partner of about copyset_width neighbours in other zones, or with one
+// zone in other racks. Few partners make it unlikely that failed workers hold all placements of a
+// shard. More partners give a failed worker more repair sources.
 // If machines have equally many workers, those of one machine have their partners on the same
 // machines.
 class PlacementPolicy {
@@ -59,22 +64,47 @@ class PlacementPolicy {
 
   // Whether two workers may hold the placements of one shard. Workers that advertise the same host
   // are on one machine and may not, unless the cluster has no other machine.
-  bool CanShareShard(const Snapshot& snapshot, NodeId left, NodeId right) const;
+  bool CanShareShard(NodeId left, NodeId right) const;
+  bool CanShareShard(NodeId id, const Members& peers) const;
+
+  bool HasSeveralZones() const { return min_overlap_ == 0; }
+  // The number of failure domains that two workers share: 0, 1 for the zone, or 2 with the rack.
+  int GetOverlap(NodeId left, NodeId right) const {
+    return int{locations_[left].zone_index == locations_[right].zone_index} +
+           int{locations_[left].rack_index == locations_[right].rack_index};
+  }
+  // The sum over `peers`.
+  int GetOverlap(NodeId id, const Members& peers) const;
+  // Returns one worker that can receive placements from each rack that has one.
+  std::vector<NodeId> ListReceivingRacks(const Snapshot& snapshot) const;
+  // Whether one of those workers has less than `overlap` with `peers`.
+  bool HasLowerOverlap(const std::vector<NodeId>& rack_worker_ids, const Members& peers,
+                       int overlap) const;
+  // Returns the one of `candidates` whose replacement by `target_id` spreads the shard best. The
+  // last one wins a tie. A `target_id` of 0 means no replacement.
+  NodeId ChooseReplacedPlacement(const Shard& shard, std::span<const Member> candidates,
+                                 NodeId target_id) const;
 
   // Spreads the leaders, the placements and the RackSharing of a new group evenly. Fails with 53000
   // if no worker can receive a placement.
-  Result<GroupPlacement> PlaceGroup(const Snapshot& snapshot, ColocationId id,
-                                    uint32_t shard_count) const;
+  Result<GroupPlacement> PlaceGroup(const Snapshot& snapshot, ColocationId id, uint32_t shard_count,
+                                    int placement_count = kMinPlacementCount) const;
 
   struct TargetQuery {
     const Shard& shard;
-    NodeId source_id = 0;    // The placement that stays.
-    NodeId excluded_id = 0;  // Chosen only if there is no other.
-    bool requires_other_rack = false;
+    NodeId leaving_id = 0;        // The active placement that the target replaces, if any.
+    NodeId excluded_id = 0;       // Chosen only if there is no other.
+    int max_overlap = INT32_MAX;  // With the placements that stay.
     int64_t max_placement_count = INT64_MAX;  // Of the target, before it receives this one.
     const RackSharing* sharing = nullptr;     // Decides between equally loaded workers.
+    bool ignores_suspicion = false;
   };
-  // Returns the least loaded partner of the source, or else the least loaded worker, or else 0.
+  // A third placement in a zone that has another is probably temporary, so it must leave the worker
+  // room to grow.
+  bool IsValidTarget(const Snapshot& snapshot, const WorkerLoads& loads, const TargetQuery& query,
+                     NodeId id) const;
+  // Of the valid targets with the lowest overlap, returns the least loaded partner of a placement
+  // that stays, or else the least loaded worker. Returns 0 if there is none.
   NodeId ChooseTarget(const Snapshot& snapshot, const WorkerLoads& loads,
                       const TargetQuery& query) const;
 
@@ -83,13 +113,25 @@ class PlacementPolicy {
   const std::vector<NodeId>& worker_ids() const { return ring_; }
 
  private:
+  struct Location {
+    size_t zone_index = 0;
+    size_t rack_index = 0;
+    size_t machine_index = 0;
+  };
+
+  static std::vector<Location> IndexLocations(const Snapshot& snapshot);
+  // Returns the equally good workers for a new shard's next placement.
+  std::vector<NodeId> ListFollowerChoices(const Snapshot& snapshot, const Members& peers) const;
   bool IsUsable(const Snapshot& snapshot, NodeId node_id) const;
   bool HasRoom(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const;
 
   uint64_t min_free_disk_bytes_;
   std::set<NodeId> suspected_ids_;
   std::vector<NodeId> ring_;
-  bool has_one_machine_;
+  std::vector<Location> locations_;  // By node id.
+  bool has_one_machine_ = true;
+  int min_overlap_ = 2;                  // Of any two workers.
+  std::vector<NodeId> rack_worker_ids_;  // From ListReceivingRacks(), which only limits searches.
   std::vector<std::vector<NodeId>> partner_ids_;  // By node id.
 };
 

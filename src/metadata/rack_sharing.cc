@@ -5,10 +5,10 @@
 namespace kintsugi::metadata {
 
 RackSharing::RackSharing(const Snapshot& snapshot) {
-  std::map<std::string_view, size_t> indexes;
+  std::map<Node::RackKey, size_t> indexes;
   snapshot.nodes.Visit([&](const Node& node) {
     rack_indexes_.resize(node.id + 1);
-    rack_indexes_[node.id] = indexes.try_emplace(node.rack, indexes.size()).first->second;
+    rack_indexes_[node.id] = indexes.try_emplace(node.GetRackKey(), indexes.size()).first->second;
   });
   rack_count_ = indexes.size();
   counts_.resize(rack_indexes_.size() * rack_count_);
@@ -17,16 +17,20 @@ RackSharing::RackSharing(const Snapshot& snapshot) {
 void RackSharing::AddShards(const Snapshot& snapshot) {
   snapshot.shards.Visit([&](const Shard& shard) {
     const Members members = snapshot.GetPlannedMembers(shard);
-    for (const Member& follower : members.followers()) {
-      AddPair(members.leader().node_id, follower.node_id, +1);
+    Members peers;
+    for (const Member& placement : members.placements()) {
+      AddPlacement(placement.node_id, peers, +1);
+      peers.AddPlacement(placement);
     }
   });
 }
 
-void RackSharing::AddPair(NodeId left, NodeId right, int delta) {
-  if (left == 0 || right == 0) return;
-  counts_[GetIndex(left, right)] += delta;
-  counts_[GetIndex(right, left)] += delta;
+void RackSharing::AddPlacement(NodeId id, const Members& peers, int delta) {
+  if (id == 0) return;
+  for (const Member& peer : peers.placements()) {
+    counts_[GetIndex(id, peer.node_id)] += delta;
+    counts_[GetIndex(peer.node_id, id)] += delta;
+  }
 }
 
 }  // namespace kintsugi::metadata

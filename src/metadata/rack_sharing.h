@@ -16,11 +16,15 @@ class RackSharing {
 
   // Counts all shards, with repairs and moves as done. O(shard count).
   void AddShards(const Snapshot& snapshot);
-  // Counts `delta` shards on these two workers. Does nothing if either id is 0.
-  void AddPair(NodeId left, NodeId right, int delta);
-  // Returns the sum of the two counts that a shard on these workers raises.
-  int64_t GetPairCost(NodeId left, NodeId right) const {
-    return counts_[GetIndex(left, right)] + counts_[GetIndex(right, left)];
+  // Counts `delta` placements on worker `id`, which may be 0, of a shard that also has `peers`.
+  void AddPlacement(NodeId id, const Members& peers, int delta);
+  // Returns the sum of the counts that such a placement raises.
+  int64_t GetCost(NodeId id, const Members& peers) const {
+    int64_t cost = 0;
+    for (const Member& peer : peers.placements()) {
+      cost += counts_[GetIndex(id, peer.node_id)] + counts_[GetIndex(peer.node_id, id)];
+    }
+    return cost;
   }
 
  private:

@@ -21,6 +21,13 @@ bool AreEqual(const AppliedReport& left, const AppliedReport& right) {
   return left.SerializeAsString() == right.SerializeAsString();
 }
 
+// The primary also logs each placement, but later. See bench/machines/failover_timeline.py.
+void LogDeactivations(const Changes& changes) {
+  const auto count =
+      std::ranges::count(changes.placement_events, "inactive", &Changes::PlacementEvent::state);
+  if (count != 0) LOG_INFO("applied deactivations", "placement_count", count);
+}
+
 }  // namespace
 
 Replica::Replica(EventLoop& loop, EventLoop& probe_loop, const NodeConfig& config,
@@ -48,6 +55,9 @@ Status Replica::Listen(const rpc::Credentials& credentials) {
   });
   server_->SetHandler(rpc::Service::kControl, [this](std::unique_ptr<rpc::Channel> channel) {
     AcceptWorker(std::move(channel));
+  });
+  server_->SetHandler(rpc::Service::kStandby, [this](std::unique_ptr<rpc::Channel> channel) {
+    standby_workers_.Accept(std::move(channel));
   });
   server_->SetHandler(rpc::Service::kInit, [this](std::unique_ptr<rpc::Channel> channel) {
     AcceptInitializer(std::move(channel));
@@ -105,6 +115,11 @@ void Replica::Tick(bool is_heartbeat_due) {
     ReportApplied(/*is_forced=*/true);
     if (primary_ != nullptr) primary_->BroadcastState();
     Publish();
+    standby_workers_.CloseSilentChannels();
+    if (log_->raft().role() == consensus::Raft::Role::kFollower &&
+        !log_->raft().leader_id().empty() && IsVoter(log_->raft().configuration(), config_.name)) {
+      BuildShardIndex();
+    }
   }
   // An operator restarts the next voter once this one is ready, so it must count toward a quorum.
   const bool is_recovering = log_->raft().role() == consensus::Raft::Role::kRecovering;
@@ -308,10 +323,14 @@ void Replica::ReportApplied(bool is_forced) {
 void Replica::OnProgress(const Changes& changes, bool was_restored) {
   const consensus::Raft& raft = log_->raft();
   const bool has_applied = log_->state().index != snapshot_->index || was_restored;
+  const SnapshotPtr previous = snapshot_;
+  std::vector<ShardChange> shard_changes;
+  SnapshotPtr
+      current;  // Keeps the shards of `shard_changes`, since Publish() may replace snapshot_.
   if (has_applied) {
     if (log_->state().time_zones != snapshot_->time_zones)
       InstallTimeZones(*log_->state().time_zones);
-    snapshot_ = std::make_shared<const State>(log_->state());
+    snapshot_ = current = std::make_shared<const State>(log_->state());
     are_observations_changed_ = false;
     applied_index_metric_.Set(static_cast<int64_t>(snapshot_->index));
     if (was_restored || !changes.node_ids.empty()) {
@@ -326,8 +345,15 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
       if (!shared_state_.loops.empty()) shared_state_.content_snapshots.push_back(snapshot);
     }
     Publish();
+    LogDeactivations(changes);
+    shard_changes = ListShardChanges(*previous, *current, changes.shard_ids);
+    UpdateStandbyState(*previous, changes, shard_changes, was_restored);
   }
-  health_->AnnounceCandidacy();
+  // A candidate has won the pre-vote, so it will almost certainly lead. The workers register with
+  // it during the rest of the election.
+  const bool is_leading = raft.role() == consensus::Raft::Role::kCandidate ||
+                          raft.role() == consensus::Raft::Role::kLeader;
+  standby_workers_.AnnounceTerm(is_leading ? raft.term() : consensus::Term());
   std::pair leader{raft.term(), raft.leader_id()};
   if (leader != known_leader_) {
     known_leader_ = leader;
@@ -341,7 +367,7 @@ void Replica::OnProgress(const Changes& changes, bool was_restored) {
   if (primary_ != nullptr && (!raft.IsReadyLeader() || primary_->term() != raft.term())) {
     std::exchange(primary_, nullptr)->Resign();
   }
-  if (primary_ == nullptr || has_applied) UpdatePrimary(changes);
+  if (primary_ == nullptr || has_applied) UpdatePrimary(changes, shard_changes);
   for (; !waiting_workers_.empty() && !IsBecomingPrimary(); waiting_workers_.pop_front()) {
     AcceptWorker(std::move(waiting_workers_.front()));
   }
@@ -356,15 +382,32 @@ void Replica::IndexCoordinators() {
   });
 }
 
-void Replica::UpdatePrimary(const Changes& changes) {
-  if (primary_ != nullptr) return primary_->OnApplied(snapshot_, changes);
+void Replica::UpdateStandbyState(const Snapshot& previous, const Changes& changes,
+                                 std::span<const ShardChange> shard_changes, bool was_restored) {
+  if (was_restored) {
+    shard_index_.reset();
+    health_->CountShards();
+    return feed_history_.Reset(snapshot_->index);
+  }
+  health_->UpdateShardCounts(shard_changes);
+  feed_history_.RecordChanges(snapshot_->index, changes.node_ids, shard_changes);
+  if (shard_index_) shard_index_->Update(previous, *snapshot_, shard_changes);
+}
+
+void Replica::BuildShardIndex() {
+  if (!shard_index_) shard_index_.emplace().Build(*snapshot_);
+}
+
+void Replica::UpdatePrimary(const Changes& changes, std::span<const ShardChange> shard_changes) {
+  if (primary_ != nullptr) return primary_->OnApplied(snapshot_, changes, shard_changes);
   if (!log_->raft().IsReadyLeader()) return;
   primary_ = std::make_unique<Primary>(
-      loop_, config_, *log_, primary_metrics_, session_clocks_, health_->arbiter(),
+      loop_, config_, *log_, primary_metrics_, session_clocks_, health_->arbiter(), feed_history_,
       [this](NodeId to, const CoordinatorMessage& message) {
         SendTo(std::string(log_->state().GetNodeName(to)), message);
       });
-  primary_->Start(snapshot_, admin_password_);
+  BuildShardIndex();
+  primary_->Start(snapshot_, *std::exchange(shard_index_, std::nullopt), admin_password_);
 }
 
 std::string Replica::DescribeUnavailability() const {
@@ -411,11 +454,14 @@ std::string Replica::DescribeUnavailability() const {
   if (raft.role() != consensus::Raft::Role::kRecovering || raft.ListAwaitedPeers().empty()) {
     return "it has no session lease from a majority of the coordinators";
   }
+  const std::vector<consensus::PeerId> awaited_ids = raft.ListAwaitedPeers();
+  const size_t max_lost_count = consensus::ToleratesTwoFailures(raft.configuration()) ? 2 : 1;
+  const std::span lost_ids(awaited_ids.data(), std::min(awaited_ids.size(), max_lost_count));
   return fmt::format(
       "it has restarted and has not heard from {}; start that node, or if it is gone for good, see "
       "kintsugi.declare_coordinator_lost and the setting lost_coordinator = \"{}\"",
-      fmt::join(raft.ListAwaitedPeers(), " and "),
-      member_->FormatLossSetting(raft.ListAwaitedPeers().front()));
+      fmt::join(awaited_ids, " and "),
+      member_->FormatLossSetting(fmt::format("{}", fmt::join(lost_ids, ","))));
 }
 
 void Replica::Publish() {

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "metadata/coordinator_health.h"
@@ -11,6 +12,7 @@
 #include "metadata/raft_member.h"
 #include "metadata/session_keeper.h"
 #include "metadata/shared_state.h"
+#include "metadata/standby_directory.h"
 
 namespace kintsugi::metadata {
 
@@ -54,7 +56,11 @@ class Replica {
   void SendTo(const std::string& to, CoordinatorMessage message);
 
   void OnProgress(const Changes& changes, bool was_restored);
-  void UpdatePrimary(const Changes& changes);
+  // Keeps what a new primary needs current, so that its first failover waits for no scan.
+  void UpdateStandbyState(const Snapshot& previous, const Changes& changes,
+                          std::span<const ShardChange> shard_changes, bool was_restored);
+  void BuildShardIndex();
+  void UpdatePrimary(const Changes& changes, std::span<const ShardChange> shard_changes);
   void Publish();
   std::string DescribeUnavailability() const;
 
@@ -74,7 +80,11 @@ class Replica {
   ReplicatedLog* log_ = nullptr;  // Owned by member_.
   std::unique_ptr<SessionKeeper> session_;
   std::unique_ptr<CoordinatorHealth> health_;
+  FeedHistory feed_history_;
+  std::optional<ShardIndex> shard_index_;  // Of `snapshot_`, on a voter that is not the primary.
   std::unique_ptr<Primary> primary_;
+  StandbyDirectory standby_workers_{loop_,
+                                    [this](auto channel) { AcceptWorker(std::move(channel)); }};
   std::unique_ptr<rpc::ChannelServer> server_;
   // Workers that followed this coordinator's announcement, and wait for the end of its election.
   std::deque<std::unique_ptr<rpc::Channel>> waiting_workers_;

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "common/sorting.h"
 #include "metadata/generation.h"
 #include "metadata/history.h"
 #include "metadata/image.pb.h"
@@ -15,6 +16,8 @@ constexpr size_t kMaxBatchBytes = 1 << 20;
 constexpr size_t kMaxWaitingBytes = size_t{128} << 20;
 const ShrinkableLimit<size_t> kMinCompactionBytes("metadata.min_compaction_bytes", 2 << 20,
                                                   1 << 10);
+// About a millisecond of work for each member, if the entry holds shard proposals.
+const ShrinkableLimit<size_t> kMinLargeEntryBytes("metadata.min_large_entry_bytes", 16 << 10, 256);
 constexpr int kMaxEntriesPerRound = 512;
 constexpr int64_t kWriteRetryIntervalUs = 500 * kMicrosecondsPerMillisecond;
 
@@ -144,6 +147,11 @@ void ReplicatedLog::ReportDisconnected(const std::string& peer_name) {
   ScheduleWork();
 }
 
+void ReplicatedLog::ReportAgreedFailure(const std::string& peer_name) {
+  raft_.ReportAgreedFailure(peer_name, GetTime());
+  ScheduleWork();
+}
+
 void ReplicatedLog::ReportPartialMessage(const std::string& peer_name) {
   // Once the leases have ended, an election saves none, and would restart the transfer of an image.
   const consensus::Time idle_time = GetTime() - applied_at_;
@@ -209,6 +217,9 @@ void ReplicatedLog::DoWork() {
     *message.mutable_raft() = std::move(raft_message);
     network_.Send(message.raft().to(), message);
   }
+  // Output is flushed at the end of the iteration. The followers then apply in parallel with this
+  // member, instead of after it.
+  if (TakeLargeCommits()) return loop_.Post(lifetime_.Guard([this] { ScheduleWork(); }));
   const LogIndex previous_index = state().index;
   bool was_restored = ApplyCommittedEntries();
   if (was_restored || state().index != previous_index) {
@@ -219,7 +230,11 @@ void ReplicatedLog::DoWork() {
     }
     state_machine_.set_voter_names(std::move(voter_names));
   }
-  const Changes changes = state_machine_.TakeChanges();
+  Changes changes = state_machine_.TakeChanges();
+  SortAndDeduplicate(changes.shard_ids);
+  SortAndDeduplicate(changes.node_ids);
+  SortAndDeduplicate(changes.repair_ids);
+  SortAndDeduplicate(changes.group_ids);
   if (on_progress_) on_progress_(changes, was_restored);
   CompactIfDue();
   StartGenerationIfDue();
@@ -256,7 +271,17 @@ void ReplicatedLog::ProposeBatches() {
     waiting_bytes_ -=
         waiting_commands_.empty() ? waiting_bytes_ : std::min(waiting_bytes_, size_bytes);
     raft_.Propose(batch.SerializeAsString());
+    if (static_cast<size_t>(batch.GetCachedSize()) >= kMinLargeEntryBytes) {
+      large_entry_indexes_.push_back(raft_.last_index());
+    }
   }
+}
+
+bool ReplicatedLog::TakeLargeCommits() {
+  if (raft_.role() != consensus::Raft::Role::kLeader) large_entry_indexes_.clear();
+  return std::erase_if(large_entry_indexes_, [this](consensus::Index index) {
+           return index <= raft_.commit_index();
+         }) != 0;
 }
 
 // A failed write is repeated in full, so nothing relies on pages that a failed sync has dropped.

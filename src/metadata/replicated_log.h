@@ -18,7 +18,8 @@ namespace kintsugi::metadata {
 class ReplicatedLog {
  public:
   // Runs after every round of work, even one that applied nothing. `was_restored` says that an
-  // image replaced the state, so `changes` is incomplete. May be null.
+  // image replaced the state, so `changes` is incomplete. Its lists of ids are sorted and have no
+  // duplicates. May be null.
   using ProgressHandler = Function<void(const Changes& changes, bool was_restored)>;
 
   struct StoredLog {
@@ -52,6 +53,7 @@ class ReplicatedLog {
   void Tick();
   void Receive(const consensus::Message& message);
   void ReportDisconnected(const std::string& peer_name);
+  void ReportAgreedFailure(const std::string& peer_name);
   void ReportPartialMessage(const std::string& peer_name);
   void SetLostPeers(consensus::LostPeers peers);
   void SetMayCreateGroup(bool may_create_group);
@@ -71,6 +73,8 @@ class ReplicatedLog {
   void ScheduleWork();
   void DoWork();
   void ProposeBatches();
+  // Returns whether a large entry of this leader has committed since the last call.
+  bool TakeLargeCommits();
   void StartWrite(std::shared_ptr<const consensus::PersistentState> write);
   // Returns whether an image was restored.
   bool ApplyCommittedEntries();
@@ -94,6 +98,7 @@ class ReplicatedLog {
   size_t waiting_bytes_ = 0;
   consensus::Term waiting_term_ = 0;
   bool is_work_scheduled_ = false;
+  std::deque<consensus::Index> large_entry_indexes_;  // Proposed here, and not known as committed.
   size_t image_size_bytes_ = 0;
   size_t applied_bytes_ = 0;  // Since the last image.
   bool is_compacting_ = false;

@@ -125,6 +125,10 @@ void SessionKeeper::SendRenewal() {
     renewal.set_lease_ms(config_.session_lease_ms);
     renewal.set_node_name(config_.name);
     renewal.set_rack(config_.rack);
+    renewal.set_zone(config_.zone);
+    renewal.set_release_name(std::string(GetReleaseName()));
+    renewal.set_max_cluster_version(GetSupportedVersions().max);
+    renewal.set_voter_count(config_.voter_count);
     renewal.set_address(GetOwnAddress());
   }
   if (session_id_ == 0 && node != nullptr) {

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <numeric>
 
 namespace kintsugi::metadata {
 namespace {
@@ -50,12 +49,6 @@ const Report* FindReport(const google::protobuf::RepeatedPtrField<Report>& repor
 }
 
 }  // namespace
-
-std::vector<ShardId> Group::ListShardIds() const {
-  std::vector<ShardId> ids(shard_count);
-  std::iota(ids.begin(), ids.end(), first_shard_id);
-  return ids;
-}
 
 const EndedProcess* Node::FindEndedProcess(Incarnation process_incarnation) const {
   const auto found =
@@ -218,6 +211,7 @@ std::vector<LockDescription> Snapshot::DescribeLocks() const {
       rows.push_back({GetTableResource(*catalog, table_id),
                       lock->mode == LOCK_SCHEMA  ? "schema"
                       : lock->mode == LOCK_DRAIN ? "drain"
+                      : lock->mode == LOCK_TABLE ? "explicit"
                                                  : "exclusive",
                       FindSession(lock->session_id)->node_id, lock->grant_index != 0,
                       lock->acquired_at_us});

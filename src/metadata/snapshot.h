@@ -13,8 +13,10 @@
 #include "common/config.h"
 #include "common/ids.h"
 #include "common/members.h"
+#include "common/version.h"
 #include "metadata/command.pb.h"
 #include "metadata/id_table.h"
+#include "metadata/shard_map.h"
 #include "rpc/control.pb.h"
 #include "storage/reference/reference_snapshot.h"
 
@@ -37,11 +39,15 @@ struct Node {
   bool IsCurrentCoordinator() const { return role == NodeRole::kCoordinator && !IsForgotten(); }
   // Returns null unless `ended_processes` has it.
   const EndedProcess* FindEndedProcess(Incarnation process_incarnation) const;
+  // Identifies the rack. Zones may use the same rack names.
+  using RackKey = std::pair<std::string_view, std::string_view>;
+  RackKey GetRackKey() const { return {zone, rack}; }
 
   NodeId id = 0;
   NodeRole role = NodeRole::kWorker;
   std::string name;
   std::string rack;
+  std::string zone;
   std::string address;  // Of the node port.
   // A coordinator's incarnation is its latest session id.
   Incarnation incarnation = 0;
@@ -55,22 +61,35 @@ struct Node {
   std::string admin_password_verifier;  // Of a coordinator's setting in its latest session.
   // Orders the values of that setting across coordinators: a later change has a higher version.
   uint64_t admin_password_version = 0;
+  uint32_t voter_count = 0;  // A coordinator's setting in its latest session.
   // Of a worker: the previous one, and earlier ones that awaited a coordinator when that ended.
   std::vector<std::shared_ptr<const EndedProcess>> ended_processes;
+  // Of its latest process. Releases before 0.6 have neither.
+  std::string release_name;
+  uint32_t max_cluster_version = 0;
 };
+
+// A shard's part in a split. Only kNone and kParent are in their group's ShardMap.
+enum class SplitRole : uint8_t { kNone, kParent, kChild, kRetired };
 
 // See rpc::ShardConfig.
 struct Shard {
   const Member& leader() const { return members.leader(); }
   int GetActiveCount() const { return static_cast<int>(members.placements().size()); }
   bool IsActiveOn(NodeId node_id) const { return members.IsActiveOn(node_id); }
-  bool HasAllPlacements() const { return GetActiveCount() >= kPlacementCount; }
+  bool HasAllPlacements() const { return GetActiveCount() >= placement_count; }
 
   // Whether the leader's disk may lack acknowledged writes.
   bool IsDistrusted() const {
     return state == ServiceState::kDistrusted || state == ServiceState::kRestoring;
   }
   bool IsRestoring() const { return state == ServiceState::kRestoring; }
+  // Whether the placement on that worker may replace the leader through the witness.
+  bool MayTakeOver(NodeId node_id) const {
+    return members.HasWitness() && state != ServiceState::kDiverged && node_id != 0 &&
+           std::ranges::count(former_node_ids, node_id) != 0;
+  }
+  bool IsRouted() const { return split_role <= SplitRole::kParent; }
   // Whether its placements may neither serve nor propose.
   bool IsBlocked() const { return state != ServiceState::kServing || is_unconfirmed; }
 
@@ -85,10 +104,16 @@ struct Shard {
   // the placement moves back when it returns.
   NodeId displaced_node_id = 0;
   NodeId substitute_node_id = 0;
+  // The last copy had lost pages, so the former placements, which may have their rows, are kept.
+  bool is_damaged = false;
   RepairId repair_id = 0;  // The repair that has not ended, if any.
   NodeId evicted_node_id = 0;
+  NodeId successor_node_id = 0;  // Valid only with is_swap_requested.
   bool is_swap_requested = false;
+  uint8_t placement_count = kMinPlacementCount;  // That of its group in the catalog.
   ServiceState state = ServiceState::kServing;
+  SplitRole split_role = SplitRole::kNone;
+  ShardId split_parent_id = 0;  // Of a kChild.
   // From the start of a generation until the workers have reported who holds the newest log. It is
   // independent of `state`, which applies again afterwards.
   bool is_unconfirmed = false;
@@ -98,20 +123,34 @@ struct Shard {
   Epoch last_kept_epoch = 0;
 };
 
-// A co-location group. Its shards have consecutive ids and split the hash space evenly.
+// A co-location group.
 struct Group {
-  ShardId GetShardId(uint64_t distribution_hash) const {
-    return first_shard_id +
-           static_cast<ShardId>(static_cast<__uint128_t>(distribution_hash) * shard_count >> 64);
-  }
-  std::vector<ShardId> ListShardIds() const;
-
   ColocationId id = 0;
-  ShardId first_shard_id = 0;
-  uint32_t shard_count = 0;
+  ShardMap shard_map;
   uint64_t schema_version = 0;
   // See rpc/schema_versions.h. Never null.
   std::shared_ptr<const std::vector<std::shared_ptr<const rpc::SchemaChange>>> schema_history;
+};
+
+// The replacement of a shard by new shards with consecutive ids. See state_splits.cc.
+struct Split {
+  enum class Stage : uint8_t { kRunning, kComplete, kAbandoned };
+
+  uint32_t GetChildCount() const { return static_cast<uint32_t>(boundaries.size()) + 1; }
+
+  ShardId shard_id = 0;
+  ColocationId colocation_id = 0;
+  ShardId first_child_id = 0;
+  std::vector<uint64_t> boundaries;  // See rpc::SplitOrder.
+  // Of the parent and its group at the start.
+  Epoch epoch = 0;
+  uint64_t schema_version = 0;
+  LockId lock_id = 0;
+  Stage stage = Stage::kRunning;
+  LogIndex end_index = 0;
+  // Why it was abandoned.
+  std::string sqlstate;
+  std::string message;
 };
 
 // A repair or move, which is also the record of its locks.
@@ -162,6 +201,7 @@ struct Lock {
   int64_t acquired_at_us = 0;
   AdvisoryLock advisory;  // For LOCK_ADVISORY.
   std::optional<IndexBuildProgress> index_build;
+  ExplicitLock explicit_lock;  // For LOCK_TABLE.
 };
 
 struct Session {
@@ -303,15 +343,21 @@ struct Snapshot {
   IdTable<Group, 32> groups;
   IdTable<Shard> shards;
   IdTable<Repair, 64> repairs;  // With the most recently ended ones.
+  // By the parent's id. A complete one lasts as long as the retired parent, and an abandoned one as
+  // long as its lock.
+  IdTable<Split, 16> splits;
   IdTable<SequenceCounter> sequences;
   std::vector<Session> sessions;
   std::vector<std::shared_ptr<const Lock>> locks;  // Granted and waiting, in request order.
-  // The granted locks of the modes LOCK_DRAIN and LOCK_EXCLUSIVE; usually empty. Each SQL loop
-  // calls Client::AcknowledgeLock once the statements that were running on their tables have ended.
+  // The granted locks of the modes LOCK_DRAIN, LOCK_EXCLUSIVE and LOCK_TABLE; usually empty. Each
+  // SQL loop calls Client::AcknowledgeLock once the statements that were running on their tables
+  // have ended.
   std::vector<std::shared_ptr<const Lock>> draining_locks;
   std::vector<TableId> write_blocked_table_ids;  // Sorted.
   RepairSettings repair_settings;
   bool is_expiry_paused = false;
+  uint32_t cluster_version = kFirstClusterVersion;
+  std::vector<std::shared_ptr<const SubscriptionStatus>> subscription_statuses;
   bool is_rebalancing = false;
   std::shared_ptr<const rpc::TimeZones> time_zones = std::make_shared<const rpc::TimeZones>();
   rpc::BackupSettings backup_settings;

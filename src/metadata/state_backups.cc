@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "metadata/schema_history.h"
+#include "metadata/shard_map_codec.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
@@ -74,6 +75,10 @@ Status StateMachine::RestoreContent(const ClusterRestore& restore, const Cluster
   state_.restore_order = restore.order();
   state_.is_expiry_paused |= restore.pauses_expiry();
   catalog::CatalogData data = content.catalog();
+  // The cluster of the backup may still be using their slots.
+  for (catalog::Subscription& subscription : *data.mutable_subscriptions()) {
+    subscription.set_is_enabled(false);
+  }
   data.set_version(std::max(data.version(), state_.catalog->version()) + 1);
   for (catalog::Role& role : *data.mutable_roles()) {
     if (role.id() != catalog::kBootstrapRoleId) continue;
@@ -91,6 +96,7 @@ Status StateMachine::RestoreContent(const ClusterRestore& restore, const Cluster
   for (int index = 0; index < content.groups_size(); ++index) {
     RestoreGroup(content.groups(index), restore.placements(index));
   }
+  UpdatePlacementCounts();
   are_locks_changed_ = true;
   return {};
 }
@@ -102,24 +108,28 @@ void StateMachine::RestoreGroup(const ClusterContent::Group& group,
   for (const rpc::SchemaChange& change : group.schema_history()) {
     history->push_back(std::make_shared<const rpc::SchemaChange>(change));
   }
-  state_.groups.Edit(group.id()) = {group.id(), group.first_shard_id(), group.shard_count(),
-                                    rpc::GetLastVersion(*history), history};
+  const ShardMap shard_map = DecodeShardMap(group, group.shard_count());
+  state_.groups.Edit(group.id()) = {group.id(), shard_map, rpc::GetLastVersion(*history), history};
   changes_.group_ids.push_back(group.id());
-  ShardId shard_id = group.first_shard_id();
+  uint32_t range_index = 0;
   for (const NodeId node_id : placement.leader_node_ids()) {
+    const ShardId shard_id = shard_map.GetShardId(range_index++);
     Shard& shard = EditShard(shard_id);
     shard.id = shard_id;
     shard.colocation_id = group.id();
     state_.last_shard_id = std::max(state_.last_shard_id, shard_id);
-    OrderRestore(shard_id++, node_id);
+    OrderRestore(shard_id, node_id);
   }
 }
 
 Status StateMachine::RestoreShard(const ShardRestore& restore) {
+  const Shard* restored = state_.FindShard(restore.target().shard_id());
+  const Witness witness =
+      restored != nullptr && restore.keeps_witness() ? restored->members.witness() : Witness();
   if (restore.is_redirection()) {
     // The end of an order raises the epoch, so this fails then.
     RETURN_IF_ERROR(AcceptLoss(restore.target()));
-    OrderRestore(restore.target().shard_id(), restore.target().node_id());
+    OrderRestore(restore.target().shard_id(), restore.target().node_id(), witness);
     return {};
   }
   rpc::RestoreOrder order = restore.order();
@@ -135,13 +145,15 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
   }
   RETURN_IF_ERROR(AcceptLoss(restore.target()));
   state_.restore_order = std::move(order);
-  OrderRestore(restore.target().shard_id(), restore.target().node_id());
+  OrderRestore(restore.target().shard_id(), restore.target().node_id(), witness);
   return {};
 }
 
 // The worker's report ends the order, through AcceptLoss().
-void StateMachine::OrderRestore(ShardId shard_id, NodeId node_id) {
-  SetPlacements(shard_id, {Member{node_id, 0}}, "it is being restored from a backup");
+void StateMachine::OrderRestore(ShardId shard_id, NodeId node_id, const Witness& witness) {
+  Members members = {Member{node_id, 0}};
+  members.set_witness(witness);
+  SetPlacements(shard_id, members, "it is being restored from a backup");
   EditShard(shard_id).state = ServiceState::kRestoring;
 }
 

@@ -3,7 +3,10 @@
 
 #include "metadata/image.pb.h"
 #include "metadata/legacy_schema.h"
+#include "metadata/shard_map_codec.h"
+#include "metadata/splits.h"
 #include "metadata/state_machine.h"
+#include "rpc/members.h"
 #include "rpc/schema_versions.h"
 
 namespace kintsugi::metadata {
@@ -14,6 +17,10 @@ void Encode(const Node& node, image::Node& output) {
   output.set_id(node.id);
   output.set_name(node.name);
   output.set_rack(node.rack);
+  output.set_zone(node.zone);
+  output.set_voter_count(node.voter_count);
+  output.set_release_name(node.release_name);
+  output.set_max_cluster_version(node.max_cluster_version);
   output.set_address(node.address);
   output.set_incarnation(node.incarnation);
   output.set_is_up(node.is_up);
@@ -36,6 +43,7 @@ Node Decode(const image::Node& input) {
           .role = input.is_coordinator() ? NodeRole::kCoordinator : NodeRole::kWorker,
           .name = input.name(),
           .rack = input.rack(),
+          .zone = input.zone(),
           .address = input.address(),
           .incarnation = input.incarnation(),
           .is_up = input.is_up(),
@@ -46,7 +54,10 @@ Node Decode(const image::Node& input) {
           .durable_position = input.durable_position(),
           .admin_password_verifier = input.admin_password_verifier(),
           .admin_password_version = input.admin_password_version(),
-          .ended_processes = std::move(ended_processes)};
+          .voter_count = input.voter_count(),
+          .ended_processes = std::move(ended_processes),
+          .release_name = input.release_name(),
+          .max_cluster_version = input.max_cluster_version()};
 }
 
 void Encode(const Shard& shard, image::Shard& output) {
@@ -58,11 +69,16 @@ void Encode(const Shard& shard, image::Shard& output) {
     output.add_follower_node_ids(follower.node_id);
     output.add_follower_incarnations(follower.incarnation);
   }
+  if (shard.members.HasWitness()) {
+    rpc::EncodeWitness(shard.members.witness(), *output.mutable_witness());
+  }
+  output.set_is_damaged(shard.is_damaged);
   output.set_displaced_node_id(shard.displaced_node_id);
   output.set_substitute_node_id(shard.substitute_node_id);
   output.set_repair_id(shard.repair_id);
   output.set_evicted_node_id(shard.evicted_node_id);
   output.set_is_swap_requested(shard.is_swap_requested);
+  if (shard.is_swap_requested) output.set_successor_node_id(shard.successor_node_id);
   output.set_is_distrusted(shard.IsDistrusted());
   output.set_is_restoring(shard.IsRestoring());
   output.set_is_diverged(shard.state == ServiceState::kDiverged);
@@ -81,6 +97,7 @@ Members DecodeMembers(const image::Shard& input) {
     members.AddPlacement(
         {input.follower_node_ids(index), has_incarnation ? input.follower_incarnations(index) : 0});
   }
+  members.set_witness(rpc::DecodeWitness(input.witness()));
   return members;
 }
 
@@ -98,8 +115,10 @@ Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) 
               .members = DecodeMembers(input),
               .displaced_node_id = input.displaced_node_id(),
               .substitute_node_id = input.substitute_node_id(),
+              .is_damaged = input.is_damaged(),
               .repair_id = input.repair_id(),
               .evicted_node_id = input.evicted_node_id(),
+              .successor_node_id = input.successor_node_id(),
               .is_swap_requested = input.is_swap_requested(),
               .state = DecodeState(input),
               .is_unconfirmed = input.is_unconfirmed(),
@@ -158,6 +177,7 @@ void Encode(const Lock& lock, image::Lock& output) {
   output.set_grant_index(lock.grant_index);
   output.set_acquired_at_us(lock.acquired_at_us);
   if (lock.mode == LOCK_ADVISORY) *output.mutable_advisory() = lock.advisory;
+  if (lock.mode == LOCK_TABLE) *output.mutable_explicit_lock() = lock.explicit_lock;
   output.mutable_table_ids()->Add(lock.table_ids.begin(), lock.table_ids.end());
 }
 
@@ -169,7 +189,8 @@ Lock Decode(const image::Lock& input) {
           .request_index = input.request_index(),
           .grant_index = input.grant_index(),
           .acquired_at_us = input.acquired_at_us(),
-          .advisory = input.advisory()};
+          .advisory = input.advisory(),
+          .explicit_lock = input.explicit_lock()};
 }
 
 void Encode(const Session& session, image::Session& output) {
@@ -220,8 +241,10 @@ SequenceCounter Decode(const image::SequenceCounter& input) {
 
 void EncodeGroup(const State& state, const Group& group, image::Group& output) {
   output.set_id(group.id);
-  output.set_first_shard_id(group.first_shard_id);
-  for (ShardId id : group.ListShardIds()) Encode(*state.FindShard(id), *output.add_shards());
+  EncodeShardMap(group.shard_map, output);
+  for (uint32_t index = 0; index < group.shard_map.shard_count(); ++index) {
+    Encode(*state.FindShard(group.shard_map.GetShardId(index)), *output.add_shards());
+  }
   for (const auto& change : *group.schema_history) *output.add_schema_history() = *change;
 }
 
@@ -232,15 +255,59 @@ void DecodeGroup(const image::Group& input, State& state) {
     change.clear_statements();
     history->push_back(std::make_shared<const rpc::SchemaChange>(std::move(change)));
   }
+  const ShardMap shard_map = DecodeShardMap(input, input.shards_size());
   state.groups.Edit(input.id()) = {.id = input.id(),
-                                   .first_shard_id = input.first_shard_id(),
-                                   .shard_count = static_cast<uint32_t>(input.shards_size()),
+                                   .shard_map = shard_map,
                                    .schema_version = rpc::GetLastVersion(*history),
                                    .schema_history = history};
-  ShardId id = input.first_shard_id();
+  uint32_t range_index = 0;
   for (const image::Shard& shard : input.shards()) {
+    const ShardId id = shard_map.GetShardId(range_index++);
     state.shards.Edit(id) = Decode(shard, id, input.id());
-    ++id;
+  }
+}
+
+void EncodeSplit(const State& state, const Split& split, image::Split& output) {
+  output.set_shard_id(split.shard_id);
+  output.set_colocation_id(split.colocation_id);
+  output.set_first_child_shard_id(split.first_child_id);
+  output.mutable_boundaries()->Add(split.boundaries.begin(), split.boundaries.end());
+  output.set_epoch(split.epoch);
+  output.set_schema_version(split.schema_version);
+  output.set_lock_id(split.lock_id);
+  output.set_stage(static_cast<uint32_t>(split.stage));
+  output.set_end_index(split.end_index);
+  output.set_sqlstate(split.sqlstate);
+  output.set_message(split.message);
+  for (ShardId id : ListUnroutedShards(split))
+    Encode(*state.FindShard(id), *output.add_unrouted_shards());
+}
+
+// Requires the groups and their shards.
+void DecodeSplit(const image::Split& input, State& state) {
+  const Split& split = state.splits.Edit(input.shard_id()) = {
+      .shard_id = input.shard_id(),
+      .colocation_id = input.colocation_id(),
+      .first_child_id = input.first_child_shard_id(),
+      .boundaries = {input.boundaries().begin(), input.boundaries().end()},
+      .epoch = input.epoch(),
+      .schema_version = input.schema_version(),
+      .lock_id = input.lock_id(),
+      .stage = static_cast<Split::Stage>(input.stage()),
+      .end_index = input.end_index(),
+      .sqlstate = input.sqlstate(),
+      .message = input.message()};
+  const bool is_running = split.stage == Split::Stage::kRunning;
+  if (is_running) state.shards.Edit(split.shard_id).split_role = SplitRole::kParent;
+  const int placement_count =
+      catalog::GetPlacementCount(*state.catalog->FindGroup(split.colocation_id));
+  int index = 0;
+  for (ShardId id : ListUnroutedShards(split)) {
+    Shard& shard = state.shards.Edit(id) =
+        Decode(input.unrouted_shards(index++), id, split.colocation_id);
+    shard.placement_count = placement_count;
+    shard.split_role = is_running ? SplitRole::kChild : SplitRole::kRetired;
+    if (is_running) shard.split_parent_id = split.shard_id;
   }
 }
 
@@ -267,11 +334,13 @@ std::string StateMachine::Serialize(const State& state) {
   output.mutable_ended_segments()->Add(state.ended_segments->begin(), state.ended_segments->end());
   *output.mutable_loss_recovery() = state.loss_recovery;
   output.set_is_expiry_paused(state.is_expiry_paused);
+  output.set_cluster_version(state.cluster_version);
   output.set_wall_time_us(state.wall_time_us);
   output.set_commit_time_us(state.commit_time_us);
   for (const auto& part : state.restore_parts) *output.add_restore_parts() = *part;
   state.nodes.Visit([&](const Node& node) { Encode(node, *output.add_nodes()); });
   state.groups.Visit([&](const Group& group) { EncodeGroup(state, group, *output.add_groups()); });
+  state.splits.Visit([&](const Split& split) { EncodeSplit(state, split, *output.add_splits()); });
   state.repairs.Visit([&](const Repair& repair) { Encode(repair, *output.add_repairs()); });
   state.sequences.Visit(
       [&](const SequenceCounter& counter) { Encode(counter, *output.add_sequences()); });
@@ -290,6 +359,7 @@ Status StateMachine::Restore(const std::string& image) {
   *this = StateMachine();
   state_.observations = std::move(observations);
   state_.index = input.index();
+  SetClusterVersion(input.cluster_version());
   state_.cluster_id = input.cluster_id();
   state_.primary_node_id = input.primary_node_id();
   state_.reference_version = state_.min_reference_version = input.reference_version();
@@ -316,6 +386,12 @@ Status StateMachine::Restore(const std::string& image) {
   }
   for (const image::Node& node : input.nodes()) state_.nodes.Edit(node.id()) = Decode(node);
   for (const image::Group& group : input.groups()) DecodeGroup(group, state_);
+  for (const image::Split& split : input.splits()) DecodeSplit(split, state_);
+  state_.splits.Visit([this](const Split& split) {
+    if (split.stage != Split::Stage::kComplete) open_split_ids_.insert(split.shard_id);
+  });
+  UpdatePlacementCounts();
+  changes_ = {};
   for (const image::Repair& repair : input.repairs()) {
     IndexRepair(state_.repairs.Edit(repair.id()) = Decode(repair), +1);
   }

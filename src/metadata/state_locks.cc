@@ -6,6 +6,7 @@
 #include <span>
 
 #include "metadata/advisory_locks.h"
+#include "metadata/explicit_locks.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
@@ -39,7 +40,8 @@ void InsertAll(std::set<TableId>& set, std::span<const TableId> ids) {
 }  // namespace
 
 Status StateMachine::RequestLock(SessionId session_id, const LockRequest& request) {
-  if (session_id == 0 || !LockMode_IsValid(request.mode())) {
+  if (session_id == 0 || !LockMode_IsValid(request.mode()) ||
+      request.explicit_lock().mode() > static_cast<uint32_t>(TableLockMode::kAccessExclusive)) {
     return MakeError(sqlstate::kInternalError, "lock request {} is malformed", request.lock_id());
   }
   if (state_.locks.size() >= kMaxLockCount) {
@@ -51,7 +53,8 @@ Status StateMachine::RequestLock(SessionId session_id, const LockRequest& reques
             .mode = request.mode(),
             .table_ids = {table_ids.begin(), table_ids.end()},
             .request_index = state_.index,
-            .advisory = request.advisory()};
+            .advisory = request.advisory(),
+            .explicit_lock = request.explicit_lock()};
   if (lock.mode == LOCK_ADVISORY) {
     RETURN_IF_ERROR(CheckAdvisoryRequest(state_, lock, request.is_nowait()));
   }
@@ -110,8 +113,10 @@ void StateMachine::GrantTableLocks() {
       InsertAll(unavailable_ids[LOCK_EXCLUSIVE],
                 ListRepairTables(state_.repairs.Find(waiting_repair->second)->colocation_id));
     }
-    const bool must_wait = lock->mode == LOCK_ADVISORY
-                               ? advisory_queues.MustWait(*lock)
+    const auto is_blocker = [&](const auto& other) { return IsExplicitBlocker(*other, *lock); };
+    const bool must_wait = lock->mode == LOCK_ADVISORY ? advisory_queues.MustWait(*lock)
+                           : lock->mode == LOCK_TABLE
+                               ? std::ranges::any_of(state_.locks, is_blocker)
                                : ContainsAny(unavailable_ids[lock->mode], lock->table_ids);
     if (!must_wait) {
       auto granted = std::make_shared<Lock>(*lock);
@@ -161,7 +166,7 @@ void StateMachine::GrantRepairLocks() {
 void StateMachine::IndexLocks() {
   state_.draining_locks.clear();
   for (const auto& lock : state_.locks) {
-    if ((lock->mode == LOCK_DRAIN || lock->mode == LOCK_EXCLUSIVE) && lock->grant_index != 0) {
+    if (lock->mode != LOCK_SCHEMA && lock->mode != LOCK_ADVISORY && lock->grant_index != 0) {
       state_.draining_locks.push_back(lock);
     }
   }

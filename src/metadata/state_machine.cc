@@ -29,9 +29,21 @@ void ReplaceTimeZones(const rpc::TimeZones& time_zones, State& state) {
   state.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
 }
 
+void RecordSubscriptionStatus(const SubscriptionStatus& status, State& state) {
+  const auto& subscriptions = state.catalog->data().subscriptions();
+  std::erase_if(state.subscription_statuses, [&](const auto& other) {
+    const uint32_t id = other->subscription_id();
+    return id == status.subscription_id() ||
+           std::ranges::count(subscriptions, id, &catalog::Subscription::id) == 0;
+  });
+  state.subscription_statuses.push_back(std::make_shared<const SubscriptionStatus>(status));
+}
+
 bool MayChangeContent(const Command& command) {
   return command.has_schema_change() || command.has_sequence_reset() ||
-         command.session_renewal().sets_admin_password() || command.fragment().total_count() != 0;
+         command.session_renewal().sets_admin_password() || command.fragment().total_count() != 0 ||
+         std::ranges::any_of(command.worker_event().proposals(),
+                             &rpc::ShardProposal::has_split_outcome);
 }
 
 // Returns the command that `fragment` completes, if any.
@@ -74,6 +86,7 @@ void StateMachine::Apply(LogIndex index, const CommandBatch& batch) {
     state_.wall_time_node_id = batch.wall_time_node_id();
   }
   for (const Command& command : batch.commands()) ApplyCommand(command);
+  ReviewSplits();
   if (batch.segment_id() != 0) ExtendHistory(batch.segment_id(), state_);
   if (std::exchange(are_locks_changed_, false)) GrantLocks();
   record_snapshot();
@@ -141,6 +154,11 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
     case Command::kIsExpiryPaused:
       state_.is_expiry_paused = command.is_expiry_paused();
       return {};
+    case Command::kSubscriptionStatus:
+      RecordSubscriptionStatus(command.subscription_status(), state_);
+      return {};
+    case Command::kClusterVersion:
+      return RaiseClusterVersion(command.cluster_version());
     case Command::kRepairSettings:
       state_.repair_settings.MergeFrom(command.repair_settings());
       return {};
@@ -151,6 +169,12 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
     case Command::kIsRebalancing:
       state_.is_rebalancing = command.is_rebalancing();
       return {};
+    case Command::kPlacementCountChange:
+      return ChangePlacementCount(command.placement_count_change());
+    case Command::kSplitRequest:
+      return StartSplits(command.split_request());
+    case Command::kShardErasure:
+      return EraseRetiredShards(command.shard_erasure());
     case Command::kTimeZones:
       ReplaceTimeZones(command.time_zones(), state_);
       return {};
@@ -241,7 +265,9 @@ Status StateMachine::ApplyBootstrap(const Bootstrap& bootstrap) {
   }
   state_.catalog = std::make_shared<const catalog::Catalog>(bootstrap.catalog());
   state_.cluster_id = bootstrap.cluster_id();
+  SetClusterVersion(bootstrap.cluster_version());
   CreateGroup(catalog::kPlainColocationId, 1);
+  UpdatePlacementCounts();
   return {};
 }
 
@@ -253,6 +279,7 @@ Status StateMachine::RenewSession(const SessionRenewal& renewal) {
   if (node == nullptr || !node->IsCurrentCoordinator()) return {};
   if (renewal.session_id() == 0) {
     if (node->incarnation != renewal.previous_session_id()) return {};
+    if (!AdmitsVersion(renewal.max_cluster_version())) return {};
     SessionExpiry expiry;
     expiry.set_session_id(renewal.previous_session_id());
     RETURN_IF_ERROR(ExpireSession(expiry));
@@ -263,6 +290,10 @@ Status StateMachine::RenewSession(const SessionRenewal& renewal) {
     Node& opener = EditNode(renewal.node_id());
     opener.incarnation = state_.last_session_id;
     opener.rack = renewal.rack();
+    opener.zone = renewal.zone();
+    opener.release_name = renewal.release_name();
+    opener.max_cluster_version = renewal.max_cluster_version();
+    opener.voter_count = renewal.voter_count();
     opener.address = renewal.address();
     opener.is_up = true;
     opener.membership = MEMBER;

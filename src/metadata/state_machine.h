@@ -99,6 +99,9 @@ class StateMachine {
   Status ValidatePlacement(const GroupPlacement& placement, uint32_t shard_count) const;
   void PlaceShards(const GroupPlacement& placement);
   Status PlacePlainShard(const GroupPlacement& placement);
+  Status ChangePlacementCount(const PlacementCountChange& change);
+  // Copies each group's placement_count from the catalog to its shards.
+  void UpdatePlacementCounts();
   Status ReserveSequenceValues(const SequenceReservation& reservation, CommandResult& result);
   Status ResetSequence(const SequenceReset& reset);
 
@@ -118,7 +121,7 @@ class StateMachine {
   void DistrustPlacements(NodeId node_id, const std::string& reason,
                           Incarnation first_trusted_incarnation = UINT64_MAX);
   // Leaves only the leader active, which serves nothing until an operator accepts the loss.
-  void DistrustShard(ShardId id, const std::string& reason);
+  void DistrustShard(ShardId id, const Members& members, const std::string& reason);
   Status ApplyWorkerEvent(const WorkerEvent& event);
   void ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal);
   Status RequestEviction(const PlacementReference& placement, CommandResult& result);
@@ -137,7 +140,7 @@ class StateMachine {
   // Call it when `node` has just registered a new incarnation.
   void RecordEndedProcess(Node& node, bool is_rolled_back);
   // Call it before a proposal of the placement on `proposer_id` is applied.
-  void RecordResumption(const Shard& shard, NodeId proposer_id);
+  void RecordResumption(const Shard& shard, NodeId proposer_id, NodeId absent_node_id);
   void ApplyPositionReport(const PositionReport& report);
   void StopRolledBackShards(const std::string& reason);
   EndedProcess& EditEndedProcess(NodeId node_id, Incarnation incarnation);
@@ -158,7 +161,21 @@ class StateMachine {
   Status RestoreContent(const ClusterRestore& restore, const ClusterContent& content);
   void RestoreGroup(const ClusterContent::Group& group, const GroupPlacement& placement);
   Status RestoreShard(const ShardRestore& restore);
-  void OrderRestore(ShardId shard_id, NodeId node_id);
+  void OrderRestore(ShardId shard_id, NodeId node_id, const Witness& witness = {});
+
+  // state_splits.cc
+  Status StartSplits(const SplitRequest& request);
+  void StartSplit(const SplitRequest::Split& request, LockId lock_id);
+  // Call it before the proposal raises the epoch of `shard_id`.
+  void ApplySplitOutcome(ShardId shard_id, const rpc::SplitOutcome& outcome);
+  void CompleteSplit(ShardId shard_id);
+  void AbandonSplit(ShardId shard_id, const Status& reason);
+  // Abandons the splits that can no longer complete. Call it at the end of each entry.
+  void ReviewSplits();
+  Status EraseRetiredShards(const ShardErasure& erasure);
+  // Erases the splits of a group, with their shards that are not routed.
+  void DropSplits(ColocationId id);
+  void EraseShard(ShardId id);
 
   // state_repairs.cc
   Status RequestRepair(const RepairRequest& request, CommandResult& result);
@@ -169,6 +186,10 @@ class StateMachine {
   void AbandonRepairsOfNode(NodeId node_id, const std::string& reason);
   void AbandonRepairs(Function<bool(const Repair&)> predicate, const std::string& reason);
   void AbandonMovesFromNode(NodeId node_id, const std::string& reason);
+  Status RaiseClusterVersion(uint32_t version);
+  // Ends the process if this binary does not support `version`.
+  void SetClusterVersion(uint32_t version);
+  bool AdmitsVersion(uint32_t max_cluster_version) const;
   Status ChangePrimary(NodeId node_id, bool keeps_copies);
   Repair& EndRepair(RepairId id, Repair::Stage stage, const std::string& reason);
   Repair& SetRepairStage(RepairId id, Repair::Stage stage);
@@ -185,6 +206,8 @@ class StateMachine {
   std::set<std::pair<LogIndex, RepairId>> ended_repairs_;
   std::map<ColocationId, int> cutover_lock_counts_;
   std::map<ColocationId, int> write_block_counts_;
+  // Derived from state_.splits: those that are not complete.
+  std::set<ShardId> open_split_ids_;
 };
 
 }  // namespace kintsugi::metadata

@@ -5,7 +5,7 @@
 // therefore records the replaced process, and each coordinator reports its position for it. The
 // successor waits for the coordinators that have a session. One without a session reports when it
 // returns, and its shards may have resumed by then. Such a shard has lost writes only if the disks
-// of all its active placements were rolled back, and only then is it stopped.
+// of all the placements that compared their logs were rolled back, and only then is it stopped.
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
@@ -59,7 +59,7 @@ void StateMachine::RecordEndedProcess(Node& node, bool is_rolled_back) {
   node.ended_processes.push_back(std::make_shared<const EndedProcess>(std::move(process)));
 }
 
-void StateMachine::RecordResumption(const Shard& shard, NodeId proposer_id) {
+void StateMachine::RecordResumption(const Shard& shard, NodeId proposer_id, NodeId absent_node_id) {
   const Member* placement = shard.members.FindPlacement(proposer_id);
   if (placement == nullptr) return;
   const EndedProcess* process =
@@ -67,7 +67,7 @@ void StateMachine::RecordResumption(const Shard& shard, NodeId proposer_id) {
   if (process == nullptr || process->awaited_coordinator_ids().empty()) return;
   auto& resumed = *EditEndedProcess(proposer_id, placement->incarnation).add_resumed_shards();
   resumed.set_shard_id(shard.id);
-  const Members peers = shard.members.ListPeers(proposer_id);
+  const Members peers = shard.members.ListPeers(proposer_id).ListPeers(absent_node_id);
   for (const Member& peer : peers.placements()) {
     resumed.add_peer_node_ids(peer.node_id);
     resumed.add_peer_incarnations(peer.incarnation);
@@ -122,7 +122,8 @@ void StateMachine::StopRolledBackShards(const std::string& reason) {
       } else if (shard != nullptr && !shard->IsDistrusted() &&
                  KINTSUGI_SAFETY_RULE("stop_rolled_back_shards")) {
         KINTSUGI_PROBE("metadata.resumed_shard_stopped");
-        DistrustShard(resumed.shard_id(), reason);
+        // Its witness was appointed after the loss, so a takeover would hide that.
+        DistrustShard(resumed.shard_id(), {shard->leader()}, reason);
       }
     }
   }

@@ -8,6 +8,7 @@
 #include "metadata/legacy_schema.h"
 #include "metadata/row_checks.h"
 #include "metadata/schema_history.h"
+#include "metadata/splits.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
@@ -18,6 +19,12 @@ const GroupPlacement* FindPlacement(const SchemaChange& change, ColocationId id)
     if (placement.colocation_id() == id) return &placement;
   }
   return nullptr;
+}
+
+NodeId GetSecondFollowerId(const GroupPlacement& placement, int index) {
+  return index < placement.second_follower_node_ids_size()
+             ? placement.second_follower_node_ids(index)
+             : 0;
 }
 
 void RequireLatestReferences(Snapshot& snapshot) {
@@ -70,9 +77,11 @@ Status StateMachine::ValidatePlacement(const GroupPlacement& placement,
     const Node* node = state_.FindNode(id);
     return node != nullptr && node->role == NodeRole::kWorker && node->membership != REMOVED;
   };
+  auto is_worker_or_none = [&](NodeId id) { return id == 0 || is_worker(id); };
   for (int i = 0; i < placement.leader_node_ids_size(); ++i) {
-    NodeId follower_id = placement.follower_node_ids(i);
-    if (!is_worker(placement.leader_node_ids(i)) || (follower_id != 0 && !is_worker(follower_id))) {
+    if (!is_worker(placement.leader_node_ids(i)) ||
+        !is_worker_or_none(placement.follower_node_ids(i)) ||
+        !is_worker_or_none(GetSecondFollowerId(placement, i))) {
       return MakeError(sqlstate::kSerializationFailure,
                        "a worker was removed while the table was being distributed");
     }
@@ -176,6 +185,7 @@ void StateMachine::InstallCatalog(const SchemaChange& change) {
     CreateGroup(group.id(), group.shard_count());
     PlaceShards(*FindPlacement(change, group.id()));
   }
+  UpdatePlacementCounts();
   for (const catalog::Sequence& sequence : previous->data().sequences()) {
     if (current.FindSequence(sequence.id()) == nullptr) state_.sequences.Erase(sequence.id());
   }
@@ -188,8 +198,7 @@ void StateMachine::InstallCatalog(const SchemaChange& change) {
 
 void StateMachine::CreateGroup(ColocationId id, uint32_t shard_count) {
   state_.groups.Edit(id) = {.id = id,
-                            .first_shard_id = state_.last_shard_id + 1,
-                            .shard_count = shard_count,
+                            .shard_map = ShardMap(state_.last_shard_id + 1, shard_count),
                             .schema_history = std::make_shared<const SchemaHistory>()};
   for (uint32_t i = 0; i < shard_count; ++i) {
     ShardId shard_id = ++state_.last_shard_id;
@@ -197,15 +206,20 @@ void StateMachine::CreateGroup(ColocationId id, uint32_t shard_count) {
   }
 }
 
-void StateMachine::DropGroup(ColocationId id) {
-  for (ShardId shard_id : state_.FindGroup(id)->ListShardIds()) {
-    if (RepairId repair_id = state_.FindShard(shard_id)->repair_id) {
-      EndRepair(repair_id, Repair::Stage::kAbandoned, "the shard's tables were dropped");
-    }
-    state_.shards.Erase(shard_id);
-    state_.observations.shard_sizes.Erase(shard_id);
-    changes_.shard_ids.push_back(shard_id);
+void StateMachine::EraseShard(ShardId id) {
+  const Shard& shard = *state_.FindShard(id);
+  if (shard.repair_id != 0) {
+    EndRepair(shard.repair_id, Repair::Stage::kAbandoned,
+              shard.IsRouted() ? "the shard's tables were dropped" : "a split has ended");
   }
+  state_.shards.Erase(id);
+  state_.observations.shard_sizes.Erase(id);
+  changes_.shard_ids.push_back(id);
+}
+
+void StateMachine::DropGroup(ColocationId id) {
+  DropSplits(id);
+  for (ShardId shard_id : state_.FindGroup(id)->shard_map.ListShardIds()) EraseShard(shard_id);
   state_.groups.Erase(id);
   changes_.group_ids.push_back(id);
 }
@@ -214,18 +228,70 @@ void StateMachine::PlaceShards(const GroupPlacement& placement) {
   auto make_placement = [&](NodeId id) {
     return id == 0 ? Member() : Member{id, state_.FindNode(id)->incarnation};
   };
-  ShardId first_shard_id = state_.FindGroup(placement.colocation_id())->first_shard_id;
+  const ShardMap shard_map = state_.FindGroup(placement.colocation_id())->shard_map;
   for (int i = 0; i < placement.leader_node_ids_size(); ++i) {
-    Shard& shard = EditShard(first_shard_id + i);
+    Shard& shard = EditShard(shard_map.GetShardId(i));
     shard.epoch = shard.leader_epoch = 1;
     shard.members = {make_placement(placement.leader_node_ids(i)),
-                     make_placement(placement.follower_node_ids(i))};
+                     make_placement(placement.follower_node_ids(i)),
+                     make_placement(GetSecondFollowerId(placement, i))};
   }
 }
 
 Status StateMachine::PlacePlainShard(const GroupPlacement& placement) {
   RETURN_IF_ERROR(ValidatePlacement(placement, 1));
   if (state_.FindShard(kPlainShardId)->epoch == 0) PlaceShards(placement);
+  return {};
+}
+
+void StateMachine::UpdatePlacementCounts() {
+  for (const catalog::ColocationGroup& definition : state_.catalog->data().groups()) {
+    const Group* group = state_.FindGroup(definition.id());
+    const int count = catalog::GetPlacementCount(definition);
+    if (group == nullptr ||
+        state_.FindShard(group->shard_map.GetShardId(0))->placement_count == count) {
+      continue;
+    }
+    for (ShardId id : ListGroupShards(state_, *group)) EditShard(id).placement_count = count;
+  }
+}
+
+Status StateMachine::ChangePlacementCount(const PlacementCountChange& change) {
+  if (state_.FindGroup(change.colocation_id()) == nullptr) {
+    return MakeError(sqlstate::kUndefinedObject, "co-location group {} does not exist",
+                     change.colocation_id());
+  }
+  catalog::Definitions data = state_.catalog->definitions();
+  data.header.set_version(data.header.version() + 1);
+  const auto set_count = [&](catalog::CatalogData& target) {
+    for (catalog::ColocationGroup& group : *target.mutable_groups()) {
+      if (group.id() == change.colocation_id()) group.set_placement_count(change.placement_count());
+    }
+  };
+  set_count(data.header);
+  // A migration that is committing would otherwise publish the previous count.
+  for (catalog::SchemaJob& job : *data.header.mutable_schema_jobs()) {
+    catalog::CatalogData successor;
+    if (!job.has_commit() || !successor.ParseFromString(job.commit().catalog())) continue;
+    set_count(successor);
+    job.mutable_commit()->set_catalog(successor.SerializeAsString());
+  }
+  state_.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
+  UpdatePlacementCounts();
+  const auto is_up = [&](const Member& member) { return state_.FindNode(member.node_id)->is_up; };
+  for (ShardId id : state_.FindGroup(change.colocation_id())->shard_map.ListShardIds()) {
+    const Shard shard = *state_.FindShard(id);
+    if (!shard.HasAllPlacements()) continue;
+    const Repair* repair = state_.repairs.Find(shard.repair_id);
+    if (repair != nullptr &&
+        (repair->replaced_node_id == 0 || shard.GetActiveCount() > shard.placement_count)) {
+      RETURN_IF_ERROR(AbandonRepair(repair->id, "placement_count was lowered"));
+    }
+    if (shard.former_node_ids[0] != 0 && !shard.IsBlocked() &&
+        std::ranges::all_of(shard.members.placements(), is_up)) {
+      EditShard(id).former_node_ids = {};
+    }
+  }
   return {};
 }
 

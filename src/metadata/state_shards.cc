@@ -38,6 +38,29 @@ void UpdateDisplacement(const Snapshot& state, const Shard& previous, Shard& sha
   shard.substitute_node_id = is_displaced ? shard.members.followers().back().node_id : NodeId();
 }
 
+// Call it after raising the epoch.
+void SetMembers(Shard& shard, Members members) {
+  if (members.HasWitness() && members.witness().appointment_epoch == 0) {
+    KINTSUGI_PROBE("witness.appointed");
+    Witness witness = members.witness();
+    witness.appointment_epoch = shard.epoch;
+    members.set_witness(witness);
+  }
+  shard.members = members;
+}
+
+// A copy may take minutes, so it outlives such a change. A cutover does not: the source stops
+// waiting for its target when the epoch ends.
+bool ChangesOnlyWitness(const Snapshot& state, const Shard& shard,
+                        const rpc::ShardProposal& proposal) {
+  const Members members = rpc::GetProposedMembers(proposal);
+  const Repair* repair = state.repairs.Find(shard.repair_id);
+  return (proposal.members().has_witness() || shard.members.HasWitness()) &&
+         !proposal.is_diverged() &&
+         std::ranges::equal(members.placements(), shard.members.placements()) &&
+         (repair == nullptr || repair->stage < Repair::Stage::kCutoverGranted);
+}
+
 bool IsActivationValid(const Snapshot& state, const Shard& shard,
                        const rpc::ShardProposal& proposal) {
   const Repair* repair = state.repairs.Find(shard.repair_id);
@@ -74,8 +97,8 @@ Status CheckRemainingWorkers(const Snapshot& state, const MembershipChange& chan
   if (remaining_count >= change.min_remaining_worker_count()) return {};
   return MakeError(
       sqlstate::kInsufficientResources,
-      "cannot drain {}: each shard needs two other workers, and {} can receive placements",
-      state.GetNodeName(change.node_id()), remaining_count);
+      "cannot drain {}: each shard needs {} other workers, and {} can receive placements",
+      state.GetNodeName(change.node_id()), change.min_remaining_worker_count(), remaining_count);
 }
 
 }  // namespace
@@ -83,8 +106,16 @@ Status CheckRemainingWorkers(const Snapshot& state, const MembershipChange& chan
 bool IsProposalValid(const Snapshot& state, NodeId proposer_id,
                      const rpc::ShardProposal& proposal) {
   const Shard* shard = state.FindShard(proposal.shard_id());
-  if (shard == nullptr || shard->IsBlocked()) return false;
+  if (shard == nullptr) return false;
   const Members members = rpc::GetProposedMembers(proposal);
+  if (members.HasWitness() &&
+      (members.HasFollower() || members.IsActiveOn(members.witness().node_id))) {
+    return false;
+  }
+  if (shard->MayTakeOver(proposer_id) && members.leader().node_id == proposer_id) {
+    return shard->epoch == proposal.expected_epoch() && !members.HasFollower();
+  }
+  if (shard->IsBlocked()) return false;
   if (!KINTSUGI_SAFETY_RULE("epoch_compare_and_swap")) return members.leader().node_id != 0;
   const bool may_propose = shard->IsActiveOn(proposer_id) ||
                            (proposal.is_diverged() && HasFormerPlacement(*shard, proposer_id));
@@ -113,7 +144,7 @@ void StateMachine::SetPlacements(ShardId id, Members members, const std::string&
   Shard& shard = EditShard(id);
   const Shard previous = shard;
   ++shard.epoch;
-  shard.members = members;
+  SetMembers(shard, members);
   shard.evicted_node_id = 0;
   shard.is_swap_requested = false;
   if (shard.leader() != previous.leader()) shard.leader_epoch = shard.epoch;
@@ -132,7 +163,7 @@ void StateMachine::SetPlacements(ShardId id, Members members, const std::string&
   }
   UpdateDisplacement(state_, previous, shard);
   if (shard.HasAllPlacements()) {
-    shard.former_node_ids = {};
+    if (!shard.is_damaged) shard.former_node_ids = {};
     const NodeId leader_id = shard.leader().node_id;
     if (leader_id != previous.leader().node_id) add_event(leader_id, "leader");
   }
@@ -142,6 +173,7 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
   const rpc::Registration& registration = command.registration();
   const Node* known = state_.FindNode(registration.node_name());
   if (known != nullptr && known->role != NodeRole::kWorker) return {};
+  if (!AdmitsVersion(registration.max_cluster_version())) return {};
   if (known != nullptr && known->process_id == registration.process_id()) {
     changes_.node_ids.push_back(known->id);
     return {};
@@ -152,6 +184,9 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
   const uint64_t known_position = std::max(node.durable_position, command.seen_position());
   node.name = registration.node_name();
   node.rack = registration.rack();
+  node.zone = registration.zone();
+  node.release_name = registration.release_name();
+  node.max_cluster_version = registration.max_cluster_version();
   node.address = registration.address();
   ++node.incarnation;
   node.is_up = true;
@@ -196,22 +231,22 @@ void StateMachine::DistrustPlacements(NodeId node_id, const std::string& reason,
     Members peers = shard.members.ListPeers(node_id);
     for (Member& peer : peers.placements()) {
       // It was about to compare logs. For a sole placement, 0 would mean an accepted loss of data.
-      if (peer.incarnation == 0) peer.incarnation = UINT64_MAX;
+      if (peer.incarnation == 0 && !peers.HasFollower()) peer.incarnation = UINT64_MAX;
     }
     if (shard.members.HasFollower()) {
       SetPlacements(shard.id, peers, reason);
     } else {
-      DistrustShard(shard.id, reason);
+      DistrustShard(shard.id, shard.members, reason);
     }
   }
 }
 
-void StateMachine::DistrustShard(ShardId id, const std::string& reason) {
-  const Member leader = state_.FindShard(id)->leader();
-  SetPlacements(id, {leader}, reason);
+void StateMachine::DistrustShard(ShardId id, const Members& members, const std::string& reason) {
+  SetPlacements(id, members, reason);
   Shard& shard = EditShard(id);
   shard.state = ServiceState::kDistrusted;
-  changes_.placement_events.push_back({id, leader.node_id, "distrusted", shard.epoch, reason});
+  changes_.placement_events.push_back(
+      {id, members.leader().node_id, "distrusted", shard.epoch, reason});
 }
 
 void StateMachine::ForgetFormerPlacements(NodeId node_id, bool is_only_displacement) {
@@ -250,24 +285,37 @@ Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {
     return {};
   }
   for (const rpc::ShardProposal& proposal : event.proposals()) {
-    if (IsProposalValid(state_, event.node_id(), proposal))
-      ApplyProposal(event.node_id(), proposal);
+    if (!IsProposalValid(state_, event.node_id(), proposal)) continue;
+    if (proposal.has_split_outcome())
+      ApplySplitOutcome(proposal.shard_id(), proposal.split_outcome());
+    ApplyProposal(event.node_id(), proposal);
   }
   return {};
 }
 
 void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal) {
   const Shard& shard = *state_.FindShard(proposal.shard_id());
-  RecordResumption(shard, proposer_id);
+  RecordResumption(shard, proposer_id, proposal.absent_node_id());
   // Each branch may invalidate `shard`, since an edit copies its chunk of the table.
+  if (ChangesOnlyWitness(state_, shard, proposal)) {
+    Shard& edited = EditShard(shard.id);
+    ++edited.epoch;
+    return SetMembers(edited, rpc::GetProposedMembers(proposal));
+  }
   if (proposal.is_diverged()) {
     changes_.placement_events.push_back(
         {shard.id, proposer_id, "diverged", shard.epoch + 1, proposal.reason()});
     EditShard(shard.id).state = ServiceState::kDiverged;
+  } else if (shard.MayTakeOver(proposer_id)) {
+    KINTSUGI_PROBE("witness.takeover_committed");
+    EditShard(shard.id).state = ServiceState::kServing;
   } else if (IsActivationValid(state_, shard, proposal)) {
     Repair& repair = EndRepair(shard.repair_id, Repair::Stage::kDone, "");
     repair.bytes_copied = proposal.bytes_copied();
     repair.cutover_wait_us = proposal.cutover_wait_us();
+    if (proposal.has_is_damaged()) {
+      EditShard(proposal.shard_id()).is_damaged = proposal.is_damaged();
+    }
   }
   SetPlacements(proposal.shard_id(), rpc::GetProposedMembers(proposal),
                 fmt::format("{}: {}", state_.GetNodeName(proposer_id), proposal.reason()));
@@ -276,7 +324,10 @@ void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& p
 Status StateMachine::RequestEviction(const PlacementReference& placement, CommandResult& result) {
   const Shard* shard = state_.FindShard(placement.shard_id());
   if (shard == nullptr) return MakeUndefinedShardError(placement.shard_id());
-  if (!shard->IsActiveOn(placement.node_id())) return {};
+  if (!shard->IsActiveOn(placement.node_id()) ||
+      (placement.expected_epoch() != 0 && placement.expected_epoch() != shard->epoch)) {
+    return {};
+  }
   if (!shard->members.HasFollower()) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                      "the placement on {} is the last active placement of shard {}",
@@ -284,7 +335,7 @@ Status StateMachine::RequestEviction(const PlacementReference& placement, Comman
   }
   if (shard->evicted_node_id != 0 && shard->evicted_node_id != placement.node_id()) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                     "the other active placement of shard {} is being deactivated", shard->id);
+                     "another active placement of shard {} is being deactivated", shard->id);
   }
   result.set_value(1);
   EditShard(shard->id).evicted_node_id = placement.node_id();
@@ -295,7 +346,10 @@ Status StateMachine::RequestSwap(const PlacementReference& placement) {
   const Shard* shard = state_.FindShard(placement.shard_id());
   if (shard != nullptr && shard->leader().node_id == placement.node_id() &&
       shard->members.HasFollower() && shard->repair_id == 0 && shard->evicted_node_id == 0) {
-    EditShard(shard->id).is_swap_requested = true;
+    Shard& edited = EditShard(shard->id);
+    edited.is_swap_requested = true;
+    const NodeId successor_id = placement.successor_node_id();
+    edited.successor_node_id = edited.members.IsFollower(successor_id) ? successor_id : NodeId();
   }
   return {};
 }

@@ -52,7 +52,7 @@ consensus::VoterSet VoterManager::ChooseVoterSet(int64_t now_us) {
                           .failed_catch_up_count = failed_catch_up_counts_[node->name]});
   }
   consensus::VoterSet voters;
-  for (const Node* node : ChooseVoters(std::move(candidates))) {
+  for (const Node* node : ChooseVoters(std::move(candidates), GetVoterCount(log_.state()))) {
     consensus::Member& voter = *voters.Add();
     voter.set_id(node->name);
     voter.set_address(node->address);
@@ -76,8 +76,9 @@ void VoterManager::Tick(int64_t now_us) {
 
   KINTSUGI_PROBE("metadata.voters_chosen");
   if (log_.ChangeVoters(voters)) {
-    LOG_INFO("changing the voters", "voters",
-             fmt::format("{}, {}, {}", voters[0].id(), voters[1].id(), voters[2].id()));
+    std::vector<std::string_view> names;
+    for (const consensus::Member& voter : voters) names.push_back(voter.id());
+    LOG_INFO("changing the voters", "voters", fmt::format("{}", fmt::join(names, ", ")));
     failed_attempt_count_ = 0;
     return;
   }

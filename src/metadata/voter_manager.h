@@ -8,7 +8,7 @@
 
 namespace kintsugi::metadata {
 
-// The Raft leader's duty of keeping three voters that work, for one term. It proposes no command
+// The Raft leader's duty of keeping enough voters that work, for one term. It proposes no command
 // and judges voters by Raft's own progress, so it also runs on a worker that leads.
 class VoterManager {
  public:

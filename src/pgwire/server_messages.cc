@@ -7,6 +7,12 @@ namespace {
 
 std::string_view GetSeverityName(Severity severity) {
   switch (severity) {
+    case Severity::kDebug:
+      return "DEBUG";
+    case Severity::kLog:
+      return "LOG";
+    case Severity::kInfo:
+      return "INFO";
     case Severity::kNotice:
       return "NOTICE";
     case Severity::kWarning:
@@ -59,7 +65,7 @@ void AppendParameterStatus(std::string_view name, std::string_view value, std::s
 }
 
 void AppendDiagnostic(Severity severity, const Error& error, std::string& output,
-                      std::string_view routine_name) {
+                      std::string_view routine_name, std::string_view schema_name) {
   const MessageScope message(severity >= Severity::kError ? 'E' : 'N', output);
   AppendDiagnosticField('S', GetSeverityName(severity), output);
   AppendDiagnosticField('V', GetSeverityName(severity), output);
@@ -69,7 +75,7 @@ void AppendDiagnostic(Severity severity, const Error& error, std::string& output
   AppendDiagnosticField('H', error.hint, output);
   if (error.position > 0) AppendDiagnosticField('P', std::to_string(error.position), output);
   AppendDiagnosticField('W', error.context, output);
-  if (!error.table_name.empty()) AppendDiagnosticField('s', "public", output);
+  AppendDiagnosticField('s', schema_name, output);
   AppendDiagnosticField('t', error.table_name, output);
   AppendDiagnosticField('c', error.column_name, output);
   AppendDiagnosticField('n', error.constraint_name, output);
@@ -118,7 +124,7 @@ void AppendField(types::Oid type, types::Format format, types::ValueView value,
   if (format == types::Format::kText) {
     types::AppendText(type, value, context, &output);
   } else {
-    types::AppendBinary(type, value, &output);
+    types::AppendBinary(type, value, context, &output);
   }
   StoreInt32(static_cast<int32_t>(output.size() - start), &output[start - 4]);
 }

@@ -56,10 +56,10 @@ void AppendNegotiateProtocolVersion(std::span<const std::string> unknown_options
 void AppendBackendKeyData(int32_t process_id, int32_t secret_key, std::string& output);
 void AppendParameterStatus(std::string_view name, std::string_view value, std::string& output);
 
-enum class Severity { kNotice, kWarning, kError, kFatal };
+enum class Severity { kDebug, kLog, kInfo, kNotice, kWarning, kError, kFatal };
 // Appends a NoticeResponse or an ErrorResponse.
 void AppendDiagnostic(Severity severity, const Error& error, std::string& output,
-                      std::string_view routine_name = {});
+                      std::string_view routine_name = {}, std::string_view schema_name = {});
 
 void AppendCommandComplete(std::string_view tag, std::string& output);
 // The tag is `prefix` followed by `row_count`.

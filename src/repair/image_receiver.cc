@@ -1,14 +1,21 @@
 #include "repair/image_receiver.h"
 
+#include <cstring>
+
 #include "common/probe.h"
 #include "repair/chunk_codec.h"
+#include "repair/page_hashes.h"
 
 namespace kintsugi::repair {
 namespace {
 
+using storage::kPageSize;
+
 constexpr uint64_t kWriteSizeBytes = kChunksPerBlock * kMaxChunkSizeBytes;
 // Such an image may use the disk's reserve, because it may replace a larger file.
 constexpr uint64_t kMaxSmallImageBytes = 4 << 20;
+constexpr int64_t kImageWaitIntervalUs = 10 * kMicrosecondsPerMillisecond;
+constexpr int kMaxImageWaitCount = 100;
 
 ImageReceiver::TransferKey GetTransferKey(const rpc::CopyRequest& request) {
   return {request.shard_id(), request.repair_id(), request.transfer_id()};
@@ -31,7 +38,8 @@ ImageReceiver::ImageReceiver(Pacer& pacer, ResourceScheduler& resources,
       directory_(std::move(directory)),
       registry_(std::move(registry)),
       link_(std::make_unique<Link>(Link{std::move(channel), this})),
-      handlers_(std::move(handlers)) {
+      handlers_(std::move(handlers)),
+      image_wait_timer_(pacer.loop()) {
   Link* link = link_.get();
   link->channel->Start(
       {.on_message = [link](auto message,
@@ -56,6 +64,7 @@ void ImageReceiver::Reply(const Status& status, rpc::CopyReply reply) {
 void ImageReceiver::SendReply(rpc::CopyRequest::Kind kind, const Status& status,
                               rpc::CopyReply reply) {
   if (!link_) return;
+  if (kind == rpc::CopyRequest::RESUME) offered_blocks_.clear();
   reply.set_kind(kind);
   reply.set_received_bytes(received_bytes_);
   reply.set_wait_time_us(wait_time_us_);
@@ -75,6 +84,9 @@ void ImageReceiver::HandleMessage(std::string_view message, std::string_view pay
   if (request_.kind() == rpc::CopyRequest::CHUNK) {
     chunk_time_us_ = pacer_.loop().GetMonotonicTimeUs();
     if (const Status status = BufferChunk(payload); !status.ok()) return Reply(status);
+  } else if (request_.kind() == rpc::CopyRequest::OFFER) {
+    offered_hashes_ = payload;
+    if (const Status status = CheckOffer(); !status.ok()) return Reply(status);
   }
   is_request_waiting_ = true;
   Advance();
@@ -94,6 +106,7 @@ Status ImageReceiver::CheckRequestOrder() const {
       is_valid = !key_;
       break;
     case rpc::CopyRequest::CHUNK:
+    case rpc::CopyRequest::OFFER:
       is_valid = is_open && !install_reply_;
       break;
     case rpc::CopyRequest::INSTALL:
@@ -127,9 +140,12 @@ void ImageReceiver::AdoptLink(std::unique_ptr<Link> link) {
 }
 
 Status ImageReceiver::BufferChunk(std::string_view payload) {
-  const uint64_t size_bytes = request_.is_compressed() ? request_.size_bytes() : payload.size();
+  const uint64_t omitted_bytes = CountOmittedBytes(request_.omitted_page_mask());
+  const uint64_t size_bytes =
+      request_.is_compressed() ? request_.size_bytes() : payload.size() + omitted_bytes;
   if (request_.offset() != received_bytes_ || size_bytes % sizeof(AlignedBlock) != 0 ||
-      size_bytes > kMaxChunkSizeBytes) {
+      size_bytes > kMaxChunkSizeBytes ||
+      request_.omitted_page_mask() >> (size_bytes / kPageSize) != 0) {
     return MakeError(
         sqlstate::kProtocolViolation,
         "a chunk has {} bytes at offset {}, expected whole pages of at most {} bytes at offset {}",
@@ -139,55 +155,143 @@ Status ImageReceiver::BufferChunk(std::string_view payload) {
   buffer.resize(std::max(buffer.size(), (buffered_bytes_ + size_bytes) / sizeof(AlignedBlock)));
   const std::span<char> chunk = GetBytes(buffer).subspan(buffered_bytes_, size_bytes);
   if (request_.is_compressed()) {
-    RETURN_IF_ERROR(DecompressChunk(payload, chunk));
+    RETURN_IF_ERROR(DecompressChunk(payload, chunk.first(size_bytes - omitted_bytes)));
   } else {
     payload.copy(chunk.data(), size_bytes);
   }
+  if (omitted_bytes != 0) RETURN_IF_ERROR(InsertOmittedPages(chunk));
+  for (size_t index = 0; index < size_bytes / kPageSize; ++index) {
+    is_page_from_base_.push_back((request_.omitted_page_mask() >> index & 1) != 0);
+  }
   buffered_bytes_ += size_bytes;
   received_bytes_ += size_bytes;
+  std::erase_if(offered_blocks_, [this](const OfferedBlock& block) {
+    return block.offset + GetBytes(*block.base_pages).size() <= received_bytes_;
+  });
   should_cache_ = request_.should_cache();
   return {};
 }
 
+Status ImageReceiver::InsertOmittedPages(std::span<char> chunk) {
+  const OfferedBlock* block = offered_blocks_.empty() ? nullptr : &offered_blocks_.front();
+  if (block == nullptr || received_bytes_ < block->offset ||
+      received_bytes_ + chunk.size() > block->offset + GetBytes(*block->base_pages).size()) {
+    return MakeError(sqlstate::kProtocolViolation,
+                     "the chunk at offset {} omits pages that were not offered", received_bytes_);
+  }
+  const std::span<char> base =
+      GetBytes(*block->base_pages).subspan(received_bytes_ - block->offset);
+  size_t payload_offset = chunk.size() - CountOmittedBytes(request_.omitted_page_mask());
+  for (size_t offset = chunk.size(); offset > payload_offset;) {
+    offset -= kPageSize;
+    const bool is_omitted = (request_.omitted_page_mask() >> (offset / kPageSize) & 1) != 0;
+    if (!is_omitted) payload_offset -= kPageSize;
+    std::memcpy(&chunk[offset], is_omitted ? &base[offset] : &chunk[payload_offset], kPageSize);
+  }
+  return {};
+}
+
+Status ImageReceiver::CheckOffer() const {
+  if (request_.offset() >= received_bytes_ && request_.offset() % kPageSize == 0 &&
+      request_.offset() - received_bytes_ <= kMaxOfferedBlockCount * kWriteSizeBytes &&
+      offered_hashes_.size() / kPageHashSizeBytes <= kWriteSizeBytes / kPageSize &&
+      std::ssize(offered_blocks_) < kMaxOfferedBlockCount) {
+    return {};
+  }
+  return MakeError(
+      sqlstate::kProtocolViolation,
+      "an offer with {} bytes of hashes at offset {} is invalid after {} bytes and {} offers",
+      offered_hashes_.size(), request_.offset(), received_bytes_, offered_blocks_.size());
+}
+
+void ImageReceiver::AnswerOffer() {
+  const OfferedBlock block = {
+      request_.offset(), std::make_shared<Buffer>(offered_hashes_.size() / kPageHashSizeBytes)};
+  auto hashes = std::make_shared<std::string>();
+  auto read_base = [block, hashes, seed = request_.transfer_id()](storage::ImageWriter& image) {
+    const std::span<char> pages = GetBytes(*block.base_pages);
+    image.ReadBasePages(block.offset, pages);
+    *hashes = HashPages({pages.data(), pages.size()}, seed);
+    return Status();
+  };
+  RunImageJob(GetBytes(*block.base_pages).size(), read_base, [this, block, hashes] {
+    offered_blocks_.push_back(block);
+    rpc::CopyReply reply;
+    for (size_t offset = 0; offset < hashes->size(); offset += kPageHashSizeBytes) {
+      reply.add_has_page(
+          std::memcmp(&(*hashes)[offset], &offered_hashes_[offset], kPageHashSizeBytes) == 0);
+    }
+    Reply({}, std::move(reply));
+  });
+}
+
 void ImageReceiver::Advance() {
   const bool is_chunk = request_.kind() == rpc::CopyRequest::CHUNK;
-  if (!is_writing_ && buffered_bytes_ >= (is_chunk ? kWriteSizeBytes : 1)) StartWrite();
-  const bool must_wait = is_chunk ? buffered_bytes_ >= kWriteSizeBytes : is_writing_;
+  const bool is_offer = request_.kind() == rpc::CopyRequest::OFFER;
+  if (!is_image_busy_ && buffered_bytes_ >= (is_chunk || is_offer ? kWriteSizeBytes : 1)) {
+    StartWrite();
+  }
+  const bool must_wait = is_chunk ? buffered_bytes_ >= kWriteSizeBytes : is_image_busy_;
   if (must_wait || !std::exchange(is_request_waiting_, false)) return;
+  if (is_offer) return AnswerOffer();
   if (is_chunk) {
-    return pacer_.Acquire(Direction::kReceive, /*rank=*/0, request_.size_bytes(),
-                          lifetime_.Guard([this] {
-                            wait_time_us_ += pacer_.loop().GetMonotonicTimeUs() - chunk_time_us_;
-                            Reply({});
-                          }));
+    const auto acknowledge = [this] {
+      wait_time_us_ += pacer_.loop().GetMonotonicTimeUs() - chunk_time_us_;
+      Reply({});
+    };
+    if (!pacer_.has_limit()) return acknowledge();
+    return pacer_.Acquire(Direction::kReceive, /*rank=*/0,
+                          request_.size_bytes() - CountOmittedBytes(request_.omitted_page_mask()),
+                          lifetime_.Guard(acknowledge));
   }
   handlers_.on_request(request_, std::move(*image_));
 }
 
 void ImageReceiver::StartWrite() {
-  is_writing_ = true;
   filling_buffer_.swap(writing_buffer_);
-  const DiskCost cost = {1, static_cast<int64_t>(buffered_bytes_)};
-  auto write = [directory = directory_, image = image_, buffer = writing_buffer_,
-                size_bytes = std::exchange(buffered_bytes_, 0),
-                should_cache = should_cache_]() -> Status {
+  const uint64_t size_bytes = std::exchange(buffered_bytes_, 0);
+  auto write = [pool = directory_->pool(), buffer = writing_buffer_, size_bytes,
+                is_from_base = std::exchange(is_page_from_base_, {}),
+                should_cache = should_cache_](storage::ImageWriter& image) -> Status {
     // The planner's check assumes that a returning placement needs no copy.
-    const uint64_t image_bytes = size_bytes + (*image ? (*image)->size_bytes() : 0);
-    storage::DiskBudget& budget = directory->pool()->disk_budget();
+    storage::DiskBudget& budget = pool->disk_budget();
     budget.Refresh();
-    RETURN_IF_ERROR(budget.CheckWrite(budget.GetAvailableBytes() - static_cast<int64_t>(size_bytes),
-                                      /*enlarges_shard=*/image_bytes > kMaxSmallImageBytes));
+    RETURN_IF_ERROR(budget.CheckWrite(
+        budget.GetAvailableBytes() - static_cast<int64_t>(size_bytes),
+        /*enlarges_shard=*/image.size_bytes() + size_bytes > kMaxSmallImageBytes));
+    return image.Append({GetBytes(*buffer).data(), size_bytes}, should_cache, is_from_base);
+  };
+  RunImageJob(size_bytes, std::move(write), [this] { Advance(); });
+}
+
+void ImageReceiver::RunImageJob(uint64_t size_bytes, Function<Status(storage::ImageWriter&)> work,
+                                Callback done) {
+  KINTSUGI_CHECK(!is_image_busy_);
+  is_image_busy_ = true;
+  // An abandoned transfer releases the shard's partial image when it notices its end.
+  if (!*image_ && ++image_wait_count_ <= kMaxImageWaitCount &&
+      directory_->partial_images().IsAcquired(request_.shard_id())) {
+    return image_wait_timer_.Start(kImageWaitIntervalUs,
+                                   lifetime_.Guard([this, size_bytes, work = std::move(work),
+                                                    done = std::move(done)]() mutable {
+                                     is_image_busy_ = false;
+                                     RunImageJob(size_bytes, std::move(work), std::move(done));
+                                   }));
+  }
+  auto run = [directory = directory_, image = image_, shard_id = request_.shard_id(),
+              work = std::move(work)]() mutable -> Status {
     if (!*image) {
-      ASSIGN_OR_RETURN(*image, directory->CreateImageWriter());
+      ASSIGN_OR_RETURN(*image, directory->CreateImageWriter(shard_id));
     }
-    return (*image)->Append({reinterpret_cast<const char*>(buffer->data()), size_bytes},
-                            should_cache);
+    return work(**image);
   };
   auto status = std::make_shared<Status>();
   resources_.RunSlice(
-      work_class_, cost, [write, status] { *status = write(); }, lifetime_.Guard([this, status] {
-        is_writing_ = false;
-        status->ok() ? Advance() : Reply(*status);
+      work_class_, {1, static_cast<int64_t>(size_bytes)},
+      [run = std::move(run), status]() mutable { *status = run(); },
+      lifetime_.Guard([this, status, done = std::move(done)]() mutable {
+        is_image_busy_ = false;
+        status->ok() ? done() : Reply(*status);
       }));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,7 +17,8 @@
 namespace kintsugi::repair {
 
 // The target's end of a transfer, on the copy loop. It writes chunks to a temporary file, and
-// passes OPEN and INSTALL on, each at most once. An image that was not passed on is deleted.
+// passes OPEN and INSTALL on, each at most once. An image that was not passed on is left to
+// storage::PartialImages.
 //
 // It outlives its channel once it has answered OPEN. The receiver of a later channel that starts
 // with RESUME gives that channel to it, and finishes.
@@ -53,6 +55,10 @@ class ImageReceiver {
   // Shared with the background job that writes it.
   using Image = std::shared_ptr<std::unique_ptr<storage::ImageWriter>>;
   using Buffer = std::vector<AlignedBlock>;
+  struct OfferedBlock {
+    uint64_t offset;
+    std::shared_ptr<Buffer> base_pages;
+  };
   // A channel, with the receiver that its handlers call.
   struct Link {
     std::unique_ptr<rpc::Channel> channel;
@@ -66,9 +72,17 @@ class ImageReceiver {
   void AdoptLink(std::unique_ptr<Link> link);
   void SendReply(rpc::CopyRequest::Kind kind, const Status& status, rpc::CopyReply reply);
   Status BufferChunk(std::string_view payload);
+  // Moves the received pages at the start of `chunk` to their offsets, and inserts the omitted
+  // ones.
+  Status InsertOmittedPages(std::span<char> chunk);
+  Status CheckOffer() const;
+  void AnswerOffer();
   // Starts a write if one is due, and continues the current request if it no longer waits for one.
   void Advance();
   void StartWrite();
+  // Runs `work` in the background. A failure ends the transfer. Requires !is_image_busy_.
+  void RunImageJob(uint64_t size_bytes, Function<Status(storage::ImageWriter&)> work,
+                   Callback done);
   void Finish();
   void Unregister();
 
@@ -94,8 +108,13 @@ class ImageReceiver {
   std::shared_ptr<Buffer> filling_buffer_ = std::make_shared<Buffer>();
   std::shared_ptr<Buffer> writing_buffer_ = std::make_shared<Buffer>();
   uint64_t buffered_bytes_ = 0;
+  std::vector<bool> is_page_from_base_;  // For each buffered page.
+  std::string offered_hashes_;           // Of `request_`.
+  std::deque<OfferedBlock> offered_blocks_;
   bool should_cache_ = false;
-  bool is_writing_ = false;
+  bool is_image_busy_ = false;
+  int image_wait_count_ = 0;
+  Timer image_wait_timer_;
   Lifetime lifetime_;
 };
 

@@ -2,6 +2,8 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
+#include "repair/page_hashes.h"
 
 namespace kintsugi::repair {
 namespace {
@@ -11,6 +13,8 @@ constexpr uint64_t kCachedBytesPerEntry = 512 << 10;
 // After a partition, a new connection works long before TCP retransmits on the old one.
 constexpr int64_t kStallTimeoutUs = 3 * kMicrosecondsPerSecond;
 constexpr int64_t kReconnectDelayUs = 100 * kMicrosecondsPerMillisecond;
+// A smaller base is not worth a round trip.
+const ShrinkableLimit<uint64_t> kMinBaseSizeBytes("repair.min_base_size_bytes", 256 << 10, 1);
 
 }  // namespace
 
@@ -28,14 +32,14 @@ ImageSender::ImageSender(EventLoop& loop, Pacer& pacer, ResourceScheduler& resou
   Connect();
 }
 
-void ImageSender::SendOpen(const replication::EpochHistory& history) {
+void ImageSender::SendOpen(rpc::CopyRequest request) {
   if (!channel_) return;  // The owner has yet to handle on_failure.
-  rpc::CopyRequest request;
-  *request.mutable_history() = history;
   Send(rpc::CopyRequest::OPEN, std::move(request));
 }
 
-void ImageSender::SendImage(std::shared_ptr<const storage::ShardSnapshot> image) {
+void ImageSender::SendImage(std::shared_ptr<const storage::ShardSnapshot> image,
+                            std::shared_ptr<LostPages> lost_pages) {
+  lost_pages_ = std::move(lost_pages);
   image_ = std::move(image);
   image_size_bytes_ = image_ ? image_->GetSizeBytes() : 0;
   has_started_image_ = true;
@@ -84,6 +88,14 @@ void ImageSender::HandleReply(std::string_view message) {
     return ResumeAt(reply.received_bytes());
   }
   ++progress_.reply_count;
+  if (reply.kind() == rpc::CopyRequest::OFFER) {
+    if (reader_ && reader_->AnswerOffer(
+                       {reply.has_page().data(), static_cast<size_t>(reply.has_page_size())})) {
+      return ScheduleChunk();
+    }
+    return options_.on_failure("the target's reply to an offer is malformed");
+  }
+  if (reply.base_size_bytes() >= kMinBaseSizeBytes) base_size_bytes_ = reply.base_size_bytes();
   if (reply.kind() != rpc::CopyRequest::CHUNK) return options_.on_reply(std::move(reply));
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   window_.RecordAcknowledgment(now_us);
@@ -96,11 +108,14 @@ void ImageSender::ResumeAt(uint64_t offset) {
   progress_.sent_bytes = offset;
   if (offset == image_size_bytes_) return SendInstall();
   auto on_block = [this](const Status& status) {
-    status.ok() ? ScheduleChunk() : options_.on_damage(status);
+    if (!status.ok()) return options_.on_damage(status);
+    SendOffers();
+    ScheduleChunk();
   };
   reader_ = std::make_unique<ImageReader>(
       pacer_, resources_,
-      ImageReader::Options{image_, offset, ShouldCompress(), options_.work_class, on_block});
+      ImageReader::Options{image_, offset, ShouldCompress(), options_.work_class, on_block,
+                           base_size_bytes_, transfer_id_, lost_pages_});
 }
 
 bool ImageSender::ShouldCompress() const {
@@ -114,23 +129,45 @@ void ImageSender::RestartStallTimer() {
   timer_.Start(kStallTimeoutUs, [this] { HandleConnectionLoss("the target does not answer"); });
 }
 
+void ImageSender::SendOffers() {
+  while (const std::optional<ImageReader::Offer> offer = reader_->TakeOffer()) {
+    rpc::CopyRequest request;
+    request.set_offset(offer->offset);
+    Send(rpc::CopyRequest::OFFER, std::move(request), offer->page_hashes);
+  }
+}
+
 void ImageSender::ScheduleChunk() {
-  if (!reader_ || reader_->PeekChunk() == nullptr || is_chunk_scheduled_) return;
-  const bool is_blocked = channel_->GetPendingOutputSize() != 0 || window_.IsFull();
-  compression_policy_.SetBlocked(loop_.GetMonotonicTimeUs(), is_blocked);
-  if (is_blocked) return;
-  is_chunk_scheduled_ = true;
-  // The oldest copy goes first, so that copies finish in turn and their catch-ups do not coincide.
-  pacer_.Acquire(Direction::kSend, /*rank=*/options_.repair_id, reader_->PeekChunk()->size_bytes,
-                 lifetime_.Guard([this] { SendChunk(); }));
+  while (reader_ && reader_->PeekChunk() != nullptr && !is_chunk_scheduled_) {
+    const bool is_blocked = channel_->GetPendingOutputSize() != 0 || window_.IsFull();
+    compression_policy_.SetBlocked(loop_.GetMonotonicTimeUs(), is_blocked);
+    if (is_blocked) return;
+    if (!pacer_.has_limit()) {
+      SendChunk();
+      continue;
+    }
+    is_chunk_scheduled_ = true;
+    const ImageReader::Chunk& chunk = *reader_->PeekChunk();
+    // The oldest copy goes first, so that copies finish in turn and their catch-ups do not
+    // coincide.
+    pacer_.Acquire(Direction::kSend, /*rank=*/options_.repair_id,
+                   chunk.size_bytes - CountOmittedBytes(chunk.omitted_page_mask),
+                   lifetime_.Guard([this] {
+                     SendChunk();
+                     ScheduleChunk();
+                   }));
+  }
 }
 
 void ImageSender::SendChunk() {
-  const auto [payload, size_bytes, was_cached, is_compressed] = *reader_->PeekChunk();
+  const auto [payload, size_bytes, was_cached, is_compressed, omitted_page_mask] =
+      *reader_->PeekChunk();
   rpc::CopyRequest request;
   request.set_offset(progress_.sent_bytes);
   request.set_size_bytes(size_bytes);
   request.set_is_compressed(is_compressed);
+  request.set_omitted_page_mask(omitted_page_mask);
+  if (omitted_page_mask != 0) KINTSUGI_PROBE("repair.pages_reused");
   // If the source has no memory for the image, it would displace the target's hot pages too.
   request.set_should_cache(was_cached &&
                            progress_.new_entry_count * kCachedBytesPerEntry > progress_.sent_bytes);
@@ -139,7 +176,7 @@ void ImageSender::SendChunk() {
   window_.RecordSend(loop_.GetMonotonicTimeUs(), size_bytes);
   is_chunk_scheduled_ = false;
   progress_.sent_bytes += size_bytes;
-  sent_bytes_.Add(static_cast<int64_t>(size_bytes));
+  sent_bytes_.Add(static_cast<int64_t>(size_bytes - CountOmittedBytes(omitted_page_mask)));
   if (progress_.sent_bytes == image_size_bytes_) SendInstall();
 }
 

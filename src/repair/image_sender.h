@@ -8,7 +8,6 @@
 #include "repair/compression_policy.h"
 #include "repair/image_reader.h"
 #include "repair/send_window.h"
-#include "replication/shard_state.h"
 #include "rpc/channel.h"
 #include "rpc/peer.pb.h"
 #include "storage/shard_snapshot.h"
@@ -42,9 +41,11 @@ class ImageSender {
   ImageSender(EventLoop& loop, Pacer& pacer, ResourceScheduler& resources, Metric& sent_bytes,
               Connector connect, Options options);
 
-  void SendOpen(const replication::EpochHistory& history);
+  // `request` has the fields that only OPEN uses.
+  void SendOpen(rpc::CopyRequest request);
   // Streams `image`, which is null for an empty shard, and then sends INSTALL.
-  void SendImage(std::shared_ptr<const storage::ShardSnapshot> image);
+  void SendImage(std::shared_ptr<const storage::ShardSnapshot> image,
+                 std::shared_ptr<LostPages> lost_pages = std::make_shared<LostPages>());
 
  private:
   void Connect();
@@ -53,6 +54,7 @@ class ImageSender {
   void ResumeAt(uint64_t offset);
   bool ShouldCompress() const;
   void RestartStallTimer();
+  void SendOffers();
   void ScheduleChunk();
   void SendChunk();
   void SendInstall();
@@ -69,8 +71,10 @@ class ImageSender {
   bool has_started_image_ = false;
   // Retained until INSTALL is answered. Null for an empty shard.
   std::shared_ptr<const storage::ShardSnapshot> image_;
+  std::shared_ptr<LostPages> lost_pages_;
   uint64_t image_size_bytes_ = 0;
-  Timer timer_;  // For a stalled channel, or else for the next connection.
+  uint64_t base_size_bytes_ = 0;  // See rpc::CopyReply.
+  Timer timer_;                   // For a stalled channel, or else for the next connection.
 
   // These last for one connection.
   std::unique_ptr<rpc::Channel> channel_;

@@ -15,6 +15,8 @@ enum class Direction { kSend, kReceive };
 // takes 254 segments.
 inline constexpr uint64_t kChunksPerBlock = 4;
 inline constexpr uint64_t kMaxChunkSizeBytes = 252 << 10;
+// The most blocks that a source has offered, and not yet sent.
+inline constexpr int kMaxOfferedBlockCount = 4;
 
 // Spaces the chunks of all copies of a worker evenly, at the operator's repair_bytes_per_second.
 class Pacer {
@@ -24,6 +26,8 @@ class Pacer {
   EventLoop& loop() const { return loop_; }
   // For each direction. Zero means no limit. Thread-safe.
   void SetLimit(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  // Otherwise Acquire() is unnecessary.
+  bool has_limit() const { return bytes_per_second_ != 0; }
   // Returns a chunk size at which the limit is smooth: a multiple of the page size.
   uint64_t GetChunkSizeBytes() const;
   // Calls `proceed` in a later callback, when `size_bytes` may be moved. The lowest `rank` goes

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "replication/snapshot_registry.h"
 
 namespace kintsugi::repair {
 namespace {
@@ -12,6 +13,9 @@ constexpr int64_t kReplyTimeoutUs = 30 * kMicrosecondsPerSecond;
 constexpr uint64_t kEntryCostBytes = 1024;
 const ShrinkableLimit<uint64_t> kAlwaysReplayedEntryCount("repair.always_replayed_entry_count",
                                                           500'000, 4);
+// For the sake of an export, a shard stays on one placement longer by this fraction of a copy's
+// time.
+constexpr uint64_t kUrgentReplayDivisor = 16;
 // The source keeps its log from the start of the copy.
 constexpr uint64_t kMaxPinnedLogBytes = uint64_t{16} << 30;
 
@@ -47,6 +51,8 @@ Source::Source(replication::Host& host, shard::Placement& placement, CopyService
 
 void Source::Poll() {
   if (stage_ == Stage::kEnded) return;
+  // An order outlives its epoch if only the witness changes.
+  epoch_ = placement_.config().epoch();
   shard::Leader* leader = placement_.leader();
   if (!store_.fault().ok()) return Abandon("the source is faulty: " + store_.fault().ToString());
   if (leader == nullptr) return Abandon("the source does not serve");
@@ -82,8 +88,14 @@ void Source::SendOpen() {
   // The catch-up's connection opens meanwhile.
   host_.peers().WatchPeer(order_.target_node_id());
   last_reply_time_us_ = host_.GetRunningTimeUs();
-  sender_->Post(
-      [history = store_.state().GetHistory()](ImageSender& sender) { sender.SendOpen(history); });
+  rpc::CopyRequest request;
+  *request.mutable_history() = store_.state().GetHistory();
+  for (const auto& [origin, id] : host_.snapshots().ListExports()) {
+    rpc::CopyRequest::SnapshotKey& key = *request.add_exports();
+    key.set_origin(origin);
+    key.set_id(id);
+  }
+  sender_->Post([request = std::move(request)](ImageSender& sender) { sender.SendOpen(request); });
 }
 
 void Source::HandleReply(const rpc::CopyReply& reply) {
@@ -107,8 +119,22 @@ void Source::ChooseMethod(shard::Leader& leader) {
     KINTSUGI_PROBE("repair.skips_copy");
     return StartCatchUp(target_position_.last_lsn());
   }
+  if (store_.is_scanning_damage()) return;
+  auto lost_page_numbers = store_.connection().ShareFile()->ListLostPages();
+  if (!lost_page_numbers.empty() && MayFormerPlacementRejoin()) {
+    return Abandon(fmt::format(
+        "XX001: page {} is unreadable, and a former placement can still restore its rows: start "
+        "its worker, or remove that worker to accept their loss",
+        *lost_page_numbers.begin()));
+  }
   std::shared_ptr<const storage::ShardSnapshot> image = leader.TakeImage(open_lsn_, start_lsn_);
   if (!image) return;
+  if (const auto commit = host_.snapshots().FindExportCommit(store_.shard_id());
+      commit && CanCopyExportCommit(commit->file_lsn)) {
+    KINTSUGI_PROBE("repair.copies_export_commit");
+    image = commit->image;
+    start_lsn_ = commit->file_lsn;
+  }
   KINTSUGI_PROBE("repair.copies");
   KINTSUGI_PROBE("repair.phase.copy");
   store_.log().PinForRepair(start_lsn_);
@@ -116,19 +142,45 @@ void Source::ChooseMethod(shard::Leader& leader) {
   image_ = image;
   report_.set_bytes_total(image ? image->GetSizeBytes() : 0);
   SetStage(Stage::kCopying, rpc::COPY);
-  sender_->Post([image = std::move(image)](ImageSender& sender) { sender.SendImage(image); });
+  last_reply_time_us_ = host_.GetRunningTimeUs();  // The scan for damage may have taken minutes.
+  lost_pages_ = std::make_shared<LostPages>();
+  lost_pages_->page_numbers = std::move(lost_page_numbers);
+  sender_->Post([image = std::move(image), lost_pages = lost_pages_](ImageSender& sender) {
+    sender.SendImage(image, lost_pages);
+  });
 }
 
 bool Source::CanReplayFrom(Lsn lsn, Epoch epoch) const {
   if (lsn == 0 && !target_position_.had_entries()) return store_.last_lsn() == 0;
   // Equal LSNs are the same entry only in the same epoch.
   if (lsn != 0 && store_.state().GetEpochAt(lsn) != epoch) return false;
-  if (lsn == store_.last_lsn()) return true;
+  return lsn == store_.last_lsn() || IsLogWorthReplaying(lsn, /*divisor=*/1);
+}
+
+// A target with entries could be the best copy, which an older image must not replace.
+bool Source::CanCopyExportCommit(Lsn lsn) const {
+  const bool is_urgent = ClassifyCopy(placement_.config()) == WorkClass::kRepair;
+  return !target_position_.needs_copy() && !target_position_.had_entries() &&
+         !store_.health().is_damaged() &&
+         IsLogWorthReplaying(lsn, is_urgent ? kUrgentReplayDivisor : 1);
+}
+
+bool Source::IsLogWorthReplaying(Lsn lsn, uint64_t divisor) const {
   if (lsn < store_.log().min_catch_up_lsn()) return false;
   const std::optional<storage::LogRange> range = host_.log().GetRange(store_.shard_id());
   return range && range->first_lsn <= lsn + 1 &&
          store_.last_lsn() - lsn <=
-             std::max(kAlwaysReplayedEntryCount.value(), store_.GetSizeBytes() / kEntryCostBytes);
+             std::max(kAlwaysReplayedEntryCount.value(), store_.GetSizeBytes() / kEntryCostBytes) /
+                 divisor;
+}
+
+// A leader logs an entry in the epoch that removes a peer, so the peer needs the log from at least
+// the start of the last epoch. The target has already been found to need a copy.
+bool Source::MayFormerPlacementRejoin() const {
+  const replication::EpochHistory history = store_.state().GetHistory();
+  if (!history.empty() && store_.log().GetFirstLsn() > history[0].first_lsn()) return false;
+  return std::ranges::any_of(placement_.config().inactive_node_ids(),
+                             [this](NodeId node_id) { return node_id != order_.target_node_id(); });
 }
 
 void Source::UpdateProgress() {
@@ -218,6 +270,12 @@ void Source::ProposeActivation() {
       placement_.protocol().MakeProposal(members, "the repair target caught up");
   proposal.set_repair_id(order_.repair_id());
   proposal.set_cutover_wait_us(host_.loop().GetMonotonicTimeUs() - cutover_start_time_us_);
+  if (lost_pages_) {
+    proposal.set_is_damaged(lost_pages_->are_in_image);
+  } else if (store_.health().is_damaged()) {
+    // An abandoned repair may have installed the target's file.
+    proposal.set_is_damaged(true);
+  }
   proposal.set_bytes_copied(report_.bytes_copied());
   KINTSUGI_PROBE("repair.source_proposes_activation");
   KINTSUGI_PROBE("repair.phase.activation");

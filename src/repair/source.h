@@ -42,6 +42,12 @@ class Source {
   void HandleReply(const rpc::CopyReply& reply);
   void ChooseMethod(shard::Leader& leader);
   bool CanReplayFrom(Lsn lsn, Epoch epoch) const;
+  // Whether to send the commit at `lsn` instead of the last one, so that the target can serve
+  // exports.
+  bool CanCopyExportCommit(Lsn lsn) const;
+  // Whether the log has the entries after `lsn`, and `divisor` times as many cost less than a copy.
+  bool IsLogWorthReplaying(Lsn lsn, uint64_t divisor) const;
+  bool MayFormerPlacementRejoin() const;
   void UpdateProgress();
   void StartCatchUp(Lsn lsn);
   // Returns whether the cutover may take another step at once.
@@ -55,7 +61,7 @@ class Source {
   shard::Placement& placement_;
   replication::ShardStore& store_;
   const rpc::RepairOrder order_;
-  const Epoch epoch_;
+  Epoch epoch_;
   std::optional<LoopBound<ImageSender>> sender_;
   std::shared_ptr<ImageSender::Progress> progress_ = std::make_shared<ImageSender::Progress>();
 
@@ -67,6 +73,7 @@ class Source {
 
   rpc::CopyReply target_position_;
   std::weak_ptr<const storage::ShardSnapshot> image_;  // The sender owns it.
+  std::shared_ptr<LostPages> lost_pages_;              // Null without a copy.
   Lsn open_lsn_ = 0;
   Lsn start_lsn_ = 0;
 

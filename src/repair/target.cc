@@ -1,6 +1,7 @@
 #include "repair/target.h"
 
 #include "common/probe.h"
+#include "replication/snapshot_registry.h"
 
 namespace kintsugi::repair {
 namespace {
@@ -10,11 +11,16 @@ constexpr int64_t kRetryIntervalUs = 2 * kMicrosecondsPerMillisecond;
 constexpr int kMaxRetryCount = 5000;
 constexpr int64_t kOrderCheckIntervalUs = 100 * kMicrosecondsPerMillisecond;
 
+uint64_t GetBaseSizeBytes(replication::ShardStore& store) {
+  return std::max(store.GetSizeBytes(),
+                  store.connection().directory().partial_images().GetSizeBytes(store.shard_id()));
+}
+
 }  // namespace
 
 WorkClass ClassifyCopy(const rpc::ShardConfig& config) {
-  return config.members().placements_size() < kPlacementCount ? WorkClass::kRepair
-                                                              : WorkClass::kMaintenance;
+  return config.members().placements_size() < kMinPlacementCount ? WorkClass::kRepair
+                                                                 : WorkClass::kMaintenance;
 }
 
 Target::Target(replication::Host& host, PlacementFinder& find_placement,
@@ -29,6 +35,7 @@ void Target::HandleRequest(rpc::CopyRequest request, std::unique_ptr<storage::Im
   request_ = std::move(request);
   image_ = std::move(image);
   timer_.Cancel();
+  for (const auto& key : request_.exports()) host_.snapshots().OpenExport({key.origin(), key.id()});
   RunRequest();
 }
 
@@ -52,7 +59,7 @@ void Target::RunRequest() {
 
 shard::Placement* Target::FindOrderedPlacement() {
   shard::Placement* placement = find_placement_(request_.shard_id());
-  if (placement == nullptr || placement->is_active()) return nullptr;
+  if (placement == nullptr || placement->is_active() || !placement->MayBeRepaired()) return nullptr;
   const rpc::RepairOrder& order = placement->config().repair();
   const bool is_ordered = order.repair_id() == request_.repair_id() &&
                           order.target_node_id() == host_.cluster().own_node_id &&
@@ -66,9 +73,11 @@ void Target::ReplaceFile(shard::Placement& placement) {
     // Until its replacement is durable, this may still become the shard's best copy.
     rpc::CopyReply reply;
     reply.set_needs_copy(true);
+    reply.set_base_size_bytes(GetBaseSizeBytes(store));
     return Reply({}, std::move(reply));
   }
-  const bool had_entries = store.last_lsn() != 0;
+  // A shard that was never written has its first entry, the epoch mark, after the failover.
+  const bool had_entries = store.last_lsn() != 0 || placement.was_active();
   auto finish = lifetime_.Guard([this, &placement, had_entries](const Status& status) {
     rpc::CopyReply reply;
     reply.set_had_entries(had_entries);
@@ -77,6 +86,7 @@ void Target::ReplaceFile(shard::Placement& placement) {
         KINTSUGI_PROBE("repair.target_file_installed");
       }
       placement.FollowAsTarget(request_.repair_id());
+      reply.set_base_size_bytes(GetBaseSizeBytes(placement.store()));
       reply.set_last_lsn(placement.store().last_lsn());
       reply.set_last_epoch(placement.store().log().last_epoch());
     }

@@ -42,31 +42,43 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
   connection_id_ = connection_id;
   stream_id_ = append.stream_id();
   min_takeover_lsn_ = static_cast<Lsn>(append.min_takeover_lsn());
+  if (!has_matched_log_ && !MatchLog(append)) return SendResult(rpc::AppendResult::REFUSED);
+  has_matched_log_ = true;
   if (append.first_lsn() > store_.last_lsn() + 1) {
     KINTSUGI_PROBE("follower.missing_entries");
     return SendResult(rpc::AppendResult::MISSING_ENTRIES);
   }
-  Lsn lsn = append.first_lsn();
-  for (const rpc::EntryBytes& entry : append.entries()) {
-    if (entry.entry().size() > storage::kMaxLogPayloadBytes) {
-      return SendResult(rpc::AppendResult::REFUSED);
-    }
-    if (lsn++ <= store_.last_lsn()) continue;
-    const Status status = store_.pool()->disk_budget().CheckReceivedEntry(std::ssize(entry.entry()),
-                                                                          is_repair_target_);
-    if (!status.ok()) return store_.ReportFault(status);
-    store_.log().Append(entry.epoch(), entry.entry());
-    last_append_time_us_ = host_.GetRunningTimeUs();
-  }
+  const Lsn previous_lsn = store_.last_lsn();
+  const Status status =
+      store_.log().AppendReceived(append.first_lsn(), append.entries(), is_repair_target_);
+  if (store_.last_lsn() != previous_lsn) last_append_time_us_ = host_.GetRunningTimeUs();
+  if (status.HasCode(sqlstate::kProtocolViolation)) return SendResult(rpc::AppendResult::REFUSED);
+  if (!status.ok()) return store_.ReportFault(status);
   commit_lsn_ = std::max<Lsn>(commit_lsn_, append.commit_lsn());
   if (append.is_replay_awaited()) awaited_lsn_ = commit_lsn_;
+}
+
+bool Follower::MatchLog(const rpc::Append& append) {
+  // A repair has compared the logs already.
+  if (is_repair_target_ || store_.log().last_epoch() >= leader_epoch_) return true;
+  if (append.history().empty()) return false;
+  // The file has only committed entries, whose epochs the log may have trimmed.
+  const Lsn common_lsn = std::max(store_.log().FindCommonLsn(append.history()), store_.file_lsn());
+  if (common_lsn >= store_.last_lsn() || !KINTSUGI_SAFETY_RULE("follower_truncates")) return true;
+  // A follower has every committed entry, and replays no other. Otherwise it needs a repair.
+  if (common_lsn < append.history().rbegin()->first_lsn() || common_lsn < store_.applied_lsn()) {
+    return false;
+  }
+  KINTSUGI_PROBE("follower.truncates");
+  store_.log().Truncate(common_lsn);
+  return true;
 }
 
 NextPoll Follower::Poll() {
   const Lsn durable_lsn = store_.log().GetDurableLsn();
   needs_result_ |= reported_applied_lsn_ < std::min(awaited_lsn_, store_.applied_lsn());
-  if (connection_id_ != 0 && (needs_result_ || durable_lsn != reported_durable_lsn_ ||
-                              IsBacklogged() != reported_backlog_)) {
+  if (has_matched_log_ && (needs_result_ || durable_lsn != reported_durable_lsn_ ||
+                           IsBacklogged() != reported_backlog_)) {
     SendResult(rpc::AppendResult::ACCEPTED);
   }
 
@@ -89,7 +101,7 @@ NextPoll Follower::Poll() {
   }
   if (store_.applied_lsn() < safe_lsn) store_.NoteWaitingWork();
   // The leader sends nothing that would end a wait for a trim.
-  if (reported_backlog_ && is_repair_target_) return NextPoll::kOnTick;
+  if (reported_backlog_) return NextPoll::kOnTick;
   // The end of a background job schedules a poll by itself.
   if (store_.applied_lsn() < safe_lsn && !store_.is_busy() && deferral_factor == 1)
     return NextPoll::kOnTick;
@@ -148,16 +160,17 @@ void Follower::SendResult(rpc::AppendResult::Status status) {
 }
 
 void Follower::ComputeDigest(Lsn lsn, std::shared_ptr<const storage::ShardSnapshot> snapshot) {
-  store_.ComputeDigest(std::move(snapshot), lifetime_, [this, lsn](uint64_t digest) {
+  store_.ComputeDigest(std::move(snapshot), lifetime_, [this, lsn](const Result<uint64_t>& digest) {
     if (lsn < verified_lsn_) return;
     verified_lsn_ = lsn;
-    content_digest_ = digest;
+    content_digest_ = digest.ok() ? *digest : 0;
     needs_result_ = true;
     host_.SchedulePoll(store_.shard_id());
   });
 }
 
 bool Follower::IsBacklogged() const {
+  if (!is_repair_target_ && store_.pool()->disk_budget().ShouldAwaitTrim()) return true;
   // The source's log may be larger than this disk.
   if (is_repair_target_ && store_.last_lsn() < commit_lsn_ &&
       store_.pool()->disk_budget().IsLogOversized() &&

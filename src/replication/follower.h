@@ -12,6 +12,7 @@ class Follower {
   Follower(Host& host, ShardStore& store, Epoch leader_epoch);
 
   Epoch leader_epoch() const { return leader_epoch_; }
+  Lsn commit_lsn() const { return commit_lsn_; }
   // Whether a takeover would abort a transaction that the leader has answered a write of.
   bool HasLeaderTransactions() const { return store_.last_lsn() < min_takeover_lsn_; }
 
@@ -22,6 +23,8 @@ class Follower {
   void Seal();
 
  private:
+  // Discards the entries of earlier leaders that this one lacks. Returns false if it cannot yet.
+  bool MatchLog(const rpc::Append& append);
   void StartReplay(Lsn lsn, Lsn safe_lsn);
   void ContinueCatchUp(Lsn safe_lsn);
   void SendResult(rpc::AppendResult::Status status);
@@ -32,6 +35,7 @@ class Follower {
   ShardStore& store_;
   const Epoch leader_epoch_;
 
+  bool has_matched_log_ = false;  // It is a prefix of the leader's.
   ConnectionId connection_id_ = 0;
   uint64_t stream_id_ = 0;
   Lsn commit_lsn_ = 0;

@@ -44,6 +44,8 @@ class PeerTransport {
   // which case Placement::HandlePeerFailure follows.
   virtual rpc::Append& AddAppend(NodeId node_id) = 0;
   virtual void SendReport(NodeId node_id, const rpc::PlacementReport& report) = 0;
+  virtual void SendTakeoverMessage(NodeId node_id, rpc::TakeoverMessage message) = 0;
+  virtual void SendDivergenceMessage(NodeId node_id, const rpc::DivergenceMessage& message) = 0;
   virtual void SendAppendResult(ConnectionId connection_id, const rpc::AppendResult& result) = 0;
 
   // Asks `node_id` to confirm the current round, and polls `shard_id` when it has.
@@ -51,8 +53,6 @@ class PeerTransport {
   // The round whose messages are not sent yet.
   virtual Round GetCurrentRound() const = 0;
   virtual Round GetConfirmedRound(NodeId node_id) const = 0;
-  // Whether `node_id` has promised not to serve as leader yet. Always false without leases.
-  virtual bool HasLease(NodeId node_id) = 0;
   // The DiskBudget::GetAvailableBytes in the last reply of `node_id`, or INT64_MAX.
   virtual int64_t GetAvailableDiskBytes(NodeId node_id) const = 0;
   // Keeps a connection open to `node_id`, so that its death is noticed at once.
@@ -81,6 +81,8 @@ struct ClusterView {
   // Whether the primary has marked the node down.
   virtual bool IsNodeDown(NodeId /*node_id*/) const { return false; }
   virtual bool IsNodeDraining(NodeId /*node_id*/) const { return false; }
+  // Whether the primary has declared it down, stalled, unreachable or lastingly slow.
+  virtual bool HasNodeFailed(NodeId /*node_id*/) const { return false; }
   // See rpc::HealthConfig.postponed_node_ids.
   virtual bool IsActivationPostponed(NodeId /*node_id*/) const { return false; }
   // The changes that have arrived. Valid until the next update.
@@ -88,6 +90,10 @@ struct ClusterView {
 
   NodeId own_node_id = 0;
   Incarnation own_incarnation = 0;
+  bool is_suspected = false;  // This worker.
+  // See rpc::PrimaryMessage.
+  int64_t worker_count = 0;
+  int64_t up_worker_count = 0;
   // The highest durable position of this worker's log that Raft has committed.
   uint64_t stored_position = 0;
   uint64_t reference_version = 0;
@@ -157,8 +163,5 @@ class Host {
   PageReadQueue page_reads_{*this};
   Lifetime host_lifetime_;
 };
-
-// How long a read lease lasts, and how long a new leader therefore waits with read_proof = lease.
-constexpr int64_t kLeaseDurationUs = 40 * kMicrosecondsPerMillisecond;
 
 }  // namespace kintsugi::replication

@@ -28,10 +28,27 @@ constexpr int64_t kStallTimeoutFactor = 5;
 constexpr int64_t kSyncWaitFactor = 4;
 constexpr int64_t kMaxProbeIntervalUs = 160 * kMicrosecondsPerMillisecond;
 
+// Commits wait while a new witness receives the earlier entries.
+const ShrinkableLimit<uint64_t> kMaxWitnessResendBytes("replicator.max_witness_resend_bytes",
+                                                       2 << 20, 16 << 10);
+
+using Role = Replica::Role;
+
+// Whether a read proof needs the confirmation of `replica`.
+bool MustConfirmReads(const Replica& replica) {
+  if (!replica.is_required) return false;
+  if (replica.role == Role::kWitness) return KINTSUGI_SAFETY_RULE("witness_confirms");
+  return replica.repair_id == 0 || KINTSUGI_SAFETY_RULE("target_fences_reads");
+}
+
 }  // namespace
 
 Replicator::Replicator(Host& host, ShardStore& store, Epoch leader_epoch)
-    : host_(host), store_(store), leader_epoch_(leader_epoch), commit_lsn_(store.file_lsn()) {}
+    : host_(host),
+      store_(store),
+      leader_epoch_(leader_epoch),
+      commit_lsn_(store.file_lsn()),
+      inherited_lsn_(store.last_lsn()) {}
 
 Replicator::~Replicator() {
   KINTSUGI_CHECK(held_responses_.empty());
@@ -47,30 +64,68 @@ void Replicator::RefuseHeldResponses() {
   }
 }
 
+void Replicator::AwaitEpochMark(Lsn mark_lsn, Lsn known_commit_lsn) {
+  if (KINTSUGI_SAFETY_RULE("mark_before_answers")) mark_lsn_ = mark_lsn;
+  commit_lsn_ = std::max(commit_lsn_, std::min(known_commit_lsn, store_.log().GetDurableLsn()));
+  ResetWitnessStart();
+}
+
 void Replicator::Configure(const rpc::ShardConfig& config) {
   released_round_ = 0;
   const bool is_new_epoch = std::exchange(epoch_, config.epoch()) != config.epoch();
   if (is_new_epoch) {
-    expects_follower_removal_ = false;
+    expects_follower_removal_ = is_paused_ = false;
     requested_positions_.clear();
   }
   const Members members = rpc::DecodeMembers(config.members());
+  if (HasFollower() && !members.HasFollower()) ResetWitnessStart();
+  ConfigureWitness(members.witness());
   std::erase_if(replicas_, [&](const Replica& replica) {
-    if (members.IsFollower(replica.node_id)) return false;
+    if (replica.role == Role::kWitness || members.IsFollower(replica.node_id)) return false;
     // Within its epoch a required target may have been activated without our knowledge.
     if (replica.is_required) return is_new_epoch;
     return replica.repair_id != config.repair().repair_id();
   });
   for (const Member& member : members.followers()) {
     Replica* follower = FindMutableReplica(member.node_id);
-    if (follower == nullptr) follower = &AddReplica(member.node_id, store_.last_lsn());
+    if (follower == nullptr)
+      follower = &AddReplica(Role::kFollower, member.node_id, store_.last_lsn());
+    follower->role = Role::kFollower;
     follower->repair_id = 0;
     follower->is_required = true;
   }
 }
 
-Replica& Replicator::AddReplica(NodeId node_id, Lsn sent_lsn) {
+void Replicator::ConfigureWitness(const Witness& witness) {
+  if (std::exchange(witness_appointment_epoch_, witness.appointment_epoch) ==
+      witness.appointment_epoch) {
+    return;
+  }
+  std::erase_if(replicas_, [](const Replica& replica) { return replica.role == Role::kWitness; });
+  if (witness.node_id == 0) return;
+  if (store_.log().appended_bytes() - witness_start_bytes_ > kMaxWitnessResendBytes ||
+      store_.log().GetFirstLsn() > witness_start_.lsn + 1 ||
+      witness_start_.lsn < store_.log().min_catch_up_lsn()) {
+    KINTSUGI_PROBE("witness.starts_late");
+    ResetWitnessStart();
+  }
+  AddReplica(Role::kWitness, witness.node_id, witness_start_.lsn).is_required = true;
+}
+
+void Replicator::ResetWitnessStart() {
+  witness_start_ = store_.GetPosition(
+      KINTSUGI_SAFETY_RULE("witness_starts_at_commit") ? commit_lsn_ : store_.last_lsn());
+  witness_start_bytes_ = store_.log().appended_bytes();
+}
+
+LogPosition Replicator::Pause() {
+  is_paused_ = KINTSUGI_SAFETY_RULE("witness_request_pauses");
+  return store_.GetPosition(std::max(commit_lsn_, inherited_lsn_));
+}
+
+Replica& Replicator::AddReplica(Role role, NodeId node_id, Lsn sent_lsn) {
   Replica& replica = replicas_.emplace_back();
+  replica.role = role;
   replica.node_id = node_id;
   replica.last_progress_time_us = host_.GetRunningTimeUs();
   replica.sent_lsn = sent_lsn;
@@ -80,7 +135,7 @@ Replica& Replicator::AddReplica(NodeId node_id, Lsn sent_lsn) {
 
 void Replicator::AddTarget(const rpc::RepairOrder& order, Lsn last_lsn) {
   KINTSUGI_CHECK(FindReplica(order.target_node_id()) == nullptr);
-  Replica& target = AddReplica(order.target_node_id(), last_lsn);
+  Replica& target = AddReplica(Role::kRepairTarget, order.target_node_id(), last_lsn);
   target.repair_id = order.repair_id();
   target.applied_lsn = last_lsn;
   host_.SchedulePoll(store_.shard_id());
@@ -99,7 +154,14 @@ void Replicator::RequireTarget(RepairId repair_id) {
 }
 
 const Replica* Replicator::FindReplica(NodeId node_id) const {
-  const auto found = std::ranges::find(replicas_, node_id, &Replica::node_id);
+  const auto found = std::ranges::find_if(replicas_, [node_id](const Replica& replica) {
+    return replica.node_id == node_id && replica.role != Role::kWitness;
+  });
+  return found == replicas_.end() ? nullptr : &*found;
+}
+
+const Replica* Replicator::FindWitness() const {
+  const auto found = std::ranges::find(replicas_, Role::kWitness, &Replica::role);
   return found == replicas_.end() ? nullptr : &*found;
 }
 
@@ -116,7 +178,7 @@ bool Replicator::IsBacklogged() const {
 int64_t Replicator::GetFollowerAvailableDiskBytes() const {
   int64_t min_bytes = INT64_MAX;
   for (const Replica& replica : replicas_) {
-    if (replica.repair_id != 0) continue;
+    if (replica.role != Role::kFollower) continue;
     min_bytes = std::min(min_bytes, host_.peers().GetAvailableDiskBytes(replica.node_id));
   }
   return min_bytes;
@@ -124,12 +186,28 @@ int64_t Replicator::GetFollowerAvailableDiskBytes() const {
 
 bool Replicator::HasFollower() const {
   return std::any_of(replicas_.begin(), replicas_.end(),
-                     [](const Replica& replica) { return replica.repair_id == 0; });
+                     [](const Replica& replica) { return replica.role == Role::kFollower; });
+}
+
+bool Replicator::IsServing() const {
+  const Replica* witness = FindWitness();
+  return !is_paused_ && commit_lsn_ >= mark_lsn_ && (witness == nullptr || witness->is_established);
+}
+
+// A target that is not required yet is activated only after this call.
+bool Replicator::AreReadsProvenByMembers() const {
+  return !is_paused_ && std::ranges::any_of(replicas_, MustConfirmReads) &&
+         std::ranges::none_of(replicas_, [](const Replica& replica) {
+           return replica.role == Role::kRepairTarget && replica.is_required;
+         });
 }
 
 void Replicator::Respond(ConnectionId connection_id, rpc::Response response, Lsn lsn,
                          bool needs_proof) {
-  needs_proof = needs_proof && KINTSUGI_SAFETY_RULE("read_proof") && !HasLease();
+  // Without a required replica, no confirmation would arrive to release the response.
+  needs_proof = is_paused_ || (needs_proof && KINTSUGI_SAFETY_RULE("read_proof") &&
+                               std::ranges::any_of(replicas_, MustConfirmReads));
+  lsn = std::max(lsn, mark_lsn_);
   if (!needs_proof && lsn <= commit_lsn_) {
     return host_.clients().Respond(connection_id, std::move(response));
   }
@@ -139,8 +217,12 @@ void Replicator::Respond(ConnectionId connection_id, rpc::Response response, Lsn
 }
 
 void Replicator::HandleResult(NodeId node_id, const rpc::AppendResult& result) {
-  Replica* replica = FindMutableReplica(node_id);
-  if (replica == nullptr || replica->stream_id != result.stream_id()) return;
+  const auto replica = std::ranges::find(replicas_, result.stream_id(), &Replica::stream_id);
+  if (replica == replicas_.end() || replica->node_id != node_id) return;
+  if (result.status() == rpc::AppendResult::FAILED) {
+    replica->failure = "it has restarted, or has no disk space";
+    return;
+  }
   const int64_t now_us = host_.GetRunningTimeUs();
   if (result.status() == rpc::AppendResult::REFUSED) {
     KINTSUGI_PROBE("leader.append_refused");
@@ -159,6 +241,8 @@ void Replicator::HandleResult(NodeId node_id, const rpc::AppendResult& result) {
   replica->durable_lsn = std::max<Lsn>(replica->durable_lsn, result.durable_lsn());
   if (result.status() == rpc::AppendResult::MISSING_ENTRIES) {
     replica->sent_lsn = replica->durable_lsn;
+    // It has every committed entry, but reports none as durable until a truncation is.
+    if (replica->role == Role::kFollower && replica->sent_lsn == 0) replica->sent_lsn = commit_lsn_;
     return RestartStream(*replica);
   }
   replica->is_established = true;
@@ -175,26 +259,31 @@ void Replicator::HandleResult(NodeId node_id, const rpc::AppendResult& result) {
 }
 
 void Replicator::HandleConnectionLoss(NodeId node_id, const std::string& reason) {
-  Replica* replica = FindMutableReplica(node_id);
-  if (replica == nullptr) return;
-  RestartStream(*replica);
-  replica->failure = reason;
-  replica->has_lost_connection = true;
-  replica->retry_time_us = host_.GetRunningTimeUs() + 20 * kRetryIntervalUs;
+  for (Replica& replica : replicas_) {
+    if (replica.node_id != node_id) continue;
+    RestartStream(replica);
+    replica.failure = reason;
+    replica.has_lost_connection = true;
+    replica.retry_time_us = host_.GetRunningTimeUs() + 20 * kRetryIntervalUs;
+    host_.SchedulePoll(store_.shard_id());
+  }
 }
 
 void Replicator::ReleaseResponses() {
+  if (is_paused_) return;
   Lsn durable_lsn = store_.log().GetDurableLsn();
-  for (const Replica& replica : replicas_) {
-    if (!replica.is_required) continue;
-    if (!replica.failure.empty() && !KINTSUGI_SAFETY_RULE("commit_removal_first")) continue;
-    durable_lsn = std::min(durable_lsn, replica.durable_lsn);
-  }
+  // Before the replicas' limits, so that Raft stores the position while the witness syncs.
   if (durable_lsn > commit_lsn_ && (expects_follower_removal_ || !HasFollower()) &&
       KINTSUGI_SAFETY_RULE("store_sole_position")) {
     durable_lsn = LimitToStoredPosition(durable_lsn);
   }
-  const bool has_advanced = durable_lsn > commit_lsn_;
+  for (const Replica& replica : replicas_) {
+    if (!replica.is_required) continue;
+    if (replica.role == Role::kWitness && !KINTSUGI_SAFETY_RULE("witness_acknowledges")) continue;
+    if (!replica.failure.empty() && !KINTSUGI_SAFETY_RULE("commit_removal_first")) continue;
+    durable_lsn = std::min(durable_lsn, replica.durable_lsn);
+  }
+  const bool has_advanced = durable_lsn > commit_lsn_ && durable_lsn >= mark_lsn_;
   if (has_advanced) commit_lsn_ = durable_lsn;
   if (held_responses_.empty()) return;
 
@@ -222,40 +311,34 @@ void Replicator::SetHasOpenTransactions(bool value) {
 
 Lsn Replicator::LimitToStoredPosition(Lsn durable_lsn) {
   const uint64_t stored_position = host_.cluster().stored_position;
-  if (requested_positions_.empty() || requested_positions_.back().second < durable_lsn) {
+  if ((requested_positions_.empty() ? covered_lsn_ : requested_positions_.back().second) <
+      durable_lsn) {
     const uint64_t position = host_.log().GetDurablePosition();
     requested_positions_.emplace_back(position, durable_lsn);
     if (position > stored_position) host_.StoreDurablePosition(store_.shard_id());
   }
-  Lsn covered_lsn = commit_lsn_;
   auto request = requested_positions_.begin();
   for (; request != requested_positions_.end() && request->first <= stored_position; ++request) {
-    covered_lsn = request->second;
+    covered_lsn_ = request->second;
   }
   requested_positions_.erase(requested_positions_.begin(), request);
-  return std::min(covered_lsn, durable_lsn);
+  return std::min(std::max(covered_lsn_, commit_lsn_), durable_lsn);
 }
 
 Round Replicator::GetProvenRound() const {
   Round round = UINT64_MAX;
   for (const Replica& replica : replicas_) {
-    if (!replica.is_required) continue;
-    if (replica.repair_id != 0 && !KINTSUGI_SAFETY_RULE("target_fences_reads")) continue;
+    if (!MustConfirmReads(replica)) continue;
     if (!replica.is_established) return 0;
     round = std::min(round, host_.peers().GetConfirmedRound(replica.node_id));
   }
   return round;
 }
 
-bool Replicator::HasLease() const {
-  return std::all_of(replicas_.begin(), replicas_.end(), [this](const Replica& replica) {
-    if (replica.repair_id != 0 && !KINTSUGI_SAFETY_RULE("target_fences_reads")) return true;
-    return !replica.is_required ||
-           (replica.is_established && host_.peers().HasLease(replica.node_id));
-  });
-}
-
 void Replicator::RestartStream(Replica& replica) {
+  // A witness that refused the first entries need not ask for them.
+  if (replica.role == Role::kWitness && replica.durable_lsn == 0)
+    replica.sent_lsn = std::min(replica.sent_lsn, witness_start_.lsn);
   replica.stream_id = host_.loop().GetRandom();
   replica.is_stream_open = replica.is_established = false;
   replica.sent_commit_lsn = replica.requested_replay_lsn = 0;
@@ -264,11 +347,31 @@ void Replicator::RestartStream(Replica& replica) {
   replica.unacknowledged_bytes = 0;
 }
 
+void Replicator::AddHistory(rpc::Append& append) const {
+  rpc::EpochRange* range = nullptr;
+  for (Lsn lsn = store_.last_lsn();; lsn = lsn - 1) {
+    const Epoch epoch = store_.GetPosition(lsn).epoch;
+    if (range == nullptr || range->epoch() != epoch) {
+      range = append.add_history();
+      range->set_epoch(epoch);
+      range->set_last_lsn(lsn);
+    }
+    range->set_first_lsn(lsn);
+    if (lsn <= std::max(commit_lsn_, store_.file_lsn())) return;
+  }
+}
+
 rpc::Append& Replicator::StartAppend(Replica& replica) {
   rpc::Append& append = host_.peers().AddAppend(replica.node_id);
   append.set_shard_id(store_.shard_id());
   append.set_leader_epoch(leader_epoch_);
   append.set_repair_id(replica.repair_id);
+  if (replica.role == Role::kWitness) {
+    append.set_witness_appointment_epoch(witness_appointment_epoch_);
+    append.mutable_witness_start()->set_epoch(witness_start_.epoch);
+    append.mutable_witness_start()->set_lsn(witness_start_.lsn);
+  }
+  if (replica.role == Role::kFollower && !replica.is_stream_open) AddHistory(append);
   append.set_stream_id(replica.stream_id);
   append.set_first_lsn(replica.sent_lsn + 1);
   append.set_commit_lsn(replica.sent_commit_lsn = commit_lsn_);
@@ -343,7 +446,7 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
                           (commit_lsn_ < store_.last_lsn() || replica.is_stream_open);
   // Even an idle follower must learn the commit LSN, or it could never trim its log.
   const bool needs_stream =
-      store_.last_lsn() != 0 || replica.repair_id != 0 || !held_responses_.empty();
+      store_.last_lsn() != 0 || replica.role != Role::kFollower || !held_responses_.empty();
   const bool is_idle = !is_waiting && (replica.is_established || !needs_stream);
   if (std::exchange(replica.was_idle, is_idle) || is_idle ||
       (replica.is_established && replica.unacknowledged_sizes.empty())) {
@@ -363,9 +466,10 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
       host_.SchedulePoll(store_.shard_id());
     }
   }
-  // A target is asked for its position even when nothing changed, to learn when it has caught up.
+  // A target is asked for its position until it has replayed the log.
+  const bool is_target_behind = replica.repair_id != 0 && replica.applied_lsn < commit_lsn_;
   const bool has_update =
-      replica.is_stream_open && (replica.sent_commit_lsn < commit_lsn_ || replica.repair_id != 0);
+      replica.is_stream_open && (replica.sent_commit_lsn < commit_lsn_ || is_target_behind);
   const bool is_update_due =
       now_us - replica.last_send_time_us >=
       (replica.repair_id != 0 ? kProgressIntervalUs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,11 +17,14 @@ struct LogRead {
   Result<std::vector<storage::LogRecord>> records = std::vector<storage::LogRecord>();
 };
 
-// A leader's view of a placement that receives its entries.
+// A leader's view of a worker that receives its entries.
 struct Replica {
+  enum class Role : uint8_t { kFollower, kRepairTarget, kWitness };
+
+  Role role = Role::kFollower;
   NodeId node_id = 0;
-  RepairId repair_id = 0;  // Zero for an active follower.
-  // Commits and read proofs wait for it. True for a follower, and for a target during cutover.
+  RepairId repair_id = 0;  // Only of a repair target.
+  // Commits and read proofs wait for it. False only for a target before its cutover.
   bool is_required = false;
   // It has accepted the current stream, and so would send REFUSED before it stopped following.
   bool is_established = false;
@@ -55,12 +59,16 @@ struct Replica {
 // an entry of its own, until every required replica has confirmed the leadership after it was made.
 //
 // Without a follower, no peer could show that this worker has returned with an old disk. An entry
-// then also waits until Raft has stored a durable position that covers it.
+// then also waits until Raft has stored a durable position that covers it. See
+// docs/witnesses.md for the rules of a witness.
 class Replicator {
  public:
   Replicator(Host& host, ShardStore& store, Epoch leader_epoch);
   ~Replicator();
 
+  // Call it before anything is logged. Nothing is committed or answered until `mark_lsn` is.
+  // `known_commit_lsn` is what an earlier leader has committed.
+  void AwaitEpochMark(Lsn mark_lsn, Lsn known_commit_lsn);
   // Makes the replicas match `config`, which names this placement as the leader.
   void Configure(const rpc::ShardConfig& config);
   // Starts streaming to a repair target whose log ends at `last_lsn`.
@@ -70,15 +78,25 @@ class Replicator {
   void RequireTarget(RepairId repair_id);
   // Requires that the target's activation was not proposed.
   void RemoveTarget(RepairId repair_id);
-  // Notes that the follower may become inactive at any moment of this epoch.
+  // Notes that all followers may become inactive at any moment of this epoch.
   void ExpectFollowerRemoval() { expects_follower_removal_ = true; }
+  // Call it before requesting a witness. Nothing is committed or answered for the rest of the
+  // epoch, because a takeover through that witness would not stop this leader. Returns the position
+  // of the last entry that may be committed.
+  LogPosition Pause();
+  // Ignores the witness, whose worker may be the repair target too.
   const Replica* FindReplica(NodeId node_id) const;
+  const Replica* FindWitness() const;
   const std::vector<Replica>& replicas() const { return replicas_; }
 
   // Entries up to here are durable on every active placement.
   Lsn commit_lsn() const { return commit_lsn_; }
   bool IsBacklogged() const;
   bool HasFollower() const;
+  // False while answers wait for an epoch mark, or for a new witness.
+  bool IsServing() const;
+  // Whether reads need confirmations, and only those of the followers or the witness.
+  bool AreReadsProvenByMembers() const;
   // What the fullest follower's shards may still grow by. INT64_MAX without a follower.
   int64_t GetFollowerAvailableDiskBytes() const;
   size_t held_response_count() const { return held_responses_.size(); }
@@ -94,8 +112,8 @@ class Replicator {
   void RefuseHeldResponses();
   // Sends new entries and confirmation requests.
   NextPoll Flush();
-  // Has the follower replay the last entry at once, and report that.
-  void AwaitReplay() { awaited_lsn_ = store_.last_lsn(); }
+  // Has the followers replay up to `lsn` as soon as it is committed, and report that.
+  void AwaitReplay(Lsn lsn) { awaited_lsn_ = std::max(awaited_lsn_, lsn); }
   // Tells the follower whether a takeover would abort a transaction. Call it before Flush(), so
   // that the follower knows of a transaction before it confirms the answer to its first write.
   void SetHasOpenTransactions(bool value);
@@ -110,13 +128,16 @@ class Replicator {
   };
 
   Replica* FindMutableReplica(NodeId node_id);
-  Replica& AddReplica(NodeId node_id, Lsn sent_lsn);
+  Replica& AddReplica(Replica::Role role, NodeId node_id, Lsn sent_lsn);
+  void ConfigureWitness(const Witness& witness);
+  void ResetWitnessStart();
   // Returns the highest LSN up to `durable_lsn` that the stored position covers, and asks for the
   // rest.
   Lsn LimitToStoredPosition(Lsn durable_lsn);
   Round GetProvenRound() const;
-  bool HasLease() const;
   void RestartStream(Replica& replica);
+  // Fills rpc::Append.history.
+  void AddHistory(rpc::Append& append) const;
   rpc::Append& StartAppend(Replica& replica);
   // Returns the entries after sent_lsn, or none while a background thread reads them.
   Result<std::vector<storage::LogRecord>> ReadEntries(Replica& replica);
@@ -135,9 +156,17 @@ class Replicator {
   Lsn awaited_lsn_ = 0;
   Lsn min_takeover_lsn_ = 0;  // See rpc::Append.
   Lsn commit_lsn_;
+  const Lsn inherited_lsn_;  // The end of the log when this leader started.
+  Lsn mark_lsn_ = 0;
+  bool is_paused_ = false;
+  Epoch witness_appointment_epoch_ = 0;
+  // A new witness's log starts after this entry, which the placements that were removed last have.
+  LogPosition witness_start_;
+  uint64_t witness_start_bytes_ = 0;  // ShardLog::appended_bytes() at that time.
   bool expects_follower_removal_ = false;
   std::vector<std::pair<uint64_t, Lsn>>
       requested_positions_;  // With the last LSN that each covers.
+  Lsn covered_lsn_ = 0;      // By a stored position.
   std::vector<HeldResponse> held_responses_;
   Round needed_round_ = 0;
   Round released_round_ = 0;

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/members.h"
 #include "replication/host.h"
 #include "replication/shard_state.h"
 #include "storage/pages/disk_budget.h"
@@ -15,8 +16,9 @@ namespace kintsugi::replication {
 // which of them must not be trimmed. The shard is polled when a change has become durable.
 class ShardLog {
  public:
-  ShardLog(Host& host, storage::DiskBudget& disk_budget, ShardId shard_id)
-      : host_(host), disk_budget_(disk_budget), shard_id_(shard_id) {}
+  // `log_id` names the entries in the statement log. A placement uses its shard id.
+  ShardLog(Host& host, storage::DiskBudget& disk_budget, ShardId shard_id, ShardId log_id)
+      : host_(host), disk_budget_(disk_budget), shard_id_(shard_id), log_id_(log_id) {}
 
   // Continues from the records that the statement log has, after a file that ends at (`file_epoch`,
   // `file_lsn`). Fails with XX001 if entries between the two are missing.
@@ -26,12 +28,22 @@ class ShardLog {
 
   Lsn last_lsn() const { return last_lsn_; }
   Epoch last_epoch() const { return last_epoch_; }
+  LogPosition GetEnd() const { return {last_epoch_, last_lsn_}; }
+  // The oldest entry that is not trimmed, or last_lsn() + 1.
+  Lsn GetFirstLsn() const;
+  // The total size of the entries that this object has appended.
+  uint64_t appended_bytes() const { return appended_bytes_; }
   Lsn GetDurableLsn();
   bool IsDurable() { return GetDurableLsn() == last_lsn_; }
   // Returns the last entry that `history` contains too, or zero.
   Lsn FindCommonLsn(const EpochHistory& history) const;
 
   Lsn Append(Epoch epoch, std::string_view entry);
+  // Appends those of `entries` that it lacks. Requires first_lsn <= last_lsn() + 1. Fails with
+  // 53100 if the disk has no room, and with 08P01 for an oversized entry.
+  Status AppendReceived(Lsn first_lsn,
+                        const google::protobuf::RepeatedPtrField<rpc::EntryBytes>& entries,
+                        bool is_for_repair);
   // Discards the entries after `lsn`.
   void Truncate(Lsn lsn);
   // Discards all entries, and continues after (`epoch`, `lsn`).
@@ -49,7 +61,7 @@ class ShardLog {
   void PinForRepair(Lsn lsn);
   static constexpr Lsn kNoPin = UINT64_MAX;
   // The size of the log, of all shards, that PinForRepair() keeps from being trimmed.
-  uint64_t GetPinnedBytes() const { return host_.log().GetBytesAfter(shard_id_, repair_pin_lsn_); }
+  uint64_t GetPinnedBytes() const { return host_.log().GetBytesAfter(log_id_, repair_pin_lsn_); }
   // The same for a PinnedCommit.
   void PinCommit(Lsn lsn) { commit_pin_lsns_.insert(lsn); }
   void UnpinCommit(Lsn lsn);
@@ -63,6 +75,8 @@ class ShardLog {
   Host& host_;
   storage::DiskBudget& disk_budget_;
   const ShardId shard_id_;
+  const ShardId log_id_;
+  uint64_t appended_bytes_ = 0;
   Lsn last_lsn_ = 0;
   Epoch last_epoch_ = 0;
   Lsn durable_lsn_ = 0;

@@ -56,6 +56,7 @@ Result<ShardState> ShardState::Parse(std::string_view bytes) {
   state.max_timestamp_ = LogicalTime::FromMessage(record.max_timestamp());
   state.max_commit_time_us_ = record.max_timestamp().commit_time_us();
   state.last_row_id_ = record.last_row_id();
+  state.creator_node_id_ = record.creator_node_id();
   for (const auto& start : record.epochs()) {
     state.epochs_.push_back({start.epoch(), start.first_lsn()});
   }
@@ -117,6 +118,7 @@ Result<std::string> ShardState::Serialize() const {
   max_timestamp_.CopyTo(record.mutable_max_timestamp());
   record.mutable_max_timestamp()->set_commit_time_us(max_commit_time_us_);
   record.set_last_row_id(last_row_id_);
+  record.set_creator_node_id(creator_node_id_);
   for (const EpochStart& start : epochs_) {
     auto& stored = *record.add_epochs();
     stored.set_epoch(start.epoch);

@@ -84,6 +84,9 @@ class ShardState {
   int64_t max_commit_time_us() const { return max_commit_time_us_; }
   // No logged statement has a higher row id: see storage/execution/row_identity.h.
   int64_t last_row_id() const { return last_row_id_; }
+  // See rpc::ShardStateRecord.
+  NodeId creator_node_id() const { return creator_node_id_; }
+  void set_creator_node_id(NodeId node_id) { creator_node_id_ = node_id; }
 
   // Returns the result of a request that was applied, or null.
   const WriteResult* FindResult(uint32_t origin, uint64_t sequence) const;
@@ -123,6 +126,7 @@ class ShardState {
   LogicalTime max_timestamp_;
   int64_t max_commit_time_us_ = 0;
   int64_t last_row_id_ = 0;
+  NodeId creator_node_id_ = 0;
   std::vector<EpochStart> epochs_;
   std::map<uint32_t, OriginResults> origins_;
   // (LSN, origin, sequence) of each result that has rows, and the size of those.

@@ -4,7 +4,9 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shard_probe.h"
 #include "common/shrinkable_limit.h"
+#include "replication/paced_job.h"
 #include "replication/replay.h"
 #include "replication/replay_prefetcher.h"
 #include "storage/pages/non_blocking_scope.h"
@@ -58,7 +60,7 @@ ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> dire
       shard_id_(shard_id),
       health_(directory->WasDamaged(shard_id)),
       connection_(host, std::move(directory), shard_id),
-      log_(host, pool()->disk_budget(), shard_id),
+      log_(host, pool()->disk_budget(), shard_id, /*log_id=*/shard_id),
       checkpointer_(host, connection_, log_, file_lsn_,
                     [this](const Status& fault) { ReportFault(fault); }) {
   auto finish_load = [this](Status status) {
@@ -78,7 +80,7 @@ ShardStore::ShardStore(Host& host, std::shared_ptr<storage::ShardDirectory> dire
 
 void ShardStore::ReportFault(const Status& fault) {
   if (health_.fault().ok()) {
-    KINTSUGI_PROBE("placement.fault");
+    KINTSUGI_SHARD_PROBE("placement.fault", shard_id_);
     if (fault.HasCode(sqlstate::kDiskFull)) {
       LOG_ERROR("placement is out of disk space", "shard_id", shard_id_, "reason",
                 fault.ToString());
@@ -100,7 +102,36 @@ void ShardStore::ReportFault(const Status& fault) {
 
 void ShardStore::ClearFault() {
   health_.ClearFault();
-  if (core().file.NeedsPageRecovery()) needs_revert_ = needs_page_recovery_ = true;
+  if (!core().file.NeedsPageRecovery() || needs_page_recovery_) return;
+  const bool can_serve = health_.recovery_fault().ok() && !is_salvaging_;
+  if (!can_serve || !StartDamageScan()) needs_revert_ = needs_page_recovery_ = true;
+}
+
+bool ShardStore::StartDamageScan() {
+  if (is_scanning_damage_) return true;
+  Function<Result<bool>()> scan = core().file.PrepareDamageScan();
+  if (!scan) return false;
+  is_scanning_damage_ = true;
+  auto is_recoverable = std::make_shared<Result<bool>>(false);
+  auto finish = [this, is_recoverable, file_token = file_lifetime_.GetToken()] {
+    is_scanning_damage_ = false;
+    host_.SchedulePoll(shard_id_);
+    if (!is_recoverable->ok()) {
+      LOG_ERROR("a table has lost pages", "shard_id", shard_id_, "reason",
+                is_recoverable->status().ToString());
+    } else if (**is_recoverable && !file_token.expired()) {
+      // The fault ends the role that uses the connection.
+      needs_page_recovery_ = true;
+      ReportFault(MakeError(sqlstate::kIoError, "unreadable pages must be rebuilt"));
+    }
+  };
+  RunPacedJob(
+      host_, WorkClass::kRepair, kReplayJobGroupId,
+      [is_recoverable, scan = std::move(scan), file = connection_.ShareFile()]() mutable {
+        *is_recoverable = scan();
+      },
+      lifetime_.Guard(std::move(finish)));
+  return true;
 }
 
 bool ShardStore::VerifyPages() {
@@ -134,6 +165,15 @@ void ShardStore::ReportRecoveryFault(const Status& fault, Lsn failed_lsn) {
 int64_t ShardStore::GetDeferralFactor() const {
   return std::clamp<int64_t>(connection_.directory().GetOpenShardCount() / kShardsPerDeferralFactor,
                              1, kMaxDeferralFactor);
+}
+
+LogPosition ShardStore::GetPosition(Lsn lsn) const {
+  KINTSUGI_CHECK(lsn >= file_lsn_ && lsn <= last_lsn());
+  if (lsn == last_lsn()) return log_.GetEnd();
+  // The log lacks the entry only if it does not continue the file, which is a recovery fault.
+  return {lsn == file_lsn_ ? file_epoch_
+                           : host_.log().GetEpoch(shard_id_, lsn).value_or(log_.last_epoch()),
+          lsn};
 }
 
 storage::Database* ShardStore::GetDatabase() {
@@ -270,9 +310,11 @@ int ShardStore::GetCommitUrgency() {
     uncommitted_bytes_ = core().file.GetUncommittedBytes();
   }
   const int64_t age_us = host_.GetRunningTimeUs() - first_uncommitted_time_us_;
-  return static_cast<int>(std::max({uncommitted_bytes_ / kCommitSizeBytes.value(),
-                                    (applied_lsn_ - file_lsn_) / kCommitEntryCount,
-                                    static_cast<uint64_t>(age_us / commit_interval_us_)}));
+  return static_cast<int>(
+      std::max({uncommitted_bytes_ / kCommitSizeBytes.value(),
+                (applied_lsn_ - file_lsn_) / kCommitEntryCount,
+                static_cast<uint64_t>(age_us / commit_interval_us_),
+                static_cast<uint64_t>(pool()->disk_budget().ShouldAwaitTrim())}));
 }
 
 void ShardStore::Commit() {
@@ -308,13 +350,14 @@ std::shared_ptr<const storage::ShardSnapshot> ShardStore::CreateSnapshot() {
 }
 
 void ShardStore::ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> snapshot,
-                               Lifetime& owner, Function<void(uint64_t)> done) {
+                               Lifetime& owner, Function<void(Result<uint64_t>)> done) {
   auto digest = std::make_shared<Result<uint64_t>>(0);
   host_.loop().RunInBackground(
       Lane::kBulk,
       [snapshot = std::move(snapshot), digest] { *digest = snapshot->ComputeContentDigest(); },
       owner.Guard([this, digest, done = std::move(done)]() mutable {
-        digest->ok() ? done(**digest) : ReportFault(digest->status());
+        const bool is_fault = !digest->ok() && !storage::IsLostPageError(digest->status());
+        is_fault ? ReportFault(digest->status()) : done(*digest);
       }));
 }
 
@@ -388,6 +431,7 @@ void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
                            [this, kept_lsn, done = std::move(done)](const Status& status) mutable {
                              // A checkpoint may have started during the job.
                              file_lifetime_.Reset();
+                             retained_snapshot_number_ = 0;
                              checkpointer_.Abandon();
                              if (!status.ok()) {
                                ReportRecoveryFault(status, /*failed_lsn=*/0);
@@ -406,6 +450,7 @@ void ShardStore::ReplaceFile(Function<Status(storage::ShardFile&)> change,
 
 void ShardStore::AdoptFileState() {
   applied_lsn_ = file_lsn_ = changed_rows_lsn_ = core().state.applied_lsn();
+  file_epoch_ = core().state.applied_epoch();
   file_timestamp_ = core().state.max_timestamp();
 }
 
@@ -440,6 +485,7 @@ void ShardStore::StartRevert() {
 
 // With equal intervals, all shards would commit at the same moment, and take every core.
 void ShardStore::StartCommitInterval() {
+  if (file_lsn_ == 0) core().state.set_creator_node_id(host_.cluster().own_node_id);
   first_uncommitted_time_us_ = host_.GetRunningTimeUs();
   commit_interval_us_ =
       kMeanCommitIntervalUs / 2 + host_.loop().GetRandom() % kMeanCommitIntervalUs;
@@ -449,6 +495,7 @@ void ShardStore::StartCommitInterval() {
 void ShardStore::NoteCommitted() {
   checkpointer_.NoteCommit();
   file_lsn_ = applied_lsn_;
+  file_epoch_ = core().state.applied_epoch();
   file_timestamp_ = core().state.max_timestamp();
   PlanReclamation();
   if (is_reclamation_job_due_) StartReclamationJob();

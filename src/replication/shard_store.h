@@ -50,8 +50,10 @@ class ShardStore {
   // False until the first background job has read the file's state.
   bool is_loaded() const { return is_loaded_; }
   void ReportFault(const Status& fault);
-  // For a placement without a healthy peer. It first recovers the unreadable pages that it can.
+  // For a placement without a healthy peer. It recovers the unreadable pages that it can.
   void ClearFault();
+  // Whether ClearFault() has started a search for those pages, during which the placement serves.
+  bool is_scanning_damage() const { return is_scanning_damage_; }
   // Returns true once the fault is known to have cost no row: it was an unreadable page, and every
   // page has been read or rebuilt since. Until then, each call may start that in the background.
   bool VerifyPages();
@@ -68,6 +70,8 @@ class ShardStore {
 
   Lsn applied_lsn() const { return applied_lsn_; }
   Lsn file_lsn() const { return file_lsn_; }
+  // Requires file_lsn() <= lsn <= last_lsn().
+  LogPosition GetPosition(Lsn lsn) const;
   // Whether state() may be read, and reflects the whole log.
   bool is_state_current() const {
     return is_loaded_ && connection_.owner() != ConnectionOwner::kStoreJob && !needs_revert_ &&
@@ -113,6 +117,10 @@ class ShardStore {
   std::shared_ptr<const storage::ShardSnapshot> CreateSnapshot();
   // The same, with the log that follows it.
   PinnedCommitPointer PinLastCommit();
+  // For a worker that is stopping, and does not lead the shard. Returns the file to the commit that
+  // exports need, so that the next process retains it before it replays the log. The store stays
+  // busy for good. Call it until it returns true.
+  bool RewindForExports();
   // What a leader's short reads use while a job of unbounded length owns the state and the file.
   struct FrozenCommit {
     std::shared_ptr<const storage::ShardSnapshot> image;
@@ -127,10 +135,10 @@ class ShardStore {
   const FrozenCommit* frozen_commit() const { return frozen_commit_.get(); }
   // The highest timestamp of a committed entry.
   LogicalTime file_timestamp() const { return file_timestamp_; }
-  // Digests the rows of `snapshot` in the background. A failure is a fault, and skips `done`.
-  // Neither happens after `owner` has expired.
+  // Digests the rows of `snapshot` in the background. A failure other than a lost page is a fault,
+  // and skips `done`. Neither happens after `owner` has expired.
   void ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> snapshot, Lifetime& owner,
-                     Function<void(uint64_t)> done);
+                     Function<void(Result<uint64_t>)> done);
   uint64_t GetSizeBytes() const { return core().file.GetSizeBytes(); }
   // Reads a page from the disk in the background, without making the store busy.
   void PrefetchPage(uint32_t page_number, Callback done);
@@ -177,6 +185,8 @@ class ShardStore {
   void ResetLog() { log_.Reset(state().applied_epoch(), file_lsn_); }
   void StartOpen();
   void StartRevert();
+  // Returns false if the file is not open.
+  bool StartDamageScan();
   void StartCommitInterval();
   // Pins it for the snapshots that were opened since the last call. Call it before any commit.
   void RetainLastCommit();
@@ -197,6 +207,7 @@ class ShardStore {
   Lsn applied_lsn_ = 0;
   Lsn changed_rows_lsn_ = 0;
   Lsn file_lsn_ = 0;
+  Epoch file_epoch_ = 0;
   LogicalTime file_timestamp_;
   Checkpointer checkpointer_;
 
@@ -204,6 +215,7 @@ class ShardStore {
   bool is_open_requested_ = false;
   bool needs_revert_ = false;
   bool needs_page_recovery_ = false;  // It is part of the next revert.
+  bool is_scanning_damage_ = false;
   int64_t verification_retry_time_us_ = 0;
   std::optional<Erasure> erasure_;
 
@@ -226,6 +238,8 @@ class ShardStore {
   // shard_store_pins.cc.
   std::unique_ptr<FrozenCommit> frozen_commit_;
   uint64_t retained_snapshot_number_ = 0;
+  PinnedCommitPointer rewound_commit_;  // It keeps the log from being trimmed.
+  bool is_rewound_ = false;
 
   Lifetime lifetime_;
   Lifetime file_lifetime_;  // Expires when the file is replaced.

@@ -38,6 +38,22 @@ LogicalTime SnapshotRegistry::Open(Key key, LogicalTime sender_clock) {
   return snapshot.open_timestamp;
 }
 
+void SnapshotRegistry::OpenExport(Key key) {
+  Open(key, /*sender_clock=*/{});
+  export_keys_.insert(key);
+}
+
+std::vector<SnapshotRegistry::Key> SnapshotRegistry::ListExports() const {
+  std::vector<Key> keys(export_keys_.begin(), export_keys_.end());
+  std::erase_if(keys, [this](Key key) { return snapshots_.at(key).is_too_old; });
+  return keys;
+}
+
+void SnapshotRegistry::TrackWrites(Key key) {
+  const Snapshot& snapshot = snapshots_.at(key);
+  tracking_clocks_.emplace(snapshot.number, snapshot.open_clock);
+}
+
 void SnapshotRegistry::Renew(Key key) {
   const auto found = snapshots_.find(key);
   if (found != snapshots_.end()) found->second.renewal_time_us = now_us_;
@@ -47,6 +63,8 @@ void SnapshotRegistry::Release(Key key) {
   const auto found = snapshots_.find(key);
   if (found == snapshots_.end()) return;
   open_snapshots_.erase(found->second.number);
+  tracking_clocks_.erase(found->second.number);
+  export_keys_.erase(key);
   snapshots_.erase(found);
 }
 
@@ -56,7 +74,8 @@ SnapshotRegistry::State SnapshotRegistry::Use(Key key, LogicalTime timestamp) {
   Snapshot& snapshot = found->second;
   snapshot.renewal_time_us = now_us_;
   if (snapshot.is_too_old) return State::kTooOld;
-  return timestamp < snapshot.open_clock ? State::kUnknown : State::kOpen;
+  return timestamp < snapshot.open_clock && !export_keys_.contains(key) ? State::kUnknown
+                                                                        : State::kOpen;
 }
 
 std::shared_ptr<const SnapshotRegistry::PreparedWrite> SnapshotRegistry::RegisterPreparedWrite(
@@ -93,6 +112,15 @@ PinnedCommitPointer SnapshotRegistry::FindCommit(Key key, ShardId shard_id) cons
   const auto& commits = snapshots_.at(key).commits;
   const auto found = commits.find(shard_id);
   return found == commits.end() || found->second->file_token.expired() ? nullptr : found->second;
+}
+
+PinnedCommitPointer SnapshotRegistry::FindExportCommit(ShardId shard_id) const {
+  PinnedCommitPointer oldest;
+  for (const Key& key : export_keys_) {
+    PinnedCommitPointer commit = FindCommit(key, shard_id);
+    if (commit && (!oldest || commit->file_lsn < oldest->file_lsn)) oldest = std::move(commit);
+  }
+  return oldest;
 }
 
 void SnapshotRegistry::AddReferenceVersion(uint64_t version, References references,
@@ -134,8 +162,18 @@ void SnapshotRegistry::Poll(int64_t now_us, uint64_t log_size_bytes, uint64_t di
       min_reference_version = std::min(min_reference_version, snapshot.reference_version);
     }
   }
+  committed_locks_.DropCommits(IsTrackingWrites() ? tracking_clocks_.begin()->second
+                                                  : LogicalTime::Max());
   reference_versions_.erase(reference_versions_.begin(),
                             reference_versions_.lower_bound(min_reference_version));
+}
+
+uint64_t SnapshotRegistry::GetMaxRetainedBytes() const {
+  uint64_t max_size_bytes = 0;
+  for (const auto& [number, snapshot] : open_snapshots_) {
+    max_size_bytes = std::max(max_size_bytes, GetRetainedBytes(*snapshot));
+  }
+  return max_size_bytes;
 }
 
 uint64_t SnapshotRegistry::GetRetainedBytes(const Snapshot& snapshot) const {

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
 #include "common/ids.h"
+#include "replication/committed_locks.h"
 #include "replication/pinned_commit.h"
 #include "rpc/logical_time.h"
 #include "storage/reference/reference_snapshot.h"
@@ -39,12 +41,22 @@ class SnapshotRegistry {
 
   // Returns the lowest timestamp that the snapshot may have: see OPEN_SNAPSHOT.
   LogicalTime Open(Key key, LogicalTime sender_clock);
+  // Opens it unless it is, as an export: see rpc::Snapshot.
+  void OpenExport(Key key);
+  // Those that are not too old.
+  std::vector<Key> ListExports() const;
   void Renew(Key key);
   void Release(Key key);
-  // Renews the snapshot. One that was opened after the clock had passed `timestamp` is kUnknown.
+  // Renews the snapshot. One that was opened after the clock had passed `timestamp` is kUnknown,
+  // unless it is an export.
   State Use(Key key, LogicalTime timestamp);
   bool Contains(Key key) const { return snapshots_.contains(key); }
   size_t size() const { return snapshots_.size(); }
+
+  // Makes leaders add their commits to committed_locks() while the open snapshot `key` lasts.
+  void TrackWrites(Key key);
+  bool IsTrackingWrites() const { return !tracking_clocks_.empty(); }
+  CommittedLocks& committed_locks() { return committed_locks_; }
 
   // (shard, deciding shard).
   using PreparedWrite = std::pair<ShardId, ShardId>;
@@ -66,11 +78,18 @@ class SnapshotRegistry {
     return !open_snapshots_.empty() && open_snapshots_.begin()->first <= number;
   }
   uint64_t last_number() const { return last_number_; }
+  // Returns zero for an unknown snapshot.
+  uint64_t FindNumber(Key key) const {
+    const auto found = snapshots_.find(key);
+    return found == snapshots_.end() ? 0 : found->second.number;
+  }
   // Keeps `commit` for the snapshots after `number`, and returns the number of the last one.
   uint64_t Retain(ShardId shard_id, const PinnedCommitPointer& commit, uint64_t number);
   // Returns the shard's last commit before the snapshot's opening, or null if it is not retained.
   // Requires Contains(`key`).
   PinnedCommitPointer FindCommit(Key key, ShardId shard_id) const;
+  // Returns the shard's oldest commit that an export retains, or null.
+  PinnedCommitPointer FindExportCommit(ShardId shard_id) const;
 
   // `size_bytes` estimates what the previous version does not share with this one.
   void AddReferenceVersion(uint64_t version, References references, uint64_t size_bytes);
@@ -80,6 +99,8 @@ class SnapshotRegistry {
   // Drops the snapshots whose lease has ended, and what those beyond the retention limit hold. Call
   // it about twice a second. `disk_limit_bytes` lowers that limit until the next call.
   void Poll(int64_t now_us, uint64_t log_size_bytes, uint64_t disk_limit_bytes = UINT64_MAX);
+  // What the snapshot that is nearest to the limit retains.
+  uint64_t GetMaxRetainedBytes() const;
   uint64_t GetLimitBytes() const { return std::min(retention_bytes_, disk_limit_bytes_); }
 
  private:
@@ -107,7 +128,10 @@ class SnapshotRegistry {
   LogicalTime min_write_timestamp_;
   LogicalTime last_open_timestamp_;
   std::map<Key, Snapshot> snapshots_;
-  std::map<uint64_t, Snapshot*> open_snapshots_;  // Those that are not too old, by number.
+  std::map<uint64_t, Snapshot*> open_snapshots_;     // Those that are not too old, by number.
+  std::map<uint64_t, LogicalTime> tracking_clocks_;  // The `open_clock` of those that track writes.
+  CommittedLocks committed_locks_;
+  std::set<Key> export_keys_;
   uint64_t last_number_ = 0;
   std::map<PreparedWrite, std::weak_ptr<const PreparedWrite>> prepared_writes_;
   std::map<uint64_t, References> reference_versions_ = {

@@ -8,14 +8,14 @@
 
 #include "common/crypto.h"
 #include "common/log.h"
+#include "common/version.h"
+#include "io/bulk_connection.h"
 #include "io/tls_files.h"
 #include "rpc/handshake.pb.h"
 
 namespace kintsugi::rpc {
 namespace {
 
-// Rises, with the minor version of the project, when older nodes cannot serve beside newer ones.
-constexpr uint32_t kWireVersion = 6;
 constexpr size_t kHeaderSizeBytes = 8;
 constexpr size_t kNonceSizeBytes = 32;
 constexpr size_t kMaxHandshakeFrameSizeBytes = 4096;
@@ -34,6 +34,18 @@ void AppendHeader(std::string& output, size_t message_size, size_t payload_size)
 void AppendFrame(std::string& output, std::string_view message, std::string_view payload) {
   AppendHeader(output, message.size(), payload.size());
   output.append(message).append(payload);
+}
+
+// Without the header.
+size_t ParseFrameSize(const char* header) {
+  return size_t{absl::little_endian::Load32(header)} + absl::little_endian::Load32(header + 4);
+}
+
+// Returns how much the first frame of `input` lacks, or else its header, and at least 1.
+size_t CountMissingBytes(std::string_view input) {
+  const size_t size =
+      kHeaderSizeBytes + (input.size() < kHeaderSizeBytes ? 0 : ParseFrameSize(input.data()));
+  return size > input.size() ? size - input.size() : 1;
 }
 
 class FramedChannel final : public Channel {
@@ -62,7 +74,8 @@ class FramedChannel final : public Channel {
     state_ = State::kAwaitingHello;
     StartConnection(TlsRole::kServer);
     handshake::Challenge challenge;
-    challenge.set_wire_version(kWireVersion);
+    challenge.set_min_version(GetSupportedVersions().min);
+    challenge.set_max_version(GetSupportedVersions().max);
     challenge.set_nonce(GenerateNonce());
     transcript_ = challenge.SerializeAsString();
     AppendFrame(connection_->GetOutputBuffer(), transcript_, {});
@@ -108,6 +121,8 @@ class FramedChannel final : public Channel {
     const size_t offset = output.size();
     output.resize(offset + message_size);
     message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data() + offset));
+    BulkConnection* bulk_connection = payload.empty() ? nullptr : GetBulkConnection();
+    if (bulk_connection != nullptr) return bulk_connection->WriteDirectly(payload);
     output.append(payload);
   }
 
@@ -158,6 +173,13 @@ class FramedChannel final : public Channel {
     return state_ == State::kOpen ? connection_->GetOutputBuffer() : queued_output_;
   }
 
+  // Null unless the channel is open and copies a shard. Other channels batch their messages, and
+  // take each received byte as a sign of life.
+  BulkConnection* GetBulkConnection() const {
+    if (service_ != Service::kCopy || state_ != State::kOpen) return nullptr;
+    return dynamic_cast<BulkConnection*>(connection_.get());
+  }
+
   std::string GenerateNonce() {
     std::string nonce(kNonceSizeBytes, '\0');
     loop_.FillSecureRandom(nonce);
@@ -168,6 +190,14 @@ class FramedChannel final : public Channel {
   std::string ComputeProof(const char* side) const {
     return ComputeHmacSha256(credentials_.cluster_secret,
                              side + transcript_ + connection_->GetTlsBinding());
+  }
+
+  // Afterwards `cluster_secret` is the secret that the client has used, for the server's proof.
+  bool VerifyClientProof(std::string_view proof) {
+    if (AreSecretsEqual(proof, ComputeProof("client"))) return true;
+    if (credentials_.alternate_cluster_secret.empty()) return false;
+    std::swap(credentials_.cluster_secret, credentials_.alternate_cluster_secret);
+    return AreSecretsEqual(proof, ComputeProof("client"));
   }
 
   void StartConnection(TlsRole role) {
@@ -213,8 +243,7 @@ class FramedChannel final : public Channel {
       const bool is_open = state_ == State::kOpen;
       if (state_ == State::kClosed || (is_open && is_paused_)) break;
       const size_t message_size = absl::little_endian::Load32(input.data() + offset);
-      const size_t frame_size =
-          message_size + absl::little_endian::Load32(input.data() + offset + 4);
+      const size_t frame_size = ParseFrameSize(input.data() + offset);
       if (frame_size > (is_open ? kMaxFrameSizeBytes : kMaxHandshakeFrameSizeBytes)) {
         Close(MakeFailure(fmt::format("a frame of {} bytes exceeds the limit", frame_size)));
         break;
@@ -227,11 +256,17 @@ class FramedChannel final : public Channel {
       const std::string_view frame = input.substr(offset + kHeaderSizeBytes, frame_size);
       offset += kHeaderSizeBytes + frame_size;
       if (is_open) {
+        has_received_payload_ |= frame_size != message_size;
         shared.handlers.on_message(frame.substr(0, message_size), frame.substr(message_size));
       } else {
         AdvanceHandshake(frame.substr(0, message_size), frame.substr(message_size));
       }
       if (shared.is_destroyed) break;
+    }
+    if (shared.is_destroyed) return offset;
+    // Small frames are received many at a time.
+    if (BulkConnection* bulk_connection = has_received_payload_ ? GetBulkConnection() : nullptr) {
+      bulk_connection->AwaitInput(CountMissingBytes(input.substr(offset)));
     }
     return offset;
   }
@@ -261,9 +296,13 @@ class FramedChannel final : public Channel {
   Status HandleChallenge(std::string_view message) {
     handshake::Challenge challenge;
     if (!ParseMessage(message, challenge)) return MakeFailure("malformed challenge");
-    if (challenge.wire_version() != kWireVersion) {
-      return MakeFailure(fmt::format("the peer's wire version is {}, expected {}",
-                                     challenge.wire_version(), kWireVersion));
+    const VersionRange peer_versions{challenge.min_version(),
+                                     std::max(challenge.min_version(), challenge.max_version())};
+    if (!peer_versions.Overlaps(GetSupportedVersions())) {
+      const std::string reason = fmt::format("version 0.{} cannot serve beside this node's 0.{}",
+                                             peer_versions.max, GetSupportedVersions().max);
+      LOG_WARNING("node has an incompatible version", "peer", peer_name_, "reason", reason);
+      return MakeFailure(reason);
     }
     handshake::Hello hello;
     hello.set_client_name(credentials_.node_name);
@@ -282,7 +321,7 @@ class FramedChannel final : public Channel {
     transcript_.append(message);
     handshake::Hello hello;
     handshake::Welcome welcome;
-    if (!AreSecretsEqual(proof, ComputeProof("client")) || !ParseMessage(message, hello)) {
+    if (!VerifyClientProof(proof) || !ParseMessage(message, hello)) {
       welcome.set_refusal("the nodes' cluster_secret differs");
     } else if (hello.server_name() != credentials_.node_name) {
       welcome.set_refusal(fmt::format("the node is \"{}\", expected \"{}\"", credentials_.node_name,
@@ -364,6 +403,7 @@ class FramedChannel final : public Channel {
   int64_t last_receive_time_us_ = 0;
   int64_t partial_frame_time_us_ = 0;  // Of its first bytes or its last report, or zero.
   bool was_opened_ = false;
+  bool has_received_payload_ = false;
   bool is_paused_ = false;
 };
 
@@ -371,6 +411,7 @@ class FramedChannel final : public Channel {
 
 Result<Credentials> Credentials::FromConfig(const NodeConfig& config) {
   Credentials credentials{config.name, config.cluster_secret, nullptr};
+  credentials.alternate_cluster_secret = config.alternate_cluster_secret;
   if (config.node_tls) {
     ASSIGN_OR_RETURN(credentials.tls, TlsFiles::Open(config.tls_certificate_file,
                                                      config.tls_key_file, config.tls_ca_file));

@@ -20,7 +20,16 @@ class TlsFiles;
 namespace kintsugi::rpc {
 
 // What a connection to a node's port is for.
-enum class Service : uint8_t { kData = 1, kPeer, kCopy, kControl, kRaft, kSessions, kInit };
+enum class Service : uint8_t {
+  kData = 1,
+  kPeer,
+  kCopy,
+  kControl,
+  kRaft,
+  kSessions,
+  kInit,
+  kStandby
+};
 
 // Limit on a message plus its payload. A peer that exceeds it is disconnected.
 constexpr size_t kMaxFrameSizeBytes = size_t{1} << 30;
@@ -37,6 +46,7 @@ struct Credentials {
   std::shared_ptr<ClusterIdentity> cluster = std::make_shared<ClusterIdentity>();
   // Whether it also adopts that of a node that connects to it. Otherwise it refuses that node.
   bool adopts_cluster_of_clients = true;
+  std::string alternate_cluster_secret;  // Also accepted from clients, unless it is empty.
 };
 
 // Ordered protobuf messages between two nodes that have proved to each other that they know the

@@ -2,6 +2,21 @@
 
 namespace kintsugi::rpc {
 
+void EncodeWitness(const Witness& witness, WitnessConfig& output) {
+  output.set_node_id(witness.node_id);
+  output.set_incarnation(witness.incarnation);
+  output.set_appointment_epoch(witness.appointment_epoch);
+  output.set_min_epoch(witness.min_position.epoch);
+  output.set_min_lsn(witness.min_position.lsn);
+}
+
+Witness DecodeWitness(const WitnessConfig& input) {
+  if (input.node_id() == 0) return {};
+  return {{input.node_id(), input.incarnation()},
+          input.appointment_epoch(),
+          {input.min_epoch(), input.min_lsn()}};
+}
+
 void EncodeMembers(const Members& members, MemberList& output) {
   output.Clear();
   for (const Member& placement : members.placements()) {
@@ -9,6 +24,7 @@ void EncodeMembers(const Members& members, MemberList& output) {
     entry.set_node_id(placement.node_id);
     entry.set_incarnation(placement.incarnation);
   }
+  if (members.HasWitness()) EncodeWitness(members.witness(), *output.mutable_witness());
 }
 
 Members DecodeMembers(const MemberList& input) {
@@ -17,6 +33,7 @@ Members DecodeMembers(const MemberList& input) {
   for (const MemberList::Entry& entry : input.placements()) {
     members.AddPlacement({entry.node_id(), entry.incarnation()});
   }
+  members.set_witness(DecodeWitness(input.witness()));
   return members;
 }
 

@@ -5,6 +5,9 @@
 
 namespace kintsugi::rpc {
 
+void EncodeWitness(const Witness& witness, WitnessConfig& output);
+Witness DecodeWitness(const WitnessConfig& input);
+
 void EncodeMembers(const Members& members, MemberList& output);
 // Returns no member if `input` has more than kMaxMemberCount.
 Members DecodeMembers(const MemberList& input);

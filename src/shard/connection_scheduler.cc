@@ -1,6 +1,7 @@
 #include "shard/connection_scheduler.h"
 
 #include "common/probe.h"
+#include "common/shard_probe.h"
 #include "replication/replay.h"
 #include "storage/pages/non_blocking_scope.h"
 
@@ -22,14 +23,17 @@ void ReserveEntrySpace(Transaction& transaction, const std::shared_ptr<storage::
 }  // namespace
 
 storage::Database* ConnectionScheduler::Acquire(const std::shared_ptr<Transaction>& transaction,
-                                                bool is_long) {
+                                                bool is_long, bool may_omit_writes) {
   storage::Database* database = store_.GetDatabase();
   if (database == nullptr) return nullptr;
   database->SetChangedRowFilter(changed_row_filter_);
   if (transaction && transaction->is_long) is_long = true;
   if (is_long && store_.has_uncommitted_rows() && !CommitFile()) return nullptr;
-  if (resident_ && (resident_ != transaction || is_resident_stale_) && !Evict()) return nullptr;
-  if (transaction && !resident_ && !Admit(*database, transaction)) return nullptr;
+  may_omit_writes &= !is_long;
+  const bool is_usable =
+      resident_ == transaction && !is_resident_stale_ && (may_omit_writes || !omits_writes_);
+  if (resident_ && !is_usable && !Evict()) return nullptr;
+  if (transaction && !resident_ && !Admit(*database, transaction, may_omit_writes)) return nullptr;
   has_blocking_undo_ |= is_long;
   return database;
 }
@@ -47,6 +51,7 @@ std::optional<Status> ConnectionScheduler::TryReplay(storage::Database& database
 }
 
 bool ConnectionScheduler::KeepResident() {
+  KINTSUGI_CHECK(!omits_writes());
   resident_ = nullptr;
   storage::Database* database = store_.GetDatabase();
   return database != nullptr && CheckStatus(database->ReleaseSavepoint());
@@ -117,14 +122,22 @@ bool ConnectionScheduler::Evict() {
 }
 
 bool ConnectionScheduler::Admit(storage::Database& database,
-                                const std::shared_ptr<Transaction>& transaction) {
+                                const std::shared_ptr<Transaction>& transaction,
+                                bool may_omit_writes) {
   resident_ = transaction;
   transaction->time_slice_end_us = 0;
-  is_resident_stale_ = has_skipped_undo_ = has_blocking_undo_ = false;
+  is_resident_stale_ = omits_writes_ = has_skipped_undo_ = has_blocking_undo_ = false;
 
   if (std::exchange(transaction->has_own_migration, false)) {
     AdmitMigrated(transaction);
     return false;
+  }
+  if (may_omit_writes && transaction->writes.size() != 0) {
+    if (const auto status = TryReplay(database, [] { return Status(); })) {
+      KINTSUGI_PROBE("transaction.writes_omitted");
+      omits_writes_ = true;
+      return CheckStatus(*status);
+    }
   }
   auto repeat = [transaction, shard_id = store_.shard_id()](storage::Database& connection) {
     return replication::ReplayStatements(connection, shard_id, transaction->writes).status();
@@ -167,7 +180,7 @@ void ConnectionScheduler::AdmitMigrated(const std::shared_ptr<Transaction>& tran
 bool ConnectionScheduler::FinishRepeat(Transaction& transaction, const Status& status) {
   if (status.ok() || transaction.writes.size() == 0) return CheckStatus(status);
   // Only a schema change can get past the transaction's locks.
-  KINTSUGI_PROBE("transaction.repeat_failed");
+  KINTSUGI_SHARD_PROBE("transaction.repeat_failed", store_.shard_id());
   transactions_.Abort(transaction, status.HasCode(sqlstate::kDiskFull)
                                        ? "the disk became full while its writes were repeated"
                                        : "its writes could not be repeated after a schema change");

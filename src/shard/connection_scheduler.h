@@ -26,7 +26,11 @@ class ConnectionScheduler {
   // Returns the connection with the writes of `transaction`, which may be null, and of no other.
   // Returns null if the caller must try again in a later poll; by then `transaction` may have
   // ended, because its writes had another effect when they were repeated.
-  storage::Database* Acquire(const std::shared_ptr<Transaction>& transaction, bool is_long);
+  // With `may_omit_writes`, a short transaction's writes are not repeated: see omits_writes().
+  storage::Database* Acquire(const std::shared_ptr<Transaction>& transaction, bool is_long,
+                             bool may_omit_writes = false);
+  // Whether the connection lacks the writes that the resident made before it returned.
+  bool omits_writes() const { return resident_ != nullptr && omits_writes_; }
 
   // Acquire() gives `filter` the changes of all later writes. Null ends that.
   void set_changed_row_filter(std::shared_ptr<storage::ChangedRowFilter> filter) {
@@ -34,7 +38,7 @@ class ConnectionScheduler {
   }
 
   bool IsResident(const Transaction& transaction) const {
-    return resident_.get() == &transaction && !is_resident_stale_;
+    return resident_.get() == &transaction && !is_resident_stale_ && !omits_writes_;
   }
   const Transaction* resident() const { return resident_.get(); }
   bool has_resident() const { return resident_ != nullptr; }
@@ -68,7 +72,8 @@ class ConnectionScheduler {
 
  private:
   bool Evict();
-  bool Admit(storage::Database& database, const std::shared_ptr<Transaction>& transaction);
+  bool Admit(storage::Database& database, const std::shared_ptr<Transaction>& transaction,
+             bool may_omit_writes);
   void AdmitMigrated(const std::shared_ptr<Transaction>& transaction);
   bool FinishRepeat(Transaction& transaction, const Status& status);
   bool CheckStatus(const Status& status);
@@ -79,6 +84,7 @@ class ConnectionScheduler {
   std::shared_ptr<Transaction> resident_;
   std::shared_ptr<storage::ChangedRowFilter> changed_row_filter_;
   bool is_resident_stale_ = false;
+  bool omits_writes_ = false;
   // Whether a statement of the resident ran in the background, so that its undo may read the disk.
   bool has_blocking_undo_ = false;
   bool has_skipped_undo_ = false;

@@ -10,6 +10,8 @@
 namespace kintsugi::shard {
 namespace {
 
+// More changed rows are logged as compressed fragments, as those of a transaction are.
+constexpr size_t kMaxUncompressedRowBytes = 64 << 10;
 // All shards of a worker may hold this many at once.
 constexpr size_t kFragmentsPerJob = 2;
 // Other shards' entries share the log's syncs, so fragments must not make those slow.
@@ -101,7 +103,10 @@ void EntryWriter::Start(PendingEntry& pending) {
     entry.set_last_row_id(row_id);
   }
   const size_t size_bytes = entry.ByteSizeLong();
-  if (size_bytes <= replication::kFragmentSizeBytes && pending.statements.tail() == nullptr) {
+  const bool is_row_based = entry.statements_size() != 0 && entry.statements(0).has_resolved();
+  const size_t max_size_bytes =
+      is_row_based ? kMaxUncompressedRowBytes : replication::kFragmentSizeBytes;
+  if (size_bytes <= max_size_bytes && pending.statements.tail() == nullptr) {
     buffer_.resize(size_bytes);
     entry.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer_.data()));
     store_.log().Append(epoch_, buffer_);

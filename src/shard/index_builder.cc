@@ -139,6 +139,7 @@ bool IndexBuilder::WasDropped(Build& build) const {
 bool IndexBuilder::MayRunSlice() {
   Lsn applied_lsn = context_.replicator.commit_lsn();
   for (const Replica& replica : context_.replicator.replicas()) {
+    if (replica.role == Replica::Role::kWitness) continue;
     applied_lsn = std::min(applied_lsn, replica.applied_lsn);
   }
   std::erase_if(unapplied_slice_lsns_, [&](Lsn lsn) { return lsn <= applied_lsn; });
@@ -180,7 +181,8 @@ void IndexBuilder::TakeSnapshot() {
   KINTSUGI_CHECK(snapshot != nullptr && !store_.has_uncommitted_rows());
   context_.scheduler.set_changed_row_filter(build_->backfill->Start(std::move(snapshot)));
   build_->has_snapshot = true;
-  FetchEntries();
+  if (build_->backfill->needs_entries()) return FetchEntries();
+  host_.SchedulePoll(store_.shard_id());
 }
 
 void IndexBuilder::FetchEntries() {
@@ -193,7 +195,8 @@ void IndexBuilder::FetchEntries() {
         if (build != build_) return;
         build_->is_waiting = false;
         host_.SchedulePoll(store_.shard_id());
-        if (result->outcome == storage::ExecuteOutcome::kStorageFault) {
+        if (result->outcome == storage::ExecuteOutcome::kStorageFault &&
+            !storage::IsLostPageError(result->status)) {
           store_.ReportFault(result->status);
           StopBuild();
         } else if (!result->ok()) {
@@ -242,7 +245,7 @@ void IndexBuilder::LogSlice(rpc::LogEntry entry) {
   entry.set_schema_version(store_.state().schema_version());
   context_.writer.Write(std::move(entry), nullptr);
   unapplied_slice_lsns_.push_back(store_.last_lsn());
-  context_.replicator.AwaitReplay();
+  context_.replicator.AwaitReplay(context_.store.last_lsn());
 }
 
 void IndexBuilder::FinishBuild(Status status) {

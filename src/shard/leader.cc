@@ -20,10 +20,13 @@ const ShrinkableLimit<uint64_t> kMaxUnsyncedLogBytes("leader.max_unsynced_log_by
 
 }  // namespace
 
-Leader::Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config)
+Leader::Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config,
+               bool awaits_epoch_mark, Lsn known_commit_lsn)
     : context_{host, store, config.colocation_id(), config.leader_epoch()} {
-  if (host.config().read_proof == ReadProof::kLease) {
-    lease_expiry_us_ = host.loop().GetMonotonicTimeUs() + replication::kLeaseDurationUs;
+  if (awaits_epoch_mark) {
+    needs_epoch_mark_ =
+        config.leader_epoch() > 1 && store.log().last_epoch() < config.leader_epoch();
+    replicator_.AwaitEpochMark(store.last_lsn() + (needs_epoch_mark_ ? 1 : 0), known_commit_lsn);
   }
   Configure(config);
 }
@@ -51,6 +54,7 @@ void Leader::Resign() {
 }
 
 void Leader::Configure(const rpc::ShardConfig& config) {
+  split_.Configure(config, /*is_new_epoch=*/context_.epoch != config.epoch());
   if (std::exchange(context_.epoch, config.epoch()) != config.epoch()) {
     context_.is_log_final = false;
     if (verifier_) std::exchange(verifier_, nullptr)->Refuse();
@@ -64,13 +68,14 @@ void Leader::Configure(const rpc::ShardConfig& config) {
   queues_.RequestWake();
 }
 
-void Leader::Drain(bool is_urgent) {
-  if (context_.is_log_final) return;
-  const auto follower = std::ranges::find(replicator_.replicas(), RepairId{0}, &Replica::repair_id);
-  KINTSUGI_CHECK(follower != replicator_.replicas().end());
+void Leader::Drain(NodeId successor_node_id, bool is_urgent) {
+  // The successor logs no mark, and relies on this leader's.
+  if (context_.is_log_final || needs_epoch_mark_) return;
+  const Replica* follower = replicator_.FindReplica(successor_node_id);
+  KINTSUGI_CHECK(follower != nullptr);
   // The follower can serve a snapshot only if it was this leader's follower when that was opened.
   const bool has_older_snapshot = host_.snapshots().HasSnapshotUpTo(last_snapshot_before_epoch_);
-  const Handover::Output output = handover_.Step(
+  StepHandover(
       {.now_us = host_.GetRunningTimeUs(),
        .is_urgent = is_urgent,
        .is_required = host_.cluster().IsNodeDraining(host_.cluster().own_node_id),
@@ -83,11 +88,38 @@ void Leader::Drain(bool is_urgent) {
        .has_long_reads =
            reader_.GetSnapshotReadCount() != 0 || verifier_ || (has_older_snapshot && !is_urgent),
        .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
+}
+
+void Leader::DrainForSplit(Lsn imported_lsn) {
+  if (context_.is_log_final || needs_epoch_mark_ || !has_loaded_transactions_) return;
+  // A prepared transaction counts too, because the children would lack its writes.
+  const bool has_transactions = KINTSUGI_SAFETY_RULE("split_awaits_prepared")
+                                    ? !context_.transactions.transactions().empty()
+                                    : participant_.HasOpenTransactions();
+  const bool was_holding = handover_.holds_transactions();
+  StepHandover({.now_us = host_.GetRunningTimeUs(),
+                .last_lsn = store_.last_lsn(),
+                .follower_applied_lsn = imported_lsn,
+                .has_open_transactions = has_transactions,
+                .has_marked_transactions = participant_.HasMarkedTransactions(),
+                .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
+  if (context_.is_log_final) split_.Stop();
+  if (was_holding && !handover_.holds_transactions()) queues_.RequestWake();
+}
+
+void Leader::CancelDrain() {
+  if (context_.is_log_final) return;
+  handover_ = {};
+  participant_.SetAdmission(Handover::Admission::kAll);
+}
+
+void Leader::StepHandover(const Handover::Input& input) {
+  const Handover::Output output = handover_.Step(input);
   if (output.marks_transactions) {
     participant_.MarkTransactions();
     reader_.MarkSnapshotReads();
   }
-  if (output.requests_replay) replicator_.AwaitReplay();
+  if (output.requests_replay) replicator_.AwaitReplay(store_.last_lsn());
   participant_.SetAdmission(output.admission);
   context_.is_log_final = output.finalizes_log;
 }
@@ -100,9 +132,11 @@ bool Leader::HoldNewTransactions(bool should_hold) {
   return true;
 }
 
-bool Leader::IsDrained() const {
-  return context_.is_log_final && replicator_.commit_lsn() == store_.last_lsn();
+bool Leader::IsLogCommitted() const {
+  return !writer_.is_busy() && replicator_.commit_lsn() == store_.last_lsn();
 }
+
+bool Leader::IsDrained() const { return context_.is_log_final && IsLogCommitted(); }
 
 bool Leader::HasCapacityFor(const rpc::Request& request) const {
   const size_t request_count = GetRequestCount();
@@ -183,6 +217,7 @@ NextPoll Leader::Poll() {
     if (!writer_.is_busy()) PollScheduler();
     // Before the writes, which would never leave the file current for its snapshot.
     if (index_builder_.is_building()) index_builder_.Poll(MayRunWrites());
+    if (split_.has_work()) split_.Poll(MayRunWrites());
     if (queues_.needs_wake()) WakeBlockedRequests();
     if (ShouldCollectBatch()) queues_.batch() = std::make_shared<StatementBatch>();
     RunQueue(queues_.reads(), &Leader::MayRunReads);
@@ -190,8 +225,8 @@ NextPoll Leader::Poll() {
     if (queues_.needs_wake() && !queues_.blocked().empty()) host_.SchedulePoll(store_.shard_id());
     // Delivering the decision of a hidden write would reveal it.
     if (store_.is_state_current() && !IsFrozen()) is_resolving = participant_.PollResolver();
-    may_have_pending_drop =
-        queues_.batch() || !MayRunWrites() || schema_upgrader_.ApplyPendingDrops();
+    may_have_pending_drop = !split_.is_retired() && (queues_.batch() || !MayRunWrites() ||
+                                                     schema_upgrader_.ApplyPendingDrops());
   } else {
     PollWithoutState();
   }
@@ -206,7 +241,8 @@ NextPoll Leader::Poll() {
                                      (replicator_.has_open_transactions() && writer_.is_busy()));
   const NextPoll next_poll = replicator_.Flush();
   needs_tick |= next_poll == NextPoll::kOnTick || GetRequestCount() != 0 || writer_.is_busy() ||
-                handover_.holds_transactions() || index_builder_.is_building() || IsFrozen();
+                handover_.holds_transactions() || index_builder_.is_building() ||
+                split_.has_work() || IsFrozen();
   if (needs_tick) return NextPoll::kOnTick;
   const bool has_deferred_work = is_resolving || may_have_pending_drop ||
                                  !context_.transactions.transactions().empty() ||
@@ -264,10 +300,6 @@ bool Leader::PrepareState() {
     store_.Replay(store_.last_lsn(), replicator_.commit_lsn());
     return false;
   }
-  if (lease_expiry_us_ != 0) {
-    if (host_.loop().GetMonotonicTimeUs() < lease_expiry_us_) return false;
-    lease_expiry_us_ = 0;
-  }
   if (!std::exchange(has_loaded_transactions_, true)) {
     participant_.LoadPreparedTransactions();
     context_.history.LoadState();
@@ -278,6 +310,7 @@ bool Leader::PrepareState() {
   }
   if (context_.MayLog() && (needs_epoch_mark_ || store_.state().has_fragments())) {
     if (store_.GetDatabase() == nullptr) return false;
+    KINTSUGI_PROBE("leader.marks_epoch");
     needs_epoch_mark_ = false;
     writer_.Write({}, nullptr);
   }
@@ -314,6 +347,9 @@ void Leader::RaiseReferenceVersion(rpc::Request& message) {
 }
 
 Step Leader::Run(const RequestPointer& request) {
+  if (split_.is_retired()) {
+    if (const auto step = split_.InterceptRequest(*request)) return *step;
+  }
   if (request->HasStaleReferences(host_.cluster()))
     return responder_.RefuseStaleRequest(*request, rpc::STALE_REFERENCES);
   if (request->HasStaleFencingToken(host_)) {
@@ -325,6 +361,10 @@ Step Leader::Run(const RequestPointer& request) {
     case rpc::Request::kRead:
       if (writer_.HasInvisibleStaleWrite() && !request->is_cancelled) return Step::kBlocked;
       if (const auto step = snapshot_resolver_.AwaitDecidedCommits(*request)) return *step;
+      if (request->request.read().skips_locked_rows()) {
+        request->lock_collector = participant_.MakeLockCollector(
+            *request, context_.transactions.Find(request->request.transaction()).get());
+      }
       if (IsFrozen()) return reader_.RunOnFrozenCommit(request);
       return request->request.has_transaction() ? executor_.RunStatement(request)
                                                 : reader_.RunRead(request);
@@ -333,6 +373,10 @@ Step Leader::Run(const RequestPointer& request) {
     case rpc::Request::kCommit:
       return participant_.RunCommit(*request);
     case rpc::Request::kPrepare:
+      // A shard that was only read may have no tables yet, which its first entry must create.
+      if (request->request.has_read_locks() && store_.state().schema_version() == 0) {
+        if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
+      }
       return participant_.RunPrepare(*request);
     case rpc::Request::kCommitPrepared:
       return participant_.RunCommitPrepared(request);
@@ -372,13 +416,14 @@ Step Leader::RunVerify(const RequestPointer& request) {
   rpc::LogEntry entry;
   entry.set_kind(rpc::LogEntry::VERIFY);
   writer_.Write(std::move(entry), nullptr);
-  replicator_.AwaitReplay();
+  replicator_.AwaitReplay(store_.last_lsn());
   verifier_ = std::make_unique<Verifier>(host_, store_, replicator_, request, store_.last_lsn(),
                                          std::move(snapshot));
   return Step::kDone;
 }
 
 bool Leader::MayRunReads() const {
+  if (split_.is_stopped() && KINTSUGI_SAFETY_RULE("split_stops_reads")) return false;
   if (queues_.batch() && store_.is_busy()) return false;
   return store_.fault().ok() && (writer_.is_busy() || store_.is_state_current() || IsFrozen());
 }
@@ -386,7 +431,8 @@ bool Leader::MayRunReads() const {
 bool Leader::MayRunWrites() const {
   return context_.MayLog() && !store_.is_busy() && !scheduler_.holds_writes() && !IsFrozen() &&
          !is_blocked_by_repair_ && !is_throttled_ && !replicator_.IsBacklogged() &&
-         host_.log().GetUnsyncedBytes() < kMaxUnsyncedLogBytes;
+         host_.log().GetUnsyncedBytes() < kMaxUnsyncedLogBytes &&
+         !store_.pool()->disk_budget().ShouldAwaitTrim();
 }
 
 void Leader::WakeBlockedRequests() {

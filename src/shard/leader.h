@@ -8,6 +8,7 @@
 #include "shard/schema_upgrader.h"
 #include "shard/shard_executor.h"
 #include "shard/shard_reader.h"
+#include "shard/split_participant.h"
 #include "shard/transaction_participant.h"
 #include "shard/verifier.h"
 
@@ -18,11 +19,16 @@ namespace kintsugi::shard {
 // The Replicator holds each response until what it reveals is durable.
 class Leader {
  public:
-  Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config);
+  // With `awaits_epoch_mark` it first commits an entry of its own epoch, which makes this log the
+  // newer one in any later comparison. An earlier leader has committed the entries up to
+  // `known_commit_lsn`.
+  Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config, bool awaits_epoch_mark,
+         Lsn known_commit_lsn);
 
   Epoch leader_epoch() const { return context_.leader_epoch; }
   Replicator& replicator() { return replicator_; }
   ShardHistory& history() { return context_.history; }
+  SplitParticipant& split() { return split_; }
   // Why the shard cannot reach its schema version, and so fails all statements.
   const Status& migration_failure() const { return schema_upgrader_.failure(); }
 
@@ -30,26 +36,31 @@ class Leader {
   // call.
   void Resign();
   void Configure(const rpc::ShardConfig& config);
-  // Logs an entry of this epoch before any other, which makes this log the newer one in any later
-  // comparison with a former placement's.
-  void MarkEpoch() { needs_epoch_mark_ = true; }
   // Lets a repair target gain on the writers.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
-  // Steps the Handover, after which nothing is logged in this epoch. Requires a follower. Call it
-  // on every tick until IsDrained().
-  void Drain(bool is_urgent);
+  // Steps the Handover, after which nothing is logged in this epoch. The successor must be a
+  // follower. Call it on every tick until IsDrained().
+  void Drain(NodeId successor_node_id, bool is_urgent);
   // Delays the transactions that start from now on, if there is a follower to take over. A handover
   // has precedence. Returns whether the call had an effect, which needs a poll.
   bool HoldNewTransactions(bool should_hold);
-  bool is_log_final() const { return context_.is_log_final; }
-  // Whether both logs are equal and final, so that the follower can take over as they are.
+  // The same for a split whose children have the entries up to `imported_lsn`. It ends with
+  // split().is_stopped().
+  void DrainForSplit(Lsn imported_lsn);
+  // Undoes DrainForSplit(), unless that has ended.
+  void CancelDrain();
+  bool holds_transactions() const { return handover_.holds_transactions(); }
+  // Whether a handover has ended the log.
+  bool is_log_final() const { return context_.is_log_final && !split_.is_stopped(); }
+  bool IsLogCommitted() const;
+  // Whether all logs are equal and final, so that a follower can take over as they are.
   bool IsDrained() const;
 
   void Submit(RequestPointer request);
   void Cancel(ConnectionId connection_id, uint64_t sequence);
   void Continue(ConnectionId connection_id, uint64_t sequence);
   void KeepAlive(const rpc::TransactionReference& reference) {
-    participant_.KeepAlive(reference.transaction(), reference.is_idle());
+    participant_.KeepAlive(reference.transaction(), reference.activity());
   }
   void HandleProbe(const rpc::DeadlockProbe& probe) { participant_.HandleProbe(probe); }
   // Drops the connection's requests and aborts its unprepared transactions.
@@ -64,6 +75,7 @@ class Leader {
   bool UsesConnection() const { return scheduler_.has_resident() || writer_.is_busy(); }
 
  private:
+  void StepHandover(const Handover::Input& input);
   void CheckConnectionOwner() const;
   bool PrepareState();
   void PollScheduler();
@@ -106,6 +118,7 @@ class Leader {
   ShardReader reader_{context_, schema_upgrader_, snapshot_resolver_};
   ShardExecutor executor_{context_, schema_upgrader_, participant_, snapshot_resolver_, reader_};
   IndexBuilder index_builder_{context_, schema_upgrader_};
+  SplitParticipant split_{context_, schema_upgrader_};
   std::unique_ptr<Verifier> verifier_;
 
   bool has_loaded_transactions_ = false;
@@ -115,7 +128,6 @@ class Leader {
   bool is_throttled_ = false;
   Handover handover_;
   uint64_t last_snapshot_before_epoch_ = 0;  // A number of the SnapshotRegistry.
-  int64_t lease_expiry_us_ = 0;              // Of the previous leader.
   int64_t last_tick_time_us_ = 0;
   uint64_t last_reference_version_ = 0;
   uint64_t max_writer_reference_version_ = 0;  // See Request.sender_reference_version.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <tuple>
 
 #include "common/probe.h"
 
@@ -18,13 +17,7 @@ constexpr int64_t kYieldDurationUs = 20 * kMicrosecondsPerMillisecond;
 // For a request that a reservation has failed to serve, whose blockers may last longer each time.
 constexpr int64_t kMinRepeatedReservationUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kProbeIntervalUs = 20 * kMicrosecondsPerMillisecond;
-constexpr int64_t kReportIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr uint32_t kMaxHopCount = 128;
-
-bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right) {
-  return std::tuple(left.start_time_us(), left.origin(), left.sequence()) >
-         std::tuple(right.start_time_us(), right.origin(), right.sequence());
-}
 
 // A statement first asks all its shards for locks at once, with at most this timeout, and then
 // waits in shard order. The cycles of such attempts end by themselves, and need no victim.
@@ -41,14 +34,16 @@ bool HasTimedOut(const PendingRequest& request, int64_t waited_us) {
 }
 
 bool IsReportDue(const PendingRequest& request, int64_t now_us) {
-  const int64_t last_time_us = std::max(request.blocked_since_us, request.last_report_time_us);
-  return now_us - last_time_us >= kReportIntervalUs && request.request.write().process_id() != 0;
+  return request.IsReportDue(now_us) && request.request.write().process_id() != 0;
 }
 
 rpc::BlockerReport MakeReport(const std::vector<Transaction*>& blockers) {
   rpc::BlockerReport report;
   for (const Transaction* blocker : blockers) {
     if (!blocker->is_prepared) report.add_process_ids(blocker->process_id);
+    if (blocker->is_prepared && !blocker->is_known_committed) {
+      report.add_deciding_shard_ids(blocker->deciding_shard_id);
+    }
   }
   return report;
 }
@@ -60,6 +55,7 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   std::vector<Transaction*> blockers =
       request.IsFence() ? FindFenceBlockers(request)
                         : transactions_.FindBlockers(transaction, request.GetLocks());
+  PassOtherTables(request, transaction, blockers);
   const bool must_yield =
       has_shard_waiter_ && transaction != nullptr && transaction->lock_tags.empty();
   const Reservation* reservation =
@@ -82,7 +78,9 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   if (HasTimedOut(request, waited_us)) return Verdict::kTimedOut;
 
   const bool is_exclusive = !request.LocksRows() && !request.IsFence();
-  if (is_exclusive && request.key_hashes().empty()) has_shard_waiter_ = true;
+  // New transactions do not yield to a request that waits for a client.
+  has_shard_waiter_ |= is_exclusive && request.key_hashes().empty() &&
+                       std::ranges::none_of(blockers, &Transaction::is_idle);
   if (is_exclusive || request.locks_several_rows) {
     UpdateReservation(request, blockers, now_us);
   }
@@ -104,15 +102,32 @@ void LockWaits::SendReport(PendingRequest& request, rpc::BlockerReport report, i
   host_.clients().SendBlockerReport(request.connection_id, std::move(report));
 }
 
+void LockWaits::PassOtherTables(const PendingRequest& request, const Transaction* transaction,
+                                std::vector<Transaction*>& blockers) const {
+  if (blockers.empty() || request.LocksRows() || !request.NamesItsTables()) return;
+  const bool has_locks = transaction != nullptr && !transaction->lock_tags.empty();
+  const auto may_pass = [has_locks](const Transaction* blocker) {
+    return !blocker->has_exclusive_locks && (blocker->is_idle || has_locks);
+  };
+  if (std::ranges::none_of(blockers, may_pass)) return;
+  const std::vector<Transaction*> table_holders =
+      transactions_.FindBlockers(transaction, request.ListTableLocks(/*includes_scans=*/true));
+  std::erase_if(blockers, [&](Transaction* blocker) {
+    return may_pass(blocker) && std::ranges::count(table_holders, blocker) == 0;
+  });
+}
+
 void LockWaits::AbortIdleBlockers(const PendingRequest& request,
                                   std::vector<Transaction*>& blockers) {
   // NOWAIT and expiry have the shortest timeout.
   const bool may_wait =
       request.request.write().lock_timeout_ms() != 1 && !request.request.write().is_lock_attempt();
   std::erase_if(blockers, [&](Transaction* blocker) {
-    // A conflict of row locks is the application's. Any other may stall unrelated transactions.
+    // A conflict of row or table locks is the application's. Any other may stall unrelated
+    // transactions.
     const bool aborts_idle_client =
-        may_wait && (!request.LocksRows() || blocker->has_exclusive_locks);
+        may_wait && (!blocker->is_idle || request.request.write().aborts_idle_blockers()) &&
+        (!request.LocksRows() || blocker->has_exclusive_locks);
     int64_t last_time_us = blocker->last_active_time_us;
     if (!aborts_idle_client)
       last_time_us = std::max(last_time_us, blocker->last_idle_notice_time_us);
@@ -174,7 +189,10 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
                                                    running.key_hashes().end());
   const auto has_conflict = [&](PendingRequest& request) {
     const auto transaction = transactions_.Find(request.request.transaction());
-    if (!transactions_.FindBlockers(transaction.get(), request.GetLocks()).empty()) return true;
+    std::vector<Transaction*> blockers =
+        transactions_.FindBlockers(transaction.get(), request.GetLocks());
+    PassOtherTables(request, transaction.get(), blockers);
+    if (!blockers.empty()) return true;
     // The table lacks the locks of a write outside a transaction, and the rows that one may yet
     // lock.
     if (running.request.has_transaction() && !running.lock_collector) return false;
@@ -198,8 +216,8 @@ void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& re
   if (!CanDeadlock(request)) return;
   const rpc::TransactionId& initiator =
       IsYounger(target->id, probe.initiator()) ? target->id : probe.initiator();
-  const std::vector<Transaction*> blockers =
-      transactions_.FindBlockers(target.get(), request.GetLocks());
+  std::vector<Transaction*> blockers = transactions_.FindBlockers(target.get(), request.GetLocks());
+  PassOtherTables(request, target.get(), blockers);
   // Passing each initiator's probe to several blockers more than once could multiply it without
   // end.
   const TransactionKey key = MakeTransactionKey(initiator);

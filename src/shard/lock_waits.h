@@ -52,6 +52,10 @@ class LockWaits {
   };
 
   void SendReport(PendingRequest& request, rpc::BlockerReport report, int64_t now_us);
+  // Removes the blockers that hold none of the tables of an exclusive request, if waiting for them
+  // could last or deadlock.
+  void PassOtherTables(const PendingRequest& request, const Transaction* transaction,
+                       std::vector<Transaction*>& blockers) const;
   void AbortIdleBlockers(const PendingRequest& request, std::vector<Transaction*>& blockers);
   void UpdateReservation(PendingRequest& request, const std::vector<Transaction*>& blockers,
                          int64_t now_us);

@@ -1,6 +1,9 @@
 #include "shard/placement.h"
 
+#include <absl/algorithm/container.h>
+
 #include "common/log.h"
+#include "common/probe.h"
 #include "replication/responses.h"
 
 namespace kintsugi::shard {
@@ -24,18 +27,24 @@ void Placement::Configure(const rpc::ShardConfig& config) {
   const bool is_new_epoch = config.epoch() != protocol_.config().epoch();
   const bool is_divergence_resolved = protocol_.config().is_diverged() && !config.is_diverged();
   protocol_.Configure(config);
+  was_active_ |= is_active();
   if (is_divergence_resolved && !is_active()) {
     // This keeps the file under another name when it is replaced.
     store_.ReportFault(MakeError(sqlstate::kDataCorrupted, "an operator chose another copy"));
   }
-  if (is_new_epoch) {
-    // The removed peer may hold entries that this log does not.
-    const bool has_taken_over = protocol_.is_configured_leader() && !leader_;
-    needs_epoch_mark_ = has_taken_over && !members().HasFollower() && config.epoch() > 1;
-  }
   UpdateRole();
+  if (is_new_epoch) {
+    takeover_ = nullptr;
+    known_commit_lsn_ = 0;
+  }
+  if (members().HasFollower()) witness_supervisor_ = {};
+  // Without a shard id the worker is stopping, and keeps its data.
+  if (config.shard_id() != 0) UpdateWitnessLog();
   if (leader_) leader_->Configure(config);
-  if (GetPeerNodeId() != 0 && !protocol_.HasRestarted()) host_.peers().WatchPeer(GetPeerNodeId());
+  // Before the leader's next poll could commit an entry alone.
+  SuperviseWitness();
+  if (protocol_.HasRestarted()) return;
+  for (const Member& peer : peers().placements()) host_.peers().WatchPeer(peer.node_id);
 }
 
 void Placement::Submit(RequestPointer request) {
@@ -61,9 +70,15 @@ void Placement::DropConnection(ConnectionId connection_id) {
 
 void Placement::HandleAppend(NodeId sender_node_id, ConnectionId connection_id,
                              const rpc::Append& append) {
-  if (follower_ && store_.fault().ok() && sender_node_id == members().leader().node_id &&
-      append.leader_epoch() == follower_->leader_epoch() &&
-      (is_active() || append.repair_id() == followed_repair_id_)) {
+  if (append.witness_appointment_epoch() != 0) {
+    if (witness_log_ && append.leader_epoch() == config().leader_epoch() &&
+        (append.witness_appointment_epoch() == witness_log_->appointment_epoch() ||
+         !KINTSUGI_SAFETY_RULE("witness_checks_appointment"))) {
+      return witness_log_->HandleAppend(connection_id, append);
+    }
+  } else if (follower_ && store_.fault().ok() && sender_node_id == members().leader().node_id &&
+             append.leader_epoch() == follower_->leader_epoch() &&
+             (is_active() || append.repair_id() == followed_repair_id_)) {
     return follower_->HandleAppend(connection_id, append);
   }
   host_.peers().SendAppendResult(connection_id, replication::MakeRefusal(append));
@@ -73,13 +88,37 @@ void Placement::HandleReport(NodeId sender_node_id, const rpc::PlacementReport& 
   protocol_.HandleReport(sender_node_id, report);
 }
 
+void Placement::HandleTakeoverMessage(NodeId sender_node_id, const rpc::TakeoverMessage& message) {
+  if (message.has_query() && witness_log_) witness_log_->HandleQuery(sender_node_id, message);
+  if (message.has_answer() && takeover_) takeover_->HandleAnswer(sender_node_id, message);
+}
+
+void Placement::HandleDivergenceMessage(NodeId sender_node_id,
+                                        const rpc::DivergenceMessage& message) {
+  if (message.has_vote()) {
+    if (divergence_vote_) divergence_vote_->HandleVote(sender_node_id, message.vote());
+    return;
+  }
+  if (leader_) leader_->replicator().AwaitReplay(leader_->replicator().commit_lsn());
+  if (!is_active() || !store_.is_loaded() ||
+      store_.connection().owner() == replication::ConnectionOwner::kStoreJob) {
+    return;
+  }
+  rpc::DivergenceMessage answer = message;
+  rpc::DivergenceMessage::Vote& vote = *answer.mutable_vote();
+  vote.set_applied_lsn(store_.state().applied_lsn());
+  vote.set_creator_node_id(store_.state().creator_node_id());
+  vote.set_has_diverged(store_.health().HasDiverged());
+  host_.peers().SendDivergenceMessage(sender_node_id, answer);
+}
+
 void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason, Evidence evidence) {
   if (leader_) {
     leader_->replicator().HandleConnectionLoss(node_id, reason);
   } else if (follower_) {
     protocol_.HandleLeaderFailure(node_id, reason, evidence);
     // A reset must still be noticed while the takeover is deferred.
-    if (evidence == Evidence::kSuspicion && node_id == GetPeerNodeId() &&
+    if (evidence == Evidence::kSuspicion && node_id == members().leader().node_id &&
         follower_->HasLeaderTransactions()) {
       host_.peers().WatchPeer(node_id);
     }
@@ -87,6 +126,7 @@ void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason, Evi
 }
 
 NextPoll Placement::Poll() {
+  if (witness_log_) witness_log_->Poll();
   if (!store_.is_loaded()) return early_requests_.empty() ? NextPoll::kNever : NextPoll::kOnTick;
   store_.ContinueErasure();
   if (!store_.fault().ok() && !store_.is_salvaging()) RecoverFromFault();
@@ -98,8 +138,13 @@ NextPoll Placement::Poll() {
   NextPoll next_poll = NextPoll::kNever;
   if (leader_) next_poll = leader_->Poll();
   if (follower_) next_poll = std::max(next_poll, follower_->Poll());
-  needs_tick |= StepProtocol();
+  needs_tick |= StepDivergenceVote() || StepProtocol();
   needs_tick |= StepHandover();
+  if (!members().HasFollower()) {
+    // A worker may come up, or a backoff may end.
+    if (SuperviseWitness()) next_poll = std::max(next_poll, NextPoll::kOnHeartbeat);
+    next_poll = std::max(next_poll, StepTakeover());
+  }
   return needs_tick ? NextPoll::kOnTick : next_poll;
 }
 
@@ -114,6 +159,24 @@ void Placement::FollowAsTarget(RepairId repair_id) {
   UpdateRole();
 }
 
+bool Placement::FetchWitnessLog() {
+  Witness witness = members().witness();
+  if (!members().HasWitness() || host_.cluster().IsNodeDown(witness.node_id) ||
+      host_.cluster().GetIncarnation(witness.node_id) != witness.incarnation ||
+      !store_.fault().ok()) {
+    return true;
+  }
+  witness.min_position = {};  // The operator has accepted a loss.
+  if (!takeover_) {
+    takeover_ = std::make_unique<WitnessTakeover>(host_, store_, config().epoch(), witness);
+  }
+  if (takeover_->Poll()) return true;
+  if (takeover_->has_gap()) {
+    LOG_WARNING("the witness's log does not continue the backup's", "shard_id", store_.shard_id());
+  }
+  return takeover_->has_gap();
+}
+
 void Placement::Propose(rpc::ShardProposal proposal) {
   protocol_.RecordProposal();
   host_.Propose(std::move(proposal));
@@ -121,7 +184,8 @@ void Placement::Propose(rpc::ShardProposal proposal) {
 
 bool Placement::ShouldFollow() const {
   if (is_active()) return protocol_.GetRole() == Role::kFollower;
-  return followed_repair_id_ != 0 && followed_repair_id_ == config().repair().repair_id();
+  return !IsTakingOver() && followed_repair_id_ != 0 &&
+         followed_repair_id_ == config().repair().repair_id();
 }
 
 void Placement::UpdateRole() {
@@ -135,8 +199,8 @@ void Placement::UpdateRole() {
     std::exchange(follower_, nullptr)->Seal();
   }
   if (should_lead && !leader_) {
-    leader_ = std::make_unique<Leader>(host_, store_, config());
-    if (std::exchange(needs_epoch_mark_, false)) leader_->MarkEpoch();
+    leader_ = std::make_unique<Leader>(host_, store_, config(), protocol_.NeedsEpochMark(),
+                                       known_commit_lsn_);
     leader_->history().set_predecessor(std::exchange(followed_leader_, {}));
   }
   if (should_follow && !follower_) {
@@ -150,11 +214,23 @@ void Placement::UpdateRole() {
   }
 }
 
+void Placement::UpdateWitnessLog() {
+  const Witness& witness = members().witness();
+  if (witness_log_ && witness_log_->appointment_epoch() != witness.appointment_epoch) {
+    std::exchange(witness_log_, nullptr)->Discard();
+  }
+  if (!witness_log_ && witness.node_id == host_.cluster().own_node_id) {
+    witness_log_ = std::make_unique<replication::WitnessLog>(host_, store_.pool()->disk_budget(),
+                                                             store_.shard_id(), witness);
+  }
+  if (witness_log_) witness_log_->Configure(config().epoch());
+}
+
 // A faulty placement leaves the shard to a healthy peer. Without one it is still the best copy, so
 // it serves whatever it can read.
 void Placement::RecoverFromFault() {
   UpdateRole();
-  if (!protocol_.MayServeDespiteFault() && !MayReplaceDownPeer()) return;
+  if (!protocol_.MayServeDespiteFault() && !MayReplaceDownPeers()) return;
   const int64_t now_us = host_.GetRunningTimeUs();
   if (now_us < fault_retry_time_us_) return;
   fault_retry_time_us_ = now_us + kFaultRetryIntervalUs;
@@ -163,15 +239,22 @@ void Placement::RecoverFromFault() {
 }
 
 // A silent peer may have the only intact copy, unless this one proves to have all its rows.
-bool Placement::MayReplaceDownPeer() {
-  return host_.cluster().IsNodeDown(GetPeerNodeId()) && protocol_.GetRole() != Role::kNone &&
+bool Placement::MayReplaceDownPeers() {
+  const auto is_down = [this](const Member& peer) {
+    return host_.cluster().IsNodeDown(peer.node_id);
+  };
+  const auto cannot_serve = [&](const Member& peer) {
+    return is_down(peer) || protocol_.IsPeerFaulty(peer.node_id);
+  };
+  return absl::c_any_of(peers().placements(), is_down) &&
+         absl::c_all_of(peers().placements(), cannot_serve) && protocol_.GetRole() != Role::kNone &&
          !protocol_.has_proposed() && store_.VerifyPages();
 }
 
 // A damaged placement serves only for lack of a better one, so it gives way to each new peer. It
 // reports once in an epoch, because the leader goes on if both placements are faulty.
 void Placement::ReportKnownDamage() {
-  if (protocol_.GetRole() == Role::kNone || GetPeerNodeId() == 0 || protocol_.has_proposed() ||
+  if (protocol_.GetRole() == Role::kNone || !members().HasFollower() || protocol_.has_proposed() ||
       std::exchange(damage_report_epoch_, config().epoch()) == config().epoch()) {
     return;
   }
@@ -189,40 +272,160 @@ void Placement::DispatchEarlyRequests() {
   }
 }
 
+bool Placement::StepDivergenceVote() {
+  if (!store_.health().HasDiverged() || config().is_distrusted()) {
+    divergence_vote_ = nullptr;
+    return false;
+  }
+  const int64_t now_us = host_.GetRunningTimeUs();
+  if (!divergence_vote_) {
+    divergence_vote_ = std::make_unique<DivergenceVote>(store_.health().failed_lsn(), now_us);
+  }
+  const Members voters = members().ListPeers(host_.cluster().own_node_id);
+  const DivergenceVote::Action action = divergence_vote_->Step(voters, now_us);
+  if (action == DivergenceVote::Action::kRequestVotes) {
+    rpc::DivergenceMessage request;
+    request.set_shard_id(store_.shard_id());
+    for (const Member& voter : voters.placements()) {
+      host_.peers().SendDivergenceMessage(voter.node_id, request);
+    }
+  } else if (action == DivergenceVote::Action::kReplaceOwnFile) {
+    // As damage, this lasts across restarts, and keeps the file under another name.
+    LOG_ERROR("two other placements agree, so this one is replaced", "shard_id", store_.shard_id());
+    store_.ReportFault(MakeError(sqlstate::kDataCorrupted, "two other placements agree"));
+  }
+  return divergence_vote_->is_open();
+}
+
 bool Placement::StepProtocol() {
   if (protocol_.NeedsSalvage() && !store_.Salvage(config().epoch())) return true;
-  const NodeId peer_node_id = GetPeerNodeId();
-  const Replica* follower = leader_ ? leader_->replicator().FindReplica(peer_node_id) : nullptr;
-  PlacementProtocol::Output output = protocol_.Step(
-      {.now_us = host_.GetRunningTimeUs(),
-       .last_entry_epoch = store_.log().last_epoch(),
-       .last_lsn = store_.last_lsn(),
-       .is_log_durable = store_.log().IsDurable(),
-       .is_faulty = !store_.fault().ok(),
-       .is_damaged = store_.fault().HasCode(sqlstate::kDataCorrupted),
-       .has_diverged = store_.health().HasDiverged(),
-       .peer_incarnation = host_.cluster().GetIncarnation(peer_node_id),
-       .follower_failure = follower != nullptr ? follower->failure : std::string_view(),
-       .has_leader_transactions = follower_ && follower_->HasLeaderTransactions()});
-  if (output.report) host_.peers().SendReport(peer_node_id, *output.report);
-  if (!output.proposal) return output.needs_tick;
-  if (protocol_.is_removing_peer()) {
-    LOG_DEBUG("removing the peer placement", "shard_id", config().shard_id(), "node_id",
-              peer_node_id, "reason", output.proposal->reason());
-    if (leader_) leader_->replicator().ExpectFollowerRemoval();
-    UpdateRole();
+  PlacementProtocol::Input input = {
+      .now_us = host_.GetRunningTimeUs(),
+      .last_entry_epoch = store_.log().last_epoch(),
+      .last_lsn = store_.last_lsn(),
+      .is_log_durable = store_.log().IsDurable(),
+      .is_faulty = !store_.fault().ok(),
+      .is_damaged = store_.fault().HasCode(sqlstate::kDataCorrupted),
+      .has_diverged = store_.health().HasDiverged(),
+      .has_leader_transactions = follower_ && follower_->HasLeaderTransactions()};
+  for (size_t index = 0; const Member& peer : peers().placements()) {
+    const Replica* replica = leader_ ? leader_->replicator().FindReplica(peer.node_id) : nullptr;
+    input.peers[index++] = {
+        .incarnation = host_.cluster().GetIncarnation(peer.node_id),
+        .is_down = !leader_ && !follower_ && host_.cluster().IsNodeDown(peer.node_id),
+        .stream_failure = replica != nullptr ? replica->failure : std::string_view()};
   }
+  PlacementProtocol::Output output = protocol_.Step(input);
+  if (output.report) {
+    for (const Member& peer : peers().placements()) {
+      host_.peers().SendReport(peer.node_id, *output.report);
+    }
+  }
+  if (!output.proposal) return output.needs_tick;
+  LOG_DEBUG("proposing other placements", "shard_id", config().shard_id(), "reason",
+            output.proposal->reason());
+  const bool leaves_one_placement =
+      output.proposal->members().placements_size() == 1 && !output.proposal->is_diverged();
+  if (leader_ && leaves_one_placement) leader_->replicator().ExpectFollowerRemoval();
+  if (follower_) known_commit_lsn_ = follower_->commit_lsn();
+  UpdateRole();
+  // The primary may hold the proposal of a suspected leader, whose transactions must go on
+  // meanwhile.
+  const bool may_be_held =
+      leader_ && !output.proposal->is_cooperative() && host_.cluster().is_suspected;
+  if (leaves_one_placement && !may_be_held && HasWitnessCandidate())
+    RequestWitness(*output.proposal);
   host_.Propose(*std::move(output.proposal));
   return output.needs_tick;
 }
 
 bool Placement::StepHandover() {
   if (!leader_) return false;
-  const bool should_swap = config().is_swap_requested() || is_stopping_ || leader_->is_log_final();
-  if (!should_swap || !protocol_.MaySwap() || !store_.fault().ok()) return false;
-  leader_->Drain(/*is_urgent=*/is_stopping_);
+  if (!IsHandingOver() || !protocol_.MaySwap() || !store_.fault().ok()) return false;
+  leader_->Drain(protocol_.GetSuccessorNodeId(), /*is_urgent=*/is_stopping_);
   if (leader_->IsDrained()) host_.Propose(protocol_.ProposeSwap());
   return true;
+}
+
+bool Placement::IsListedAsInactive() const {
+  return absl::c_linear_search(config().inactive_node_ids(), host_.cluster().own_node_id);
+}
+
+bool Placement::HasWitnessCandidate() const {
+  const replication::ClusterView& cluster = host_.cluster();
+  int64_t candidate_count = cluster.up_worker_count;
+  for (const Member& placement : members().placements()) {
+    candidate_count -= !cluster.IsNodeDown(placement.node_id);
+  }
+  for (const NodeId node_id : config().inactive_node_ids()) {
+    candidate_count -=
+        !cluster.IsNodeDown(node_id) && node_id != config().repair().target_node_id();
+  }
+  // With two workers, the repair target is the former placement.
+  return host_.config().use_witnesses && candidate_count > 0 &&
+         cluster.worker_count > kMinPlacementCount;
+}
+
+void Placement::RequestWitness(rpc::ShardProposal& proposal) {
+  KINTSUGI_PROBE("witness.requested");
+  const LogPosition position = leader_ ? leader_->replicator().Pause() : store_.log().GetEnd();
+  rpc::WitnessConfig& witness = *proposal.mutable_members()->mutable_witness();
+  witness.set_min_epoch(position.epoch);
+  witness.set_min_lsn(position.lsn);
+}
+
+bool Placement::SuperviseWitness() {
+  using WitnessState = WitnessSupervisor::WitnessState;
+  if (!leader_ || members().HasFollower() || protocol_.has_proposed()) return false;
+  const Replica* witness = leader_->replicator().FindWitness();
+  WitnessState state = WitnessState::kBehind;
+  if (witness == nullptr) {
+    state = WitnessState::kAbsent;
+  } else if (!witness->failure.empty()) {
+    state = WitnessState::kFailed;
+  } else if (witness->is_established && witness->durable_lsn >= store_.log().GetDurableLsn()) {
+    state = WitnessState::kCaughtUp;
+  }
+  const WitnessSupervisor::Action action =
+      witness_supervisor_.Step(host_.GetRunningTimeUs(), state, HasWitnessCandidate());
+  if (action == WitnessSupervisor::Action::kNone) return witness == nullptr;
+  rpc::ShardProposal proposal = protocol_.MakeProposal(
+      {members().leader()},
+      witness == nullptr ? "it has no witness" : "its witness failed: " + witness->failure);
+  if (action == WitnessSupervisor::Action::kRequest) RequestWitness(proposal);
+  Propose(std::move(proposal));
+  return false;
+}
+
+bool Placement::IsTakeoverCandidate() const {
+  return absl::c_linear_search(config().takeover_node_ids(), host_.cluster().own_node_id);
+}
+
+NextPoll Placement::StepTakeover() {
+  if (is_active() || !IsTakeoverCandidate() || protocol_.has_proposed()) return NextPoll::kNever;
+  const bool is_healthy = store_.fault().ok() && !store_.health().is_damaged();
+  const bool is_leader_lost =
+      config().is_distrusted() || (host_.cluster().HasNodeFailed(members().leader().node_id) &&
+                                   !host_.cluster().HasNodeFailed(host_.cluster().own_node_id));
+  if (!is_healthy || (!IsTakingOver() && !is_leader_lost)) {
+    takeover_ = nullptr;
+    return NextPoll::kOnHeartbeat;
+  }
+  if (!takeover_) {
+    takeover_ =
+        std::make_unique<WitnessTakeover>(host_, store_, config().epoch(), members().witness());
+  }
+  const bool is_complete = takeover_->Poll();
+  if (takeover_->has_begun()) StopFollowing();
+  if (!is_complete) return NextPoll::kOnTick;
+  KINTSUGI_PROBE("witness.takeover_proposed");
+  known_commit_lsn_ = takeover_->commit_lsn();
+  const Member own = {host_.cluster().own_node_id, host_.cluster().own_incarnation};
+  rpc::ShardProposal proposal =
+      protocol_.MakeProposal({own}, "a former placement took over through the witness");
+  if (HasWitnessCandidate()) RequestWitness(proposal);
+  Propose(std::move(proposal));
+  return NextPoll::kNever;
 }
 
 }  // namespace kintsugi::shard

@@ -5,14 +5,19 @@
 
 #include "replication/follower.h"
 #include "replication/shard_store.h"
+#include "replication/witness_log.h"
+#include "shard/divergence_vote.h"
 #include "shard/early_requests.h"
 #include "shard/leader.h"
 #include "shard/placement_protocol.h"
+#include "shard/witness_supervisor.h"
+#include "shard/witness_takeover.h"
 
 namespace kintsugi::shard {
 
 // One copy of a shard on this worker. It carries out what its PlacementProtocol decides, and
-// passes requests and entries to the object of its role.
+// passes requests and entries to the object of its role. On a worker that is only the shard's
+// witness, the copy is empty.
 //
 // It is level-triggered: methods only record events, and Poll() acts on them. The worker polls
 // after every call.
@@ -29,28 +34,43 @@ class Placement {
   Leader* leader() { return leader_.get(); }
   const Status& last_cleared_fault() const { return last_cleared_fault_; }
   bool is_active() const { return protocol_.is_active(); }
-  // Whether this is the follower of `epoch`, and has not sealed it.
+  // Whether it has been active since this process created it.
+  bool was_active() const { return was_active_; }
+  // Whether this is a follower or the witness of `epoch`, and has not sealed it.
   bool IsFollowing(Epoch epoch) const {
+    if (witness_log_) return witness_log_->IsFollowing(epoch);
     return follower_ && is_active() && config().epoch() == epoch;
   }
-  // The other active placement's worker, or zero.
-  NodeId GetPeerNodeId() const { return protocol_.GetPeerNodeId(); }
+  bool is_witness() const { return witness_log_ != nullptr; }
+  // Whether the configuration lists this worker as a former placement or the repair target.
+  bool IsListedAsInactive() const;
+  // False while it replaces a lost leader through the witness, or its file may be the right one.
+  bool MayBeRepaired() const {
+    return !IsTakingOver() && !(divergence_vote_ && divergence_vote_->is_open());
+  }
+  const Members& peers() const { return protocol_.peers(); }
 
   // A configuration that does not name this worker ends every role.
   void Configure(const rpc::ShardConfig& config);
-  // Hands the leadership to the follower, now and after every later change.
+  // Hands the leadership to a follower, now and after every later change.
   void StartStopping() { is_stopping_ = true; }
+  // Requires leader().
+  bool IsHandingOver() const {
+    return config().is_swap_requested() || is_stopping_ || leader_->is_log_final();
+  }
 
   void Submit(RequestPointer request);
   void Cancel(ConnectionId connection_id, uint64_t sequence);
   void DropConnection(ConnectionId connection_id);
   void HandleAppend(NodeId sender_node_id, ConnectionId connection_id, const rpc::Append& append);
   void HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report);
+  void HandleTakeoverMessage(NodeId sender_node_id, const rpc::TakeoverMessage& message);
+  void HandleDivergenceMessage(NodeId sender_node_id, const rpc::DivergenceMessage& message);
   // The connection to `node_id` was reset or silent for the failure timeout, or the primary
   // suspects that worker.
   void HandlePeerFailure(NodeId node_id, const std::string& reason, Evidence evidence);
-  // The peer's worker is no longer suspected.
-  void HandlePeerRecovery() { protocol_.HandleLeaderRecovery(); }
+  // The leader's worker is no longer suspected.
+  void HandleLeaderRecovery() { protocol_.HandleLeaderRecovery(); }
 
   NextPoll Poll();
 
@@ -58,17 +78,31 @@ class Placement {
   void StopFollowing();
   void FollowAsTarget(RepairId repair_id);
 
+  // For a placement that is being restored: appends the witness's entries if they continue its log.
+  // Call it repeatedly in one epoch, until it returns true.
+  bool FetchWitnessLog();
+
   // Sends a result of PlacementProtocol::MakeProposal().
   void Propose(rpc::ShardProposal proposal);
 
  private:
+  bool IsTakingOver() const { return takeover_ && takeover_->has_begun(); }
   bool ShouldFollow() const;
   void UpdateRole();
+  void UpdateWitnessLog();
   void RecoverFromFault();
-  bool MayReplaceDownPeer();
+  bool MayReplaceDownPeers();
   void ReportKnownDamage();
   void DispatchEarlyRequests();
+  bool HasWitnessCandidate() const;
+  // Makes `proposal`, which leaves this placement as the only active one, ask for a new witness.
+  void RequestWitness(rpc::ShardProposal& proposal);
+  // Returns whether this leader is left without a witness.
+  bool SuperviseWitness();
+  bool IsTakeoverCandidate() const;
+  NextPoll StepTakeover();
   // These return whether they need a poll on every tick.
+  bool StepDivergenceVote();
   bool StepProtocol();
   bool StepHandover();
 
@@ -77,12 +111,17 @@ class Placement {
   ShardStore store_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<replication::Follower> follower_;
+  std::unique_ptr<replication::WitnessLog> witness_log_;
+  std::unique_ptr<WitnessTakeover> takeover_;
+  std::unique_ptr<DivergenceVote> divergence_vote_;
+  WitnessSupervisor witness_supervisor_;
+  Lsn known_commit_lsn_ = 0;  // Of the leader that this placement has proposed to replace.
   RepairId followed_repair_id_ = 0;
   ShardHistory::Predecessor followed_leader_;
 
   EarlyRequests early_requests_;
+  bool was_active_ = false;
   bool is_stopping_ = false;
-  bool needs_epoch_mark_ = false;
   int64_t fault_retry_time_us_ = 0;
   Status last_cleared_fault_;
   Epoch damage_report_epoch_ = 0;

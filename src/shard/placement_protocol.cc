@@ -1,6 +1,7 @@
 #include "shard/placement_protocol.h"
 
-#include <tuple>
+#include <algorithm>
+#include <utility>
 
 #include "common/probe.h"
 #include "common/status.h"
@@ -12,30 +13,43 @@ namespace {
 
 constexpr int64_t kReportIntervalUs = 250 * kMicrosecondsPerMillisecond;
 
-std::tuple<Epoch, Lsn> GetLogPosition(const rpc::PlacementReport& report) {
+LogPosition GetLogPosition(const rpc::PlacementReport& report) {
   return {report.last_entry_epoch(), report.last_lsn()};
+}
+
+bool HaveSameWorkers(const Members& first, const Members& second) {
+  return std::ranges::is_permutation(first.placements(), second.placements(), {}, &Member::node_id,
+                                     &Member::node_id);
+}
+
+Members MakeLeader(Members members, NodeId node_id) {
+  const std::span<Member> placements = members.placements();
+  std::iter_swap(placements.begin(), std::ranges::find(placements, node_id, &Member::node_id));
+  return members;
 }
 
 }  // namespace
 
-NodeId PlacementProtocol::GetPeerNodeId() const {
-  if (!is_active()) return 0;
-  return members_.ListPeers(node_id_).leader().node_id;
-}
-
 PlacementProtocol::Role PlacementProtocol::GetRole() const {
   if (!is_active() || HasRestarted()) return Role::kNone;
   if (is_configured_leader()) return config_.is_distrusted() ? Role::kNone : Role::kLeader;
-  return is_removing_peer_ && KINTSUGI_SAFETY_RULE("seal_epoch") ? Role::kNone : Role::kFollower;
+  return is_sealed_ && KINTSUGI_SAFETY_RULE("seal_epoch") ? Role::kNone : Role::kFollower;
 }
 
 bool PlacementProtocol::MayServeDespiteFault() const {
   // A new Leader would not know of an undecided activation or swap.
-  return is_configured_leader() && (GetPeerNodeId() == 0 || IsPeerFaulty()) && !has_proposed_;
+  return is_configured_leader() && !has_proposed_ &&
+         std::ranges::all_of(peers_.placements(),
+                             [this](const Member& peer) { return IsPeerFaulty(peer.node_id); });
+}
+
+bool PlacementProtocol::IsPeerFaulty(NodeId node_id) const {
+  const rpc::PlacementReport* report = FindReport(node_id);
+  return report != nullptr && report->is_faulty();
 }
 
 bool PlacementProtocol::NeedsSalvage() const {
-  return is_configured_leader() && members_.leader().incarnation == 0 && GetPeerNodeId() == 0 &&
+  return is_configured_leader() && members_.leader().incarnation == 0 && !members_.HasFollower() &&
          !config_.is_distrusted();
 }
 
@@ -44,19 +58,38 @@ bool PlacementProtocol::MaySwap() const {
   return GetRole() == Role::kLeader && members_.HasFollower() && !has_proposed_;
 }
 
+NodeId PlacementProtocol::GetSuccessorNodeId() const {
+  const NodeId requested_id = config_.successor_node_id();
+  return members_.IsFollower(requested_id) ? requested_id : members_.successor().node_id;
+}
+
 void PlacementProtocol::Configure(const rpc::ShardConfig& config) {
+  const Members members = rpc::DecodeMembers(config.members());
+  if (config.leader_epoch() != config_.leader_epoch()) {
+    // Only a swap and a restart with equal logs keep all placements. A swap follows the previous
+    // leader's mark. A restart may precede it, and then a former placement may have more entries.
+    const bool keeps_placements =
+        config.epoch() == config_.epoch() + 1 && HaveSameWorkers(members, members_);
+    were_logs_equal_ =
+        config.leader_epoch() == 1 || !KINTSUGI_SAFETY_RULE("mark_with_followers") ||
+        (keeps_placements && (!HasRestarted() || config.inactive_node_ids().empty()));
+  }
   if (config.epoch() != config_.epoch()) {
-    has_proposed_ = is_removing_peer_ = is_stopping_shard_ = is_leader_failure_confirmed_ = false;
+    has_proposed_ = is_removing_peer_ = is_sealed_ = is_stopping_shard_ = false;
+    is_leader_failure_confirmed_ = false;
     leader_failure_.clear();
-    peer_report_.reset();
+    peer_reports_.clear();
     next_report_time_us_ = 0;
   }
   config_ = config;
-  members_ = rpc::DecodeMembers(config.members());
+  members_ = members;
+  peers_ = is_active() ? members_.ListPeers(node_id_) : Members();
 }
 
 void PlacementProtocol::HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report) {
-  if (sender_node_id == GetPeerNodeId() && report.epoch() == config_.epoch()) peer_report_ = report;
+  if (peers_.IsActiveOn(sender_node_id) && report.epoch() == config_.epoch()) {
+    peer_reports_[sender_node_id] = report;
+  }
 }
 
 void PlacementProtocol::HandleLeaderFailure(NodeId node_id, const std::string& reason,
@@ -78,7 +111,7 @@ PlacementProtocol::Output PlacementProtocol::Step(const Input& input) {
   if (input.has_diverged && !is_sole) {
     StopShard(output);
   } else if (is_active()) {
-    HasRestarted() ? Reconcile(input, output) : SupervisePeer(input, output);
+    HasRestarted() ? Reconcile(input, output) : SupervisePeers(input, output);
   }
   return output;
 }
@@ -103,9 +136,7 @@ rpc::ShardProposal PlacementProtocol::MakeProposal(const Members& members,
 rpc::ShardProposal PlacementProtocol::ProposeSwap() {
   KINTSUGI_CHECK(MaySwap());
   KINTSUGI_PROBE("placement.swaps");
-  Members members = members_;
-  std::swap(members.placements()[0], members.placements()[1]);
-  return Propose(members, "the leadership was handed over");
+  return Propose(MakeLeader(members_, GetSuccessorNodeId()), "the leadership was handed over");
 }
 
 Incarnation PlacementProtocol::GetOwnConfiguredIncarnation() const {
@@ -113,8 +144,9 @@ Incarnation PlacementProtocol::GetOwnConfiguredIncarnation() const {
   return own == nullptr ? Incarnation() : own->incarnation;
 }
 
-Incarnation PlacementProtocol::GetPeerConfiguredIncarnation() const {
-  return members_.ListPeers(node_id_).leader().incarnation;
+const rpc::PlacementReport* PlacementProtocol::FindReport(NodeId node_id) const {
+  const auto found = peer_reports_.find(node_id);
+  return found == peer_reports_.end() ? nullptr : &found->second;
 }
 
 // It reports no fault to its peer, which would remove it and copy the other file over this one.
@@ -126,39 +158,72 @@ void PlacementProtocol::StopShard(Output& output) {
   output.proposal->set_is_diverged(true);
 }
 
-void PlacementProtocol::SupervisePeer(const Input& input, Output& output) {
+void PlacementProtocol::SupervisePeers(const Input& input, Output& output) {
   output.needs_tick = input.is_faulty;
-  const NodeId peer_node_id = GetPeerNodeId();
-  if (peer_node_id == 0) return;
+  if (!members_.HasFollower()) return;
   if (input.is_faulty) AddReport(input, output);
   if (is_removing_peer_) return;
-  const bool has_peer_restarted = input.peer_incarnation > GetPeerConfiguredIncarnation();
-  if (input.is_faulty) {
-    // A restarted peer takes over only if its log is as long as the reported one.
-    if (peer_report_ && has_peer_restarted &&
-        GetLogPosition(*peer_report_) < GetLogPosition(MakeReport(input))) {
-      RemovePeer("its worker restarted, and its log is older", /*is_cooperative=*/true, output);
-    }
-  } else if (has_peer_restarted) {
-    RemovePeer("its worker restarted", /*is_cooperative=*/true, output);
-  } else if (IsPeerFaulty()) {
-    RemovePeer("it is faulty", /*is_cooperative=*/true, output);
-  } else if (config_.evicted_node_id() == peer_node_id) {
-    RemovePeer("its removal was requested", /*is_cooperative=*/true, output);
-  } else if (!leader_failure_.empty()) {
-    if (input.has_leader_transactions && !is_leader_failure_confirmed_) {
-      return KINTSUGI_PROBE("placement.defers_takeover");
-    }
-    RemovePeer(leader_failure_, /*is_cooperative=*/false, output);
-  } else if (!input.follower_failure.empty()) {
-    RemovePeer(input.follower_failure, /*is_cooperative=*/false, output);
+  std::optional<Removal> cause;
+  Members remaining = members_;
+  for (size_t index = 0; const Member& peer : peers_.placements()) {
+    const std::optional<Removal> removal = FindRemoval(peer, input.peers[index++], input);
+    if (!removal) continue;
+    remaining = remaining.ListPeers(peer.node_id);
+    if (!cause || cause->is_cooperative > removal->is_cooperative) cause = removal;
   }
+  if (!input.is_faulty && peers_.IsActiveOn(config_.evicted_node_id())) {
+    // A request is no reason to remove a healthy placement together with a failed one.
+    const Members others = members_.ListPeers(config_.evicted_node_id());
+    if (!cause || remaining == others) {
+      remaining = others;
+      if (!cause || !cause->is_cooperative) cause = {"its removal was requested"};
+    }
+  }
+  if (!cause) return;
+  if (!remaining.IsActiveOn(members_.leader().node_id)) {
+    KINTSUGI_PROBE("placement.takes_over");
+    is_sealed_ = true;
+    remaining = MakeLeader(remaining, node_id_);
+  } else if (is_configured_leader() || input.is_faulty) {
+    KINTSUGI_PROBE("placement.removes_follower");
+  } else {
+    return;  // The leader has the same evidence.
+  }
+  is_removing_peer_ = true;
+  output.proposal = Propose(remaining, cause->reason);
+  output.proposal->set_is_cooperative(cause->is_cooperative);
 }
 
-// A restarted worker cannot know that its disk is current. An unrestarted peer removes it; two that
-// both restarted compare their logs.
+std::optional<PlacementProtocol::Removal> PlacementProtocol::FindRemoval(const Member& peer,
+                                                                         const PeerInput& observed,
+                                                                         const Input& input) const {
+  const bool has_peer_restarted = observed.incarnation > peer.incarnation;
+  if (input.is_faulty) {
+    // A restarted peer takes over only if its log is as long as the reported one.
+    const rpc::PlacementReport* report = FindReport(peer.node_id);
+    if (report != nullptr && has_peer_restarted &&
+        GetLogPosition(*report) < GetLogPosition(MakeReport(input))) {
+      return Removal{"its worker restarted, and its log is older"};
+    }
+    return std::nullopt;
+  }
+  if (has_peer_restarted) return Removal{"its worker restarted"};
+  if (IsPeerFaulty(peer.node_id)) return Removal{"it is faulty"};
+  if (!observed.stream_failure.empty()) {
+    return Removal{observed.stream_failure, /*is_cooperative=*/false};
+  }
+  if (leader_failure_.empty() || peer != members_.leader()) return std::nullopt;
+  if (input.has_leader_transactions && !is_leader_failure_confirmed_) {
+    KINTSUGI_PROBE("placement.defers_takeover");
+    return std::nullopt;
+  }
+  return Removal{leader_failure_, /*is_cooperative=*/false};
+}
+
+// A restarted worker cannot know that its disk is current. An unrestarted peer removes it; those
+// that all restarted compare their logs.
 void PlacementProtocol::Reconcile(const Input& input, Output& output) {
-  if (GetPeerNodeId() == 0) {
+  if (!members_.HasFollower()) {
     if (!has_proposed_ && !input.is_faulty) {
       output.proposal = Propose({GetOwnMember()}, "the only active placement restarted");
     }
@@ -170,42 +235,61 @@ void PlacementProtocol::Reconcile(const Input& input, Output& output) {
     output.proposal = Propose({GetOwnMember()}, "restarted");
   }
   AddReport(input, output);
-  if (!peer_report_ || has_proposed_ || input.is_faulty || !input.is_log_durable) return;
-  if (peer_report_->incarnation() > GetPeerConfiguredIncarnation()) {
-    ReconcileWith(*peer_report_, input, output);
-  } else if (peer_report_->is_faulty() &&
-             GetLogPosition(MakeReport(input)) >= GetLogPosition(*peer_report_)) {
-    KINTSUGI_PROBE("placement.replaces_faulty_peer");
-    output.proposal = Propose({GetOwnMember()}, "it is faulty, and its log is not newer");
-  }
+  if (!has_proposed_ && !input.is_faulty && input.is_log_durable) CompareLogs(input, output);
 }
 
-void PlacementProtocol::ReconcileWith(const rpc::PlacementReport& peer, const Input& input,
-                                      Output& output) {
-  const auto own_position = GetLogPosition(MakeReport(input));
-  const auto peer_position = GetLogPosition(peer);
-  if (own_position == peer_position && !peer.is_faulty()) {
-    if (!is_configured_leader()) return;
-    KINTSUGI_PROBE("placement.reconciled_equal");
-    output.proposal = Propose({GetOwnMember(), {GetPeerNodeId(), peer.incarnation()}},
-                              "both placements restarted");
-    return;
+// Two logs show one old disk, as they do for a shard with two placements. After a recovery of the
+// metadata, which sets the incarnations to 0, the third may have led alone in lost entries.
+NodeId PlacementProtocol::FindAbsentPeer(const Input& input) const {
+  if (peers_.placements().size() != 2 || input.peers[0].is_down == input.peers[1].is_down ||
+      GetOwnConfiguredIncarnation() == 0) {
+    return 0;
   }
-  const bool is_newer = KINTSUGI_SAFETY_RULE("newer_log_leads") ? own_position > peer_position
-                                                                : is_configured_leader();
-  if (!is_newer && !peer.is_faulty()) return;
-  KINTSUGI_PROBE("placement.reconciled_newer");
-  output.proposal =
-      Propose({GetOwnMember()}, peer.is_faulty() ? "both restarted, and it is faulty"
-                                                 : "both restarted, and its log is older");
+  const size_t absent_index = input.peers[0].is_down ? 0 : 1;
+  const rpc::PlacementReport* report = FindReport(peers_.placements()[1 - absent_index].node_id);
+  // The log of a faulty placement may not count in the comparison.
+  if (report == nullptr || report->is_faulty()) return 0;
+  return peers_.placements()[absent_index].node_id;
 }
 
-void PlacementProtocol::RemovePeer(std::string_view reason, bool is_cooperative, Output& output) {
-  is_configured_leader() ? KINTSUGI_PROBE("placement.removes_follower")
-                         : KINTSUGI_PROBE("placement.takes_over");
-  is_removing_peer_ = true;
-  output.proposal = Propose({GetOwnMember()}, reason);
-  output.proposal->set_is_cooperative(is_cooperative);
+// The first placement with the newest log proposes, and keeps those whose logs equal its own.
+void PlacementProtocol::CompareLogs(const Input& input, Output& output) {
+  const NodeId absent_node_id = FindAbsentPeer(input);
+  const LogPosition own_position = GetLogPosition(MakeReport(input));
+  Members members = {GetOwnMember()};
+  std::string_view reason = "all placements restarted";
+  bool is_peer_earlier = true;
+  for (const Member& peer : members_.placements()) {
+    if (peer.node_id == node_id_) {
+      is_peer_earlier = false;
+      continue;
+    }
+    const rpc::PlacementReport* report = FindReport(peer.node_id);
+    if (peer.node_id == absent_node_id) {
+      reason = "two placements restarted, and the third is down";
+    } else if (report == nullptr) {
+      if (peers_.placements().size() == 1 || KINTSUGI_SAFETY_RULE("two_logs_compared")) return;
+    } else if (report->incarnation() <= peer.incarnation) {
+      if (!report->is_faulty() || own_position < GetLogPosition(*report)) return;
+      KINTSUGI_PROBE("placement.replaces_faulty_peer");
+      reason = "it is faulty, and its log is not newer";
+    } else if (report->is_faulty()) {
+      reason = "all restarted, and it is faulty";
+    } else if (own_position == GetLogPosition(*report)) {
+      if (is_peer_earlier) return;
+      members.AddPlacement({peer.node_id, report->incarnation()});
+    } else if (KINTSUGI_SAFETY_RULE("newer_log_leads") ? own_position > GetLogPosition(*report)
+                                                       : !is_peer_earlier) {
+      reason = "all restarted, and its log is older";
+    } else {
+      return;
+    }
+  }
+  HaveSameWorkers(members, members_) ? KINTSUGI_PROBE("placement.reconciled_equal")
+                                     : KINTSUGI_PROBE("placement.reconciled_newer");
+  if (absent_node_id != 0) KINTSUGI_PROBE("placement.reconciled_without_third");
+  output.proposal = Propose(members, reason);
+  output.proposal->set_absent_node_id(absent_node_id);
 }
 
 void PlacementProtocol::AddReport(const Input& input, Output& output) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,29 +15,33 @@ namespace kintsugi::shard {
 // A suspicion may be false, so it must cost no more than time.
 enum class Evidence { kSuspicion, kConfirmed };
 
-// Decides a placement's role, when it seals its epoch, and what it proposes when its peer fails or
-// when both have restarted. It does no I/O and reads no clock: the owner passes events and
+// Decides a placement's role, when it seals its epoch, and what it proposes when peers fail or
+// when it has restarted. It does no I/O and reads no clock: the owner passes events and
 // observations in, and carries out the Output.
 class PlacementProtocol {
  public:
   enum class Role { kNone, kLeader, kFollower };
 
+  struct PeerInput {
+    Incarnation incarnation = 0;      // The latest that the primary has announced.
+    bool is_down = false;             // Needed only by a placement without a role.
+    std::string_view stream_failure;  // Of a leader's replication stream.
+  };
   struct Input {
     int64_t now_us = 0;
     Epoch last_entry_epoch = 0;
     Lsn last_lsn = 0;
     bool is_log_durable = true;
     bool is_faulty = false;
-    bool is_damaged = false;               // The fault is corruption.
-    bool has_diverged = false;             // See PlacementHealth::HasDiverged().
-    Incarnation peer_incarnation = 0;      // The latest that the primary has announced.
-    std::string_view follower_failure;     // Of a leader's replication stream.
-    bool has_leader_transactions = false;  // A follower's takeover would abort one.
+    bool is_damaged = false;                           // The fault is corruption.
+    bool has_diverged = false;                         // See PlacementHealth::HasDiverged().
+    std::array<PeerInput, kMaxMemberCount - 1> peers;  // In the order of peers().
+    bool has_leader_transactions = false;              // A follower's takeover would abort one.
   };
   // Take the role of GetRole() before sending `proposal`: a follower must seal first.
   struct Output {
     std::optional<rpc::ShardProposal> proposal;
-    std::optional<rpc::PlacementReport> report;  // For the peer.
+    std::optional<rpc::PlacementReport> report;  // For each peer.
     bool needs_tick = false;
   };
 
@@ -48,20 +54,24 @@ class PlacementProtocol {
   bool is_configured_leader() const { return members_.leader().node_id == node_id_; }
   // Whether this placement has proposed anything in the current epoch.
   bool has_proposed() const { return has_proposed_; }
-  // Whether that is the peer's removal. A follower has then sealed the epoch.
-  bool is_removing_peer() const { return is_removing_peer_; }
   // Whether this worker has restarted since the active placement was last confirmed.
   bool HasRestarted() const { return GetOwnConfiguredIncarnation() != incarnation_; }
-  // The other active placement's worker, or zero.
-  NodeId GetPeerNodeId() const;
+  // The other active placements. Empty unless is_active().
+  const Members& peers() const { return peers_; }
+  // Whether another placement may have an entry that the leader lacked when its leadership began.
+  bool NeedsEpochMark() const { return !were_logs_equal_ || !members_.HasFollower(); }
   // The role of an active placement whose storage is healthy.
   Role GetRole() const;
   // Whether a faulty placement should serve whatever it can read, because no healthy peer can.
   bool MayServeDespiteFault() const;
+  // Whether that peer has reported a fault in this epoch.
+  bool IsPeerFaulty(NodeId node_id) const;
   // Whether an operator has accepted the loss of data. Call Step() only after salvaging the file.
   bool NeedsSalvage() const;
   // Whether the leader may start or continue to hand its role over.
   bool MaySwap() const;
+  // The follower that leads after a swap.
+  NodeId GetSuccessorNodeId() const;
 
   void Configure(const rpc::ShardConfig& config);
   void HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report);
@@ -75,21 +85,29 @@ class PlacementProtocol {
   rpc::ShardProposal MakeProposal(const Members& members, std::string_view reason) const;
   // Call it before sending such a proposal.
   void RecordProposal() { has_proposed_ = true; }
-  // Requires MaySwap(), and that both logs are equal and final. The result must be sent.
+  // Requires MaySwap(), and that all logs are equal and final. The result must be sent.
   rpc::ShardProposal ProposeSwap();
 
  private:
+  struct Removal {
+    std::string_view reason;
+    bool is_cooperative = true;
+  };
+
   Member GetOwnMember() const { return {node_id_, incarnation_}; }
   Incarnation GetOwnConfiguredIncarnation() const;
-  Incarnation GetPeerConfiguredIncarnation() const;
-  bool IsPeerFaulty() const { return peer_report_ && peer_report_->is_faulty(); }
+  const rpc::PlacementReport* FindReport(NodeId node_id) const;
 
   rpc::ShardProposal Propose(const Members& members, std::string_view reason);
   void StopShard(Output& output);
-  void SupervisePeer(const Input& input, Output& output);
+  void SupervisePeers(const Input& input, Output& output);
+  // Returns why this placement, whose worker has not restarted, would remove `peer`.
+  std::optional<Removal> FindRemoval(const Member& peer, const PeerInput& observed,
+                                     const Input& input) const;
   void Reconcile(const Input& input, Output& output);
-  void ReconcileWith(const rpc::PlacementReport& peer, const Input& input, Output& output);
-  void RemovePeer(std::string_view reason, bool is_cooperative, Output& output);
+  // Returns the peer without whose report the logs may be compared, or zero.
+  NodeId FindAbsentPeer(const Input& input) const;
+  void CompareLogs(const Input& input, Output& output);
   void AddReport(const Input& input, Output& output);
   rpc::PlacementReport MakeReport(const Input& input) const;
 
@@ -97,14 +115,17 @@ class PlacementProtocol {
   const Incarnation incarnation_;
   rpc::ShardConfig config_;
   Members members_;
+  Members peers_;
+  bool were_logs_equal_ = false;  // When the leadership began.
 
   // These last for one epoch.
   bool has_proposed_ = false;
   bool is_removing_peer_ = false;
+  bool is_sealed_ = false;  // That peer is the leader.
   bool is_stopping_shard_ = false;
   std::string leader_failure_;
   bool is_leader_failure_confirmed_ = false;
-  std::optional<rpc::PlacementReport> peer_report_;
+  std::map<NodeId, rpc::PlacementReport> peer_reports_;
   int64_t next_report_time_us_ = 0;
 };
 

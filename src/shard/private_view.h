@@ -24,7 +24,8 @@ class PrivateView {
     Lsn last_lsn = 0;
     LogicalTime timestamp = LogicalTime::Max();
     StatementList own_writes;
-    std::string_view query;  // The SQL of the read, which must outlive the view.
+    std::string_view query;   // The SQL of the read, which must outlive the view.
+    bool runs_write = false;  // The statement is a WRITE, whose changes are discarded.
   };
 
   PrivateView(ShardId shard_id, Definition definition)
@@ -33,7 +34,8 @@ class PrivateView {
   const storage::ShardSnapshot& image() const { return *definition_.image; }
   Lsn last_lsn() const { return definition_.last_lsn; }
   bool DiffersFromImage() const {
-    return definition_.last_lsn > definition_.file_lsn || definition_.own_writes.size() != 0;
+    return definition_.runs_write || definition_.last_lsn > definition_.file_lsn ||
+           definition_.own_writes.size() != 0;
   }
 
   // The first entry that it lacks, which is above last_lsn() if there is none.

@@ -21,10 +21,32 @@ struct PendingRequest {
 
   // See rpc::Write::lock_rules_version.
   bool LocksRows() const { return request.write().lock_rules_version() != 0; }
+  // For a request whose rules have turned out to be incomplete.
   void RequireExclusiveLocks() {
     request.mutable_write()->clear_lock_rules_version();
+    request.mutable_write()->clear_lock_rules();
+    request.mutable_write()->clear_table_use();
     if (request.write().has_row_key()) request.clear_key_hashes();
     locks.clear();
+  }
+  // Whether ListTableLocks() covers all that it uses.
+  bool NamesItsTables() const {
+    const rpc::Write& write = request.write();
+    return write.has_table_use() &&
+           write.table_use().schema_version() == request.schema_version() &&
+           (!write.lock_rules().empty() || request.statement().sql().empty() ||
+            (request.has_transaction() &&
+             request.statement().transaction_state().written_table_id() == 0));
+  }
+  // Returns locks on all rows that it may change, lock or reference, and with `includes_scans`
+  // read.
+  std::vector<ShardLock> ListTableLocks(bool includes_scans = false) const {
+    std::vector<ShardLock> table_locks;
+    storage::LockCollector collector(request, /*max_value_count=*/0);
+    collector.LockTables();
+    if (includes_scans) collector.LockScannedTables();
+    collector.AppendLocks(&table_locks);
+    return table_locks;
   }
   LockModes GetKeyLockMode() const {
     return LocksRows() ? lock_mode::kAccess : lock_mode::kExclusive;
@@ -77,6 +99,11 @@ struct PendingRequest {
     if (blocked_since_us == 0) blocked_since_us = now_us;
     return now_us - blocked_since_us;
   }
+  // Whether it is time for an rpc::BlockerReport.
+  bool IsReportDue(int64_t now_us) const {
+    constexpr int64_t kReportIntervalUs = 100'000;
+    return now_us - std::max(blocked_since_us, last_report_time_us) >= kReportIntervalUs;
+  }
 
   // Advances the statement's clock_timestamp() by the part of its wait that is not yet counted.
   // Requires that it has waited.
@@ -119,6 +146,13 @@ struct PendingRequest {
   bool locks_several_rows = false;
   bool is_waiting_for_locks = false;
   std::unique_ptr<storage::LockCollector> lock_collector;  // Of the current execution, or null.
+  bool has_collected_locks = false;  // `locks` cover the rows that its last execution has changed.
+  bool takes_collected_locks = false;  // Otherwise it collects them only for the ShardHistory.
+  bool omits_own_writes = false;  // The current execution runs without its transaction's writes.
+  bool needs_own_writes = false;  // Such an execution has touched their rows.
+  // See rpc::Write::compares_outcomes, and LockCollector::HashOutcome().
+  bool needs_snapshot_outcome = false;
+  std::optional<uint64_t> snapshot_outcome;
 
   bool is_long = false;          // It exceeded the event loop's work budget.
   bool needs_migration = false;  // It may not run on an older schema.

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shard_probe.h"
 #include "replication/migration_script.h"
 #include "replication/prepared_migration.h"
 #include "shard/schema_recovery.h"
@@ -23,6 +24,7 @@ constexpr int64_t kMinCheckedSchemaBytes = 256 << 10;
 
 // Any other failure leaves the placement intact: the rows, or the lack of space, have caused it.
 bool IsStorageFault(const Status& status) {
+  if (storage::IsLostPageError(status)) return false;
   return status.HasCode(sqlstate::kDataCorrupted) || status.HasCode(sqlstate::kIoError) ||
          status.HasCode(sqlstate::kOutOfMemory);
 }
@@ -77,6 +79,12 @@ bool SchemaUpgrader::ApplyPendingDrops() {
   return true;
 }
 
+Status SchemaUpgrader::MigrateWithoutRequest(uint64_t version) {
+  RETURN_IF_ERROR(failure_.status);
+  UpgradeSchema(version, nullptr);
+  return {};
+}
+
 Status SchemaUpgrader::ReserveInitialSchema(const rpc::SchemaSteps& steps) {
   const int64_t size_bytes = kInitialSchemaCopyCount * replication::EstimateSchemaBytes(steps);
   const storage::DiskBudget& budget = store_.pool()->disk_budget();
@@ -91,7 +99,7 @@ Status SchemaUpgrader::ReserveInitialSchema(const rpc::SchemaSteps& steps) {
 
 void SchemaUpgrader::RevertMigration(const Status& status, uint64_t version,
                                      int64_t start_time_us) {
-  KINTSUGI_PROBE("leader.migration_failed");
+  KINTSUGI_SHARD_PROBE("leader.migration_failed", store_.shard_id());
   if (failure_.version != version) {
     LOG_ERROR("cannot migrate a shard", "shard_id", store_.shard_id(), "reason", status.ToString());
   }

@@ -18,6 +18,8 @@ class SchemaUpgrader {
   // that adds pages, while the disk still has room for them.
   // Returns whether it must be called again.
   bool ApplyPendingDrops();
+  // Starts a migration to `version`, if one can start now. Fails if an earlier one has failed.
+  Status MigrateWithoutRequest(uint64_t version);
   // Why the last migration was reverted, unless one has succeeded since.
   const Status& failure() const { return failure_.status; }
 

@@ -6,8 +6,6 @@
 namespace kintsugi::shard {
 namespace {
 
-// For results that cannot stream: those of writes, and of reads that see a transaction's writes.
-constexpr uint64_t kMaxResultBytes = 256 << 20;
 // A transaction of many writes keeps the connection for a few times what repeating them costs.
 constexpr int64_t kTimeSlicePerWriteUs = 20;
 constexpr int64_t kMaxTimeSliceUs = 15 * kMicrosecondsPerMillisecond;
@@ -18,6 +16,20 @@ std::shared_ptr<Transaction> MakeUndoScope() {
   auto scope = std::make_shared<Transaction>();
   scope->has_ended = true;
   return scope;
+}
+
+Status MakeConcurrentUpdateError() {
+  return MakeError(sqlstate::kSerializationFailure,
+                   "could not serialize access due to concurrent update");
+}
+
+// For a write outside a transaction.
+std::vector<ShardLock> ListWriteLocks(const PendingRequest& request) {
+  if (request.request.write().lock_rules().empty())
+    return MakeKeyLocks(request.GetReadKeys(), lock_mode::kExclusive);
+  std::vector<ShardLock> locks =
+      request.has_collected_locks ? request.locks : request.ListTableLocks();
+  return SelectWriteLocks(std::move(locks), /*has_untracked_writes=*/false);
 }
 
 }  // namespace
@@ -36,13 +48,17 @@ ShardExecutor::ShardExecutor(LeaderContext& context, SchemaUpgrader& schema_upgr
       participant_(participant),
       snapshot_resolver_(snapshot_resolver),
       reader_(reader),
-      history_(context.history) {}
+      history_(context.history),
+      transactions_(context.transactions) {}
 
 Step ShardExecutor::RunStatement(const RequestPointer& request) {
   const rpc::Request& message = request->request;
   std::shared_ptr<Transaction> transaction;
   if (!message.has_transaction()) {
     if (const auto step = responder_.AnswerRepeatedRequest(*request)) return *step;
+  }
+  if (message.write().has_write_count()) {
+    if (const auto step = participant_.UndoEarlierAttempt(*request)) return *step;
   }
   if (request->is_cancelled) return responder_.FailCancelled(*request);
   if (request->is_waiting_for_page) return Step::kBlocked;
@@ -52,6 +68,11 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
   if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
   if (message.has_write()) {
     if (const auto step = AdmitWrite(*request, transaction.get())) return *step;
+    if (request->needs_snapshot_outcome && !request->snapshot_outcome) {
+      request->lock_collector = participant_.MakeLockCollector(*request, transaction.get());
+      request->lock_collector->EnableDigest();
+      if (const auto step = reader_.RunUnlessLatest(request, transaction.get())) return *step;
+    }
   } else if (message.has_snapshot()) {
     if (const auto step = reader_.RunUnlessLatest(request, transaction.get())) return *step;
   }
@@ -65,7 +86,8 @@ std::optional<Step> ShardExecutor::AdmitWrite(PendingRequest& request, Transacti
     KINTSUGI_PROBE("row_locks.stale_rules");
     request.RequireExclusiveLocks();
   }
-  if (participant_.NeedsRowLocks(request, transaction)) {
+  const bool needs_row_locks = participant_.NeedsRowLocks(request, transaction);
+  if (needs_row_locks) {
     if (const auto step = participant_.AwaitLocks(request, transaction)) return step;
     if (KINTSUGI_SAFETY_RULE("writes_wait_for_decided")) {
       if (const auto step = snapshot_resolver_.AwaitDecidedCommits(request)) return step;
@@ -74,13 +96,44 @@ std::optional<Step> ShardExecutor::AdmitWrite(PendingRequest& request, Transacti
     return step;
   }
   if (message.statement().sql().empty()) return FinishStatement(request, transaction, {});
-  return message.has_snapshot() ? snapshot_resolver_.ResolveWrite(request) : std::nullopt;
+  if (!message.has_snapshot()) return std::nullopt;
+  if (!needs_row_locks && message.write().refuses_later_writes() &&
+      (message.write().lock_rules().empty()
+           ? history_.MayHaveLaterWrites(request.GetSnapshotTimestamp(), request.key_hashes())
+           : history_.MayConflictWithLaterWrites(request.GetSnapshotTimestamp(),
+                                                 request.ListTableLocks()))) {
+    return responder_.Fail(request, MakeConcurrentUpdateError());
+  }
+  return snapshot_resolver_.ResolveWrite(
+      request, needs_row_locks && transaction != nullptr && message.write().compares_outcomes());
 }
 
 bool ShardExecutor::MustYieldToResident(const Transaction* transaction) const {
   const Transaction* resident = scheduler_.resident();
   return resident != nullptr && resident != transaction && resident->is_long &&
          !resident->has_ended && host_.loop().GetMonotonicTimeUs() < resident->time_slice_end_us;
+}
+
+bool ShardExecutor::MayOmitOwnWrites(const PendingRequest& request,
+                                     const Transaction* transaction) const {
+  if (transaction == nullptr || !request.request.has_read_locks() || request.needs_own_writes ||
+      transaction->has_exclusive_locks || (request.request.has_write() && !request.LocksRows()) ||
+      scheduler_.IsResident(*transaction)) {
+    return false;
+  }
+  return !transactions_.OverlapsOwnWrites(*transaction,
+                                          storage::ParseLocks(request.request.read_locks())) ||
+         !KINTSUGI_SAFETY_RULE("scans_see_own_writes");
+}
+
+void ShardExecutor::LockTables(const PendingRequest& request, Transaction& transaction,
+                               bool has_changed_rows) {
+  const rpc::Write& write = request.request.write();
+  if (request.request.statement().sql().empty()) return;
+  transaction.has_unlisted_tables |= !request.NamesItsTables();
+  transaction.has_untracked_writes |= has_changed_rows && write.lock_rules().empty();
+  if (has_changed_rows || write.lock_rules().empty())
+    transactions_.AddLocks(transaction, request.ListTableLocks());
 }
 
 Step ShardExecutor::Execute(const RequestPointer& request,
@@ -100,10 +153,18 @@ Step ShardExecutor::Execute(const RequestPointer& request,
   if (MustYieldToResident(transaction.get())) return Step::kBlocked;
   const bool needs_row_locks = participant_.NeedsRowLocks(*request, transaction.get());
   storage::Database* database =
-      scheduler_.Acquire(needs_row_locks && !transaction ? MakeUndoScope() : transaction, is_long);
+      scheduler_.Acquire(needs_row_locks && !transaction ? MakeUndoScope() : transaction, is_long,
+                         MayOmitOwnWrites(*request, transaction.get()));
   if (database == nullptr) return Step::kStalled;
-  request->lock_collector =
-      needs_row_locks ? participant_.MakeLockCollector(*request, transaction.get()) : nullptr;
+  request->omits_own_writes = scheduler_.omits_writes();
+  request->takes_collected_locks = needs_row_locks;
+  request->has_collected_locks = false;
+  if (is_write) request->lock_collector = nullptr;
+  if (needs_row_locks ||
+      (!transaction && request->LocksRows() && host_.snapshots().IsTrackingWrites())) {
+    request->lock_collector = participant_.MakeLockCollector(*request, transaction.get());
+    if (snapshot_resolver_.MayScanLaterWrites(*request)) request->lock_collector->EnableDigest();
+  }
   if (transaction) transaction->last_statement_time_us = host_.loop().GetMonotonicTimeUs();
   if (transaction && transaction->is_long && transaction->time_slice_end_us == 0) {
     transaction->time_slice_end_us =
@@ -191,19 +252,58 @@ void ShardExecutor::RepeatWithUndo(const RequestPointer& request, Transaction& t
   queues_.writes().push_front(request);
 }
 
+std::optional<Step> ShardExecutor::CheckLaterWrites(PendingRequest& request,
+                                                    const storage::LockCollector& collector,
+                                                    const storage::ExecuteResult& result) {
+  const rpc::Write& write = request.request.write();
+  if (write.refuses_later_writes() && KINTSUGI_SAFETY_RULE("writes_conflict_with_later_writes") &&
+      (write.is_serializable() || !result.status.HasCode(sqlstate::kUniqueViolation))) {
+    const LogicalTime timestamp = request.GetSnapshotTimestamp();
+    if (history_.MayConflictWithLaterWrites(timestamp, request.locks) ||
+        history_.MayConflictWithLaterWrites(timestamp, SelectDuplicateReads(request.locks))) {
+      return responder_.Fail(request, MakeConcurrentUpdateError());
+    }
+  }
+  if (!collector.has_digest()) return std::nullopt;
+  if (!request.snapshot_outcome) {
+    request.needs_snapshot_outcome = true;
+    queues_.RequestWake();
+    return Step::kBlocked;
+  }
+  if (*request.snapshot_outcome == collector.HashOutcome(result.status, result.rows))
+    return std::nullopt;
+  return write.refuses_later_writes() ? responder_.Fail(request, MakeConcurrentUpdateError())
+                                      : snapshot_resolver_.RefuseSnapshot(request);
+}
+
 std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction* transaction,
                                             const storage::ExecuteResult& result) {
   const std::unique_ptr<storage::LockCollector> collector = std::move(request.lock_collector);
   if (transaction != nullptr && transaction->has_ended) return std::nullopt;
   // An error in the data may not occur once the blockers have ended.
   if (!result.ok() && result.outcome != storage::ExecuteOutcome::kUserError) return std::nullopt;
-  std::optional<Step> step = Step::kBlocked;
   if (collector->is_complete()) {
     request.locks = MakeKeyLocks(request.key_hashes(), request.GetKeyLockMode());
     collector->AppendLocks(&request.locks);
     request.locks_several_rows = collector->has_several_rows();
-    step = result.ok() ? participant_.AcquireLocks(request, transaction)
-                       : participant_.AwaitLocks(request, transaction);
+    request.has_collected_locks = true;
+  }
+  if (!request.takes_collected_locks) return std::nullopt;
+  std::optional<Step> step = Step::kBlocked;
+  if (collector->is_complete() && request.omits_own_writes &&
+      (!result.ok() || !result.deferred_checks.empty() ||
+       (transactions_.OverlapsOwnWrites(*transaction, request.locks) &&
+        KINTSUGI_SAFETY_RULE("writes_see_own_writes")))) {
+    KINTSUGI_PROBE("transaction.omitted_writes_needed");
+    request.needs_own_writes = true;
+    request.locks.clear();
+    queues_.RequestWake();
+  } else if (collector->is_complete()) {
+    step = CheckLaterWrites(request, *collector, result);
+    if (!step) {
+      step = result.ok() ? participant_.AcquireLocks(request, transaction)
+                         : participant_.AwaitLocks(request, transaction);
+    }
   } else {
     request.RequireExclusiveLocks();
     queues_.RequestWake();
@@ -220,7 +320,7 @@ std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction
 
 Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transaction,
                                     storage::ExecuteResult result) {
-  if (request.lock_collector) {
+  if (request.lock_collector && request.request.has_write()) {
     if (const auto step = LockRows(request, transaction, result)) return *step;
   }
   // The missing key may be in a later version of the reference table.
@@ -234,6 +334,10 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   rpc::Request& message = request.request;
   const uint64_t request_bytes =
       transaction != nullptr && result.effect_digest != 0 ? message.statement().ByteSizeLong() : 0;
+  if (transaction != nullptr && message.has_write() && !transaction->has_ended &&
+      !request.has_collected_locks) {
+    LockTables(request, *transaction, result.effect_digest != 0);
+  }
   storage::LoggedWrite write = storage::TakeLoggedWrite(message, result, request.is_long);
 
   if (transaction == nullptr && result.effect_digest != 0) {
@@ -242,8 +346,8 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     entry.set_origin(request.origin);
     entry.set_sequence(request.GetFirstSequence());
     entry.set_sequence_floor(request.sequence_floor);
-    history_.StampWrite(entry, history_.AssignTimestamp(request.sender_clock),
-                        request.key_hashes());
+    history_.StampWrite(entry, history_.AssignTimestamp(request.sender_clock), request.key_hashes(),
+                        [&request] { return ListWriteLocks(request); });
     writer_.WriteTransaction(std::move(entry), request, StatementList(std::move(write)),
                              TakeResult(result));
     writer_.NoteChangedKeys(request.key_hashes());
@@ -267,6 +371,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     *response.add_deferred_checks() = std::move(check);
   }
   for (const rpc::KeyEvent& event : result.key_events) *response.add_key_events() = event;
+  if (!result.captured_rows.empty()) response.set_captured_rows(std::move(result.captured_rows));
   if (message.has_snapshot() && result.effect_digest == 0) {
     response.set_has_later_changes(snapshot_resolver_.MayHaveLaterWrites(request));
   }
@@ -279,9 +384,11 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
         {std::move(*response.mutable_rows()), response.row_count(), response.changed_row_count()});
   }
   responder_.MakeAnswerFinal(request, response);
+  const bool is_unproven = needs_proof && !is_proven_by_commit;
+  response.set_needs_confirmation(is_unproven && reader_.IsConfirmedBySender(request));
+  const bool needs_leader_proof = is_unproven && !response.needs_confirmation();
   replicator_.Respond(request.connection_id, std::move(response),
-                      writer_.GetVisibleLsn(request.key_hashes()),
-                      needs_proof && !is_proven_by_commit);
+                      writer_.GetVisibleLsn(request.key_hashes()), needs_leader_proof);
   return Step::kDone;
 }
 

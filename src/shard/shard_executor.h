@@ -32,6 +32,14 @@ class ShardExecutor {
   // Takes the locks that the execution has needed. If it returns a Step, the execution is undone.
   std::optional<Step> LockRows(PendingRequest& request, Transaction* transaction,
                                const storage::ExecuteResult& result);
+  // Enforces rpc::Write::refuses_later_writes and compares_outcomes.
+  std::optional<Step> CheckLaterWrites(PendingRequest& request,
+                                       const storage::LockCollector& collector,
+                                       const storage::ExecuteResult& result);
+  // Whether the rows that `request` scans are known to have no write of `transaction`.
+  bool MayOmitOwnWrites(const PendingRequest& request, const Transaction* transaction) const;
+  // Gives a transaction the locks of whole tables, for a write that has collected none.
+  void LockTables(const PendingRequest& request, Transaction& transaction, bool has_changed_rows);
   void RepeatWithUndo(const RequestPointer& request, Transaction& transaction);
 
   Host& host_;
@@ -46,6 +54,7 @@ class ShardExecutor {
   SnapshotResolver& snapshot_resolver_;
   ShardReader& reader_;
   ShardHistory& history_;
+  TransactionTable& transactions_;
   Lifetime lifetime_;
 };
 

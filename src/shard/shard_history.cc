@@ -38,7 +38,13 @@ LogicalTime ShardHistory::AssignTimestamp(LogicalTime sender_clock) {
 }
 
 void ShardHistory::StampWrite(rpc::LogEntry& entry, LogicalTime timestamp,
-                              std::span<const uint64_t> key_hashes) {
+                              std::span<const uint64_t> key_hashes,
+                              absl::FunctionRef<std::vector<ShardLock>()> list_locks) {
+  if (registry_.IsTrackingWrites()) {
+    registry_.committed_locks().AddCommit(store_.shard_id(), timestamp, list_locks());
+  } else {
+    registry_.committed_locks().AddUntrackedCommit(timestamp);
+  }
   entry.set_timestamp_index(timestamp.metadata_index);
   entry.set_timestamp_counter(timestamp.counter);
   last_timestamp_ = timestamp;
@@ -64,10 +70,17 @@ bool ShardHistory::MayHaveLaterWrites(LogicalTime timestamp,
   });
 }
 
+bool ShardHistory::MayConflictWithLaterWrites(LogicalTime timestamp,
+                                              std::span<const ShardLock> locks) const {
+  if (max_timestamp_ <= timestamp) return false;
+  return (inherited_timestamp_ > timestamp && KINTSUGI_SAFETY_RULE("inherited_writes_conflict")) ||
+         registry_.committed_locks().MayConflict(store_.shard_id(), timestamp, locks);
+}
+
 // Only an opening on the predecessor covers the writes that it has acknowledged.
 bool ShardHistory::MayExcludeLaterWrites(const rpc::Snapshot& snapshot) const {
   const LogicalTime timestamp = LogicalTime::FromMessage(snapshot.timestamp());
-  return timestamp >= inherited_timestamp_ ||
+  return snapshot.is_export() || timestamp >= inherited_timestamp_ ||
          (snapshot.leaders_metadata_index() >= predecessor_.metadata_index &&
           snapshot.opened_leader_epoch() == predecessor_.leader_epoch);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <vector>
 
@@ -36,9 +38,10 @@ class ShardHistory {
   // Returns the timestamp for a write whose request was sent at `sender_clock`.
   LogicalTime AssignTimestamp(LogicalTime sender_clock);
 
-  // Call these right before the entry is logged. No `key_hashes` means any key.
-  void StampWrite(rpc::LogEntry& entry, LogicalTime timestamp,
-                  std::span<const uint64_t> key_hashes);
+  // Call these right before the entry is logged. No `key_hashes` means any key. `list_locks`
+  // returns the locks of its changes, and is called only while a snapshot tracks writes.
+  void StampWrite(rpc::LogEntry& entry, LogicalTime timestamp, std::span<const uint64_t> key_hashes,
+                  absl::FunctionRef<std::vector<ShardLock>()> list_locks);
   // Every snapshot includes a schema change, because statements are compiled for the latest schema.
   void NoteSchemaChange();
 
@@ -46,6 +49,8 @@ class ShardHistory {
   LogicalTime last_timestamp() const { return last_timestamp_; }
   // Returns false only if no write of `key_hashes` is stamped above `timestamp`.
   bool MayHaveLaterWrites(LogicalTime timestamp, std::span<const uint64_t> key_hashes) const;
+  // Returns false only if no write above `timestamp` had a lock that conflicts with `locks`.
+  bool MayConflictWithLaterWrites(LogicalTime timestamp, std::span<const ShardLock> locks) const;
   // Whether every write above `snapshot` was acknowledged after its statement began, and so may be
   // excluded. Requires that it is open on this worker.
   bool MayExcludeLaterWrites(const rpc::Snapshot& snapshot) const;

@@ -35,7 +35,7 @@ ShardReader::ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader
       schema_upgrader_(schema_upgrader),
       snapshot_resolver_(snapshot_resolver),
       history_(context.history),
-      snapshot_reads_(host_, store_, replicator_) {}
+      snapshot_reads_(host_, store_, replicator_, queues_) {}
 
 Step ShardReader::RunRead(const RequestPointer& request) {
   if (request->is_cancelled) return responder_.FailCancelled(*request);
@@ -104,7 +104,9 @@ bool ShardReader::OpenReader(const storage::ShardSnapshot& image, Lsn lsn) {
 
 std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
                                                  const Transaction* transaction) {
-  const size_t write_count = request->request.read().write_count();
+  const size_t write_count = transaction != nullptr && request->request.has_write()
+                                 ? transaction->write_ends.size()
+                                 : request->request.read().write_count();
   if (transaction != nullptr && write_count > transaction->write_ends.size()) {
     return responder_.FailLostTransaction(*request);
   }
@@ -141,6 +143,7 @@ Step ShardReader::StartView(const RequestPointer& request, PrivateView::Definiti
   // Otherwise the next view would replay the same entries again.
   if (store_.applied_lsn() - store_.file_lsn() > kCheapReplayEntryCount) scheduler_.RequestCommit();
   view.query = request->request.statement().sql();
+  view.runs_write = request->request.has_write();
   snapshot_reads_.Start(request, std::move(view), std::move(commit));
   return Step::kDone;
 }
@@ -158,6 +161,7 @@ Step ShardReader::ExecuteRead(const RequestPointer& request, storage::Database& 
                               Lsn visible_lsn) {
   const storage::ExecuteOptions options = {
       .reference_snapshot = request->GetReferences(host_.cluster()).get(),
+      .lock_collector = request->lock_collector.get(),
       .is_read_only = true,
       .work_budget = kReadWorkBudget,
       .max_result_bytes = kMaxShortResultBytes,
@@ -165,6 +169,12 @@ Step ShardReader::ExecuteRead(const RequestPointer& request, storage::Database& 
       .random_salt = store_.shard_id()};
   if (queues_.batch()) return queues_.AddToBatch(request, options);
   return FinishRead(request, database.Execute(request->request.statement(), options), visible_lsn);
+}
+
+bool ShardReader::IsConfirmedBySender(const PendingRequest& request) const {
+  const rpc::Request& message = request.request;
+  return (message.read().is_confirmed_by_sender() || message.write().is_confirmed_by_sender()) &&
+         message.epoch() == context_.epoch && replicator_.AreReadsProvenByMembers();
 }
 
 Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResult result,
@@ -179,12 +189,7 @@ Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResu
     return Step::kStalled;
   }
   if (!result.ok()) return responder_.FailStatement(*request, result);
-  // The sender's confirmation stands for the proof only if the follower is the one replica that
-  // counts.
-  const bool is_confirmed_by_sender = request->request.read().is_confirmed_by_sender() &&
-                                      request->request.epoch() == context_.epoch &&
-                                      replicator_.HasFollower() &&
-                                      replicator_.replicas().size() == 1;
+  const bool is_confirmed_by_sender = IsConfirmedBySender(*request);
   rpc::Response response = MakeResultResponse(request->request.sequence(), TakeResult(result));
   response.set_needs_confirmation(is_confirmed_by_sender);
   replicator_.Respond(request->connection_id, std::move(response), visible_lsn,

@@ -26,8 +26,11 @@ class ShardReader {
   Step RunOnFrozenCommit(const RequestPointer& request);
   // For a READ with a snapshot, of `transaction` unless that is null. Returns nothing if the
   // shard's latest rows give the right answer now. Otherwise it waits, or runs on a private view.
+  // A WRITE returns from there to its queue, with its `snapshot_outcome`.
   std::optional<Step> RunUnlessLatest(const RequestPointer& request,
                                       const Transaction* transaction);
+  // Whether the answer needs no proof from this leader.
+  bool IsConfirmedBySender(const PendingRequest& request) const;
   // Runs a READ in the background on the latest rows, and the writes of `transaction` if not null.
   Step RunOnReplayedLog(const RequestPointer& request, const Transaction* transaction);
   // Handles the `result` of a short read, which may reflect the entries up to `visible_lsn`.

@@ -2,6 +2,7 @@
 
 #include "common/memory_account.h"
 #include "common/probe.h"
+#include "common/shard_probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
 #include "replication/paced_job.h"
@@ -39,10 +40,16 @@ struct SnapshotReads::Read {
     }
     const rpc::Statement& statement = request->request.statement();
     storage::ExecuteOptions options = {.reference_snapshot = references.get(),
+                                       .lock_collector = request->lock_collector.get(),
                                        .is_read_only = true,
                                        .is_cancelled = &request->is_cancelled,
                                        .random_salt = shard_id};
-    if (is_long) {
+    if (request->request.has_write()) {
+      options.is_read_only = false;
+      options.defers_constraints = true;
+      options.max_result_bytes = kMaxResultBytes;
+      part = view->database().Execute(statement, options);
+    } else if (is_long) {
       if (!cursor) cursor = view->database().OpenCursor(statement, options);
       part = cursor->Fetch(kPartSizeBytes);
     } else {
@@ -87,8 +94,9 @@ struct SnapshotReads::Read {
   storage::ExecuteResult part;
 };
 
-SnapshotReads::SnapshotReads(Host& host, ShardStore& store, Replicator& replicator)
-    : host_(host), store_(store), replicator_(replicator) {}
+SnapshotReads::SnapshotReads(Host& host, ShardStore& store, Replicator& replicator,
+                             RequestQueues& queues)
+    : host_(host), store_(store), replicator_(replicator), queues_(queues) {}
 
 void SnapshotReads::RefuseAll() {
   for (const auto& [key, read] : std::exchange(reads_, {})) {
@@ -193,13 +201,23 @@ void SnapshotReads::SendPart(Read& read) {
     part.outcome = storage::ExecuteOutcome::kStorageFault;
     part.status = read.view_status;
   }
+  if (read.request->request.has_write() && !read.expiry_response &&
+      (part.ok() || part.outcome == storage::ExecuteOutcome::kUserError)) {
+    KINTSUGI_PROBE("snapshot.write_repeated");
+    read.request->snapshot_outcome =
+        std::exchange(read.request->lock_collector, nullptr)->HashOutcome(part.status, part.rows);
+    queues_.writes().push_back(read.request);
+    reads_.erase(key);
+    return host_.SchedulePoll(store_.shard_id());
+  }
   if (read.expiry_response) {
     response = *read.expiry_response;
-  } else if (!read.view_status.ok() && read.view->DiffersFromImage()) {
+  } else if ((!read.view_status.ok() || read.request->request.has_write()) &&
+             read.view->DiffersFromImage()) {
     if (read.has_damaged_log) store_.ReportFault(read.view_status);
     // Other failures are no proof of damage: a later schema change may not apply to the snapshot's
     // rows.
-    KINTSUGI_PROBE("snapshot.view_replay_failed");
+    KINTSUGI_SHARD_PROBE("snapshot.view_replay_failed", store_.shard_id());
     response = MakeSnapshotLostResponse(key.second, store_.shard_id(), part.status.ToString());
     if (!read.request->request.has_snapshot()) {
       response = MakeErrorResponse(key.second,
@@ -216,6 +234,10 @@ void SnapshotReads::SendPart(Read& read) {
     store_.ReportFault(part.status);
     response = replicator_.HasFollower() ? MakeResponse(key.second, rpc::WRONG_LEADER)
                                          : MakeErrorResponse(key.second, part.status);
+    // The fault ends this leadership before a witness could confirm it.
+    host_.clients().Respond(key.first, std::move(response));
+    reads_.erase(key);
+    return;
   } else {
     response = MakeErrorResponse(key.second, part.status);
   }

@@ -8,15 +8,17 @@
 #include "replication/shard_store.h"
 #include "shard/private_view.h"
 #include "shard/request.h"
+#include "shard/request_queues.h"
 #include "shard/shard_history.h"
 
 namespace kintsugi::shard {
 
 // Runs long reads in the background on private views of a shard, and streams their rows: one
-// partial response for each continuation that the client sends.
+// partial response for each continuation that the client sends. A WRITE gets only its
+// `snapshot_outcome` there, and returns to its queue.
 class SnapshotReads {
  public:
-  SnapshotReads(Host& host, ShardStore& store, Replicator& replicator);
+  SnapshotReads(Host& host, ShardStore& store, Replicator& replicator, RequestQueues& queues);
   ~SnapshotReads() { KINTSUGI_CHECK(reads_.empty()); }
 
   size_t size() const { return reads_.size(); }
@@ -43,6 +45,7 @@ class SnapshotReads {
   Host& host_;
   ShardStore& store_;
   Replicator& replicator_;
+  RequestQueues& queues_;
   std::map<Key, std::shared_ptr<Read>> reads_;
   std::vector<Key> marked_keys_;
   Lifetime lifetime_;

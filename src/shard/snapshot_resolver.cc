@@ -31,12 +31,18 @@ std::optional<Step> SnapshotResolver::CloseSnapshot(PendingRequest& request) {
   return AskAboutPreparedTransactions(request);
 }
 
-std::optional<Step> SnapshotResolver::ResolveWrite(PendingRequest& request) {
+std::optional<Step> SnapshotResolver::ResolveWrite(PendingRequest& request,
+                                                   bool compares_outcomes) {
   if (const auto step = ResolveReferences(request)) return step;
   if (!request.request.write().needs_snapshot_rows()) return {};
   if (const auto step = CloseSnapshot(request)) return step;
-  if (!MayHaveLaterWrites(request) || !KINTSUGI_SAFETY_RULE("write_needs_snapshot_rows")) return {};
+  if (compares_outcomes || !MayScanLaterWrites(request)) return {};
   return RefuseSnapshot(request);
+}
+
+bool SnapshotResolver::MayScanLaterWrites(const PendingRequest& request) {
+  return request.request.write().needs_snapshot_rows() && MayHaveLaterWrites(request) &&
+         KINTSUGI_SAFETY_RULE("write_needs_snapshot_rows");
 }
 
 std::optional<Step> SnapshotResolver::ResolveRead(PendingRequest& request,
@@ -64,7 +70,11 @@ std::optional<Step> SnapshotResolver::ResolveRead(PendingRequest& request,
 
 bool SnapshotResolver::MayHaveLaterWrites(const PendingRequest& request) {
   UseSnapshot(request);
-  return history_.MayHaveLaterWrites(request.GetSnapshotTimestamp(), request.key_hashes());
+  const LogicalTime timestamp = request.GetSnapshotTimestamp();
+  return history_.MayHaveLaterWrites(timestamp, request.key_hashes()) &&
+         (!request.request.has_read_locks() ||
+          history_.MayConflictWithLaterWrites(timestamp,
+                                              storage::ParseLocks(request.request.read_locks())));
 }
 
 Step SnapshotResolver::RunGetDecision(const PendingRequest& request) {
@@ -75,12 +85,10 @@ Step SnapshotResolver::RunGetDecision(const PendingRequest& request) {
   context_.responder.AddDecision(request, response);
   if (!response.is_committed()) {
     // A proof shows that the next leader's epoch is not committed yet, so its clock will be above
-    // the sender's. A lease does not show that, and neither does a proof during a handover.
-    const bool may_be_replaced =
-        context_.is_log_final || host_.config().read_proof == ReadProof::kLease;
+    // the sender's. A proof during a handover does not show that.
     const LogicalTime next_epoch_time =
-        may_be_replaced ? LogicalTime{registry_.metadata_time().metadata_index + 1, 0}
-                        : LogicalTime::Max();
+        context_.is_log_final ? LogicalTime{registry_.metadata_time().metadata_index + 1, 0}
+                              : LogicalTime::Max();
     std::min(request.sender_clock, next_epoch_time).CopyTo(response.mutable_timestamp());
   }
   return context_.responder.Answer(request, std::move(response));
@@ -121,13 +129,15 @@ std::optional<Step> SnapshotResolver::AwaitOutcomes(
     if (!holder->is_prepared) continue;
     if (needs_outcome(*holder)) {
       awaited = holder;
+      ReportWait(request, *holder);
       if (!holder->is_awaiting_decision) AskDecidingShard(*holder);
     }
     // "No decision" is also the answer after a later leader has committed it here. Only a proof
     // that follows the answer rules that out.
-    if (request.request.has_read() && holder->has_asked_for_decision &&
-        KINTSUGI_SAFETY_RULE("proof_follows_decider")) {
-      request.request.mutable_read()->set_is_confirmed_by_sender(false);
+    if (holder->has_asked_for_decision && KINTSUGI_SAFETY_RULE("proof_follows_decider")) {
+      request.request.has_read()
+          ? request.request.mutable_read()->set_is_confirmed_by_sender(false)
+          : request.request.mutable_write()->set_is_confirmed_by_sender(false);
     }
   }
   if (awaited == nullptr) return {};
@@ -192,6 +202,17 @@ void SnapshotResolver::AskDecidingShard(Transaction& transaction) {
   host_.SendShardRequest(MakeTransactionRequest(rpc::Request::kGetDecision,
                                                 transaction.deciding_shard_id, transaction.id),
                          lifetime_.Guard(std::move(handle_answer)));
+}
+
+void SnapshotResolver::ReportWait(PendingRequest& request, const Transaction& prepared) {
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  request.MeasureWaitUs(now_us);
+  if (prepared.is_known_committed || !request.IsReportDue(now_us)) return;
+  request.last_report_time_us = now_us;
+  rpc::BlockerReport report;
+  report.set_sequence(request.request.sequence());
+  report.add_deciding_shard_ids(prepared.deciding_shard_id);
+  host_.clients().SendBlockerReport(request.connection_id, std::move(report));
 }
 
 Step SnapshotResolver::RefuseSnapshot(const PendingRequest& request) {

@@ -24,14 +24,17 @@ class SnapshotResolver {
 
   // These require a request with a snapshot, and return a Step if it cannot go on.
 
-  // Sets the WRITE's `references`, and enforces rpc::Write::needs_snapshot_rows.
-  std::optional<Step> ResolveWrite(PendingRequest& request);
+  // Sets the WRITE's `references`, and enforces rpc::Write::needs_snapshot_rows unless the caller
+  // `compares_outcomes`.
+  std::optional<Step> ResolveWrite(PendingRequest& request, bool compares_outcomes);
   // Makes the READ's set of writes final. If the shard's latest rows may have others, it sets
   // `commit` to the base of a private view. The result lasts only until the next write.
   std::optional<Step> ResolveRead(PendingRequest& request, PinnedCommitPointer& commit);
 
   // Whether the keys of `request` may have writes that its snapshot lacks.
   bool MayHaveLaterWrites(const PendingRequest& request);
+  // The same for a WRITE that `needs_snapshot_rows`. False for any other request.
+  bool MayScanLaterWrites(const PendingRequest& request);
 
   Step RefuseSnapshot(const PendingRequest& request);
   Step RunGetDecision(const PendingRequest& request);
@@ -50,6 +53,8 @@ class SnapshotResolver {
                                     absl::FunctionRef<bool(const Transaction&)> needs_outcome);
   Step BlockWrite(PendingRequest& request);
   void AskDecidingShard(Transaction& transaction);
+  // Lets the sender give up if the deciding shard is unavailable.
+  void ReportWait(PendingRequest& request, const Transaction& prepared);
 
   LeaderContext& context_;
   Host& host_ = context_.host;

@@ -7,11 +7,13 @@
 namespace kintsugi::shard {
 namespace {
 
-// Half of a fragment is left for the entry's other fields, and for the rows' tags and lengths.
+// EntryWriter splits an entry of changed rows above a quarter of a fragment. Half of that is left
+// for the entry's other fields, and for the rows' tags and lengths.
 bool MayNeedFragments(const rpc::Statement& statement, const storage::ExecuteResult& result) {
   if (result.effect_digest == 0) return false;
-  return std::max<uint64_t>(storage::EstimateLoggedBytes(statement, result), result.rows.size()) >
-         replication::kFragmentSizeBytes / 4;
+  constexpr uint64_t kMaxBytes = replication::kFragmentSizeBytes / 8;
+  return result.rows.size() > kMaxBytes ||
+         storage::EstimateLoggedBytes(statement, result) > kMaxBytes - result.rows.size();
 }
 
 }  // namespace

@@ -8,6 +8,9 @@
 
 namespace kintsugi::shard {
 
+// For results that cannot stream: those of writes, and of reads that see a transaction's writes.
+inline constexpr uint64_t kMaxResultBytes = 256 << 20;
+
 // The work that a statement may do on the event loop: about 1 ms for a read. A write that overruns
 // costs a replay, so it gets more.
 inline const ShrinkableLimit<uint64_t> kReadWorkBudget("leader.read_work_budget", 50'000, 100);

@@ -6,6 +6,8 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "replication/replay.h"
+#include "shard/commit_validator.h"
+#include "shard/snapshot_errors.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -22,6 +24,8 @@ constexpr size_t kMaxFurtherValueCount = 32;
 constexpr uint32_t kPreciseLockTimeoutMs = 50;
 // A transaction that is busy on other shards sends a keep-alive only each second.
 constexpr int64_t kMinIdleTimeoutMs = 2000;
+// A batch may have both an IDLE keep-alive and the request that followed it.
+constexpr int64_t kMinIdleDurationUs = 300 * kMicrosecondsPerMillisecond;
 
 rpc::LogEntry MakeEntry(rpc::LogEntry::Kind kind, const rpc::TransactionId& id) {
   rpc::LogEntry entry;
@@ -56,7 +60,7 @@ void TransactionParticipant::LoadPreparedTransactions() {
     KINTSUGI_PROBE("transaction.recovered");
     const std::shared_ptr<Transaction> transaction = transactions_.Begin(prepared.id(), 0);
     transaction->is_long = recovered.statements.is_long();
-    transaction->may_write_any_table = true;
+    transaction->may_write_any_table = transaction->has_untracked_writes = true;
     MarkPrepared(*transaction, prepared.deciding_shard_id(), recovered.statements.size() != 0);
     transaction->last_active_time_us = host_.GetRunningTimeUs();
     transactions_.RestoreLocks(*transaction, prepared);
@@ -90,18 +94,25 @@ std::optional<Step> TransactionParticipant::JoinTransaction(
 bool TransactionParticipant::NeedsRowLocks(const PendingRequest& request,
                                            const Transaction* transaction) const {
   if (!request.LocksRows() || request.request.statement().sql().empty()) return false;
-  if (transaction != nullptr) return !transaction->locks_shard;
-  return !transactions_.FindKeyHolders(nullptr, request.GetReadKeys()).empty();
+  if (transaction != nullptr && !transaction->locks_shard) return true;
+  return !transactions_.FindKeyHolders(transaction, request.GetReadKeys()).empty();
 }
 
 std::unique_ptr<storage::LockCollector> TransactionParticipant::MakeLockCollector(
     const PendingRequest& request, const Transaction* transaction) const {
+  const rpc::Request& message = request.request;
+  storage::LockMap foreign_locks;
+  if (message.write().skips_locked_rows() || message.read().skips_locked_rows()) {
+    foreign_locks = transactions_.CopyForeignLocks(transaction);
+  }
   const bool has_many_locks =
       transaction != nullptr && transaction->lock_tags.size() > kMaxLockedValueCount;
-  return std::make_unique<storage::LockCollector>(
-      request.request, has_many_locks ? kMaxFurtherValueCount : kMaxLockedValueCount.value(),
-      request.request.write().skips_locked_rows() ? transactions_.CopyForeignLocks(transaction)
-                                                  : storage::LockMap());
+  // A wider lock would wait for the rows that it has skipped.
+  const size_t max_value_count = !foreign_locks.empty() ? SIZE_MAX
+                                 : has_many_locks       ? kMaxFurtherValueCount
+                                                        : kMaxLockedValueCount.value();
+  return std::make_unique<storage::LockCollector>(message, max_value_count,
+                                                  std::move(foreign_locks));
 }
 
 std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request,
@@ -127,8 +138,17 @@ std::optional<Step> TransactionParticipant::AwaitLocks(PendingRequest& request,
     // It must see what its blockers have seen.
     if (std::exchange(request.is_waiting_for_locks, false)) {
       request.arrival_event_number = transactions_.DrawEventNumber();
+      request.request.mutable_write()->set_is_confirmed_by_sender(false);
     }
     return std::nullopt;
+  }
+  // Such a write locks its keys only to save a snapshot. It locks rows once it has restarted.
+  if (request.request.write().is_last_write() && !request.LocksRows() && request.NamesItsTables() &&
+      std::ranges::any_of(transactions_.FindBlockers(transaction, request.GetLocks()),
+                          &Transaction::is_idle)) {
+    return responder_.Answer(request,
+                             MakeSnapshotLostResponse(request.request.sequence(), store_.shard_id(),
+                                                      "an idle transaction has rows of its keys"));
   }
   request.is_waiting_for_locks = true;
   // Ticks are precise enough for longer timeouts.
@@ -170,6 +190,25 @@ void TransactionParticipant::AbortTransaction(Transaction& transaction, std::str
   queues_.RequestWake();
 }
 
+std::optional<Step> TransactionParticipant::AdmitCommit(const PendingRequest& request,
+                                                        Transaction& transaction) {
+  const CommitVerdict verdict = ValidateCommit(request, transaction, transactions_, history_);
+  if (verdict == CommitVerdict::kProceed) return std::nullopt;
+  if (verdict == CommitVerdict::kWait) return Step::kBlocked;
+  AbortTransaction(transaction, "its reads or writes conflict with those of another transaction");
+  return responder_.Fail(
+      request,
+      MakeError(sqlstate::kSerializationFailure,
+                "could not serialize access due to read/write dependencies among transactions"));
+}
+
+void TransactionParticipant::StampCommit(rpc::LogEntry& entry, LogicalTime timestamp,
+                                         const Transaction& transaction) {
+  history_.StampWrite(entry, timestamp, GetLockedKeys(transaction), [&] {
+    return SelectWriteLocks(transactions_.ListLocks(transaction), transaction.has_untracked_writes);
+  });
+}
+
 Step TransactionParticipant::RunCommit(PendingRequest& request) {
   if (const auto step = responder_.AnswerRepeatedRequest(request)) return *step;
   const std::shared_ptr<Transaction> transaction =
@@ -177,6 +216,14 @@ Step TransactionParticipant::RunCommit(PendingRequest& request) {
   if (!transaction) return responder_.FailLostTransaction(request);
   if (request.request.schema_version() < store_.state().schema_version()) {
     return responder_.Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_SCHEMA));
+  }
+  if (const auto step = AdmitCommit(request, *transaction)) return *step;
+  const LogicalTime timestamp = history_.AssignTimestamp(request.sender_clock);
+  if (const uint64_t max_index = request.request.commit().max_metadata_index();
+      max_index != 0 && timestamp.metadata_index > max_index) {
+    return responder_.Fail(
+        request, MakeError(sqlstate::kObjectInUse, "the metadata has advanced from index {} to {}",
+                           max_index, timestamp.metadata_index));
   }
   if (!scheduler_.Acquire(transaction, /*is_long=*/false) || !scheduler_.KeepResident()) {
     return Step::kStalled;
@@ -187,8 +234,7 @@ Step TransactionParticipant::RunCommit(PendingRequest& request) {
   entry.set_origin(request.origin);
   entry.set_sequence(request.GetFirstSequence());
   entry.set_sequence_floor(request.sequence_floor);
-  const LogicalTime timestamp = history_.AssignTimestamp(request.sender_clock);
-  history_.StampWrite(entry, timestamp, GetLockedKeys(*transaction));
+  StampCommit(entry, timestamp, *transaction);
   if (!message.commit().participant_shard_ids().empty()) {
     timestamp.CopyTo(entry.mutable_decision()->mutable_timestamp());
     *entry.mutable_decision()->mutable_id() = transaction->id;
@@ -207,14 +253,20 @@ Step TransactionParticipant::RunPrepare(const PendingRequest& request) {
     known->connection_id = request.connection_id;
     return responder_.Succeed(request);
   }
+  if (!known && request.request.has_read_locks() && request.request.prepare().write_count() == 0) {
+    transactions_.Begin(request.request.transaction(), request.connection_id);
+    KeepAlive(request.request.transaction());
+  }
   const std::shared_ptr<Transaction> transaction =
       FindCommittableTransaction(request, request.request.prepare().write_count());
   if (!transaction) return responder_.FailLostTransaction(request);
   if (request.request.schema_version() < store_.state().schema_version()) {
     return responder_.Answer(request, MakeResponse(request.request.sequence(), rpc::STALE_SCHEMA));
   }
+  if (const auto step = AdmitCommit(request, *transaction)) return *step;
   // Running the writes under the current schema proves that they can commit.
   if (!scheduler_.Acquire(transaction, /*is_long=*/false)) return Step::kStalled;
+  LockReads(request, *transaction, transactions_);
   return LogPrepare(request, *transaction, request.request.prepare().deciding_shard_id(), {});
 }
 
@@ -303,7 +355,7 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
       KINTSUGI_SAFETY_RULE("commit_at_decision_timestamp")
           ? LogicalTime::FromMessage(request.request.commit_prepared().timestamp())
           : history_.AssignTimestamp(request.sender_clock);
-  history_.StampWrite(entry, timestamp, GetLockedKeys(transaction));
+  StampCommit(entry, timestamp, transaction);
   entry.set_commit_time_us(request.request.commit_prepared().timestamp().commit_time_us());
   if (store_.state().prepared().at(transaction.key()).header.is_migrated())
     entry.set_migrated_effect_digest(transaction.effect_digest);
@@ -364,16 +416,42 @@ Step TransactionParticipant::RunForget(const PendingRequest& request) {
   return Step::kDone;
 }
 
+Status TransactionParticipant::RollBackWrites(Transaction& transaction, size_t write_count) {
+  if (write_count >= transaction.write_ends.size()) return {};
+  transaction.write_ends.resize(write_count);
+  const size_t statement_count = transaction.GetLastWriteEnd().statement_count;
+  if (statement_count < transaction.writes.size()) scheduler_.Invalidate(transaction);
+  Status status = transaction.writes.Truncate(statement_count);
+  if (!status.ok()) AbortTransaction(transaction, "a rollback to a savepoint failed");
+  return status;
+}
+
+std::optional<Step> TransactionParticipant::UndoEarlierAttempt(const PendingRequest& request) {
+  const rpc::Write& write = request.request.write();
+  const std::shared_ptr<Transaction> transaction =
+      transactions_.Find(request.request.transaction());
+  if (!transaction || transaction->is_prepared ||
+      transaction->connection_id != request.connection_id ||
+      write.write_count() >= transaction->write_ends.size()) {
+    return std::nullopt;
+  }
+  // A background job may be repeating the writes.
+  if (store_.is_busy()) {
+    AbortTransaction(*transaction, "a write was cancelled before its result was confirmed");
+    return responder_.FailLostTransaction(request);
+  }
+  KINTSUGI_PROBE("transaction.unconfirmed_write_undone");
+  const Status status = RollBackWrites(*transaction, write.write_count());
+  return status.ok() ? std::nullopt : std::optional(responder_.Fail(request, status));
+}
+
 Step TransactionParticipant::RunRollbackTo(const PendingRequest& request) {
   const std::shared_ptr<Transaction> transaction =
       transactions_.Find(request.request.transaction());
   if (!transaction || transaction->is_prepared) return responder_.FailLostTransaction(request);
-  transaction->write_ends.resize(std::min<size_t>(transaction->write_ends.size(),
-                                                  request.request.rollback_to().write_count()));
-  const size_t statement_count = transaction->GetLastWriteEnd().statement_count;
-  if (statement_count < transaction->writes.size()) scheduler_.Invalidate(*transaction);
-  if (const Status status = transaction->writes.Truncate(statement_count); !status.ok()) {
-    AbortTransaction(*transaction, "a rollback to a savepoint failed");
+  if (const Status status =
+          RollBackWrites(*transaction, request.request.rollback_to().write_count());
+      !status.ok()) {
     return responder_.Fail(request, status);
   }
   host_.clients().Respond(request.connection_id, MakeResponse(request.request.sequence()));
@@ -415,10 +493,19 @@ void TransactionParticipant::SetAdmission(Handover::Admission admission) {
   }
 }
 
-void TransactionParticipant::KeepAlive(const rpc::TransactionId& id, bool is_idle) {
-  if (auto transaction = transactions_.Find(id)) {
-    (is_idle ? transaction->last_idle_notice_time_us : transaction->last_active_time_us) =
-        host_.GetRunningTimeUs();
+void TransactionParticipant::KeepAlive(const rpc::TransactionId& id,
+                                       rpc::TransactionReference::Activity activity) {
+  const std::shared_ptr<Transaction> transaction = transactions_.Find(id);
+  if (!transaction) return;
+  const int64_t now_us = host_.GetRunningTimeUs();
+  (activity == rpc::TransactionReference::BUSY ? transaction->last_active_time_us
+                                               : transaction->last_idle_notice_time_us) = now_us;
+  transaction->is_idle = activity == rpc::TransactionReference::IDLE &&
+                         now_us - transaction->last_active_time_us >= kMinIdleDurationUs;
+  if (transaction->is_idle && transaction->has_exclusive_locks &&
+      !transaction->has_unlisted_tables && !transaction->is_prepared) {
+    KINTSUGI_PROBE("transaction.keys_shared");
+    transactions_.ShareKeys(*transaction);
   }
 }
 

@@ -21,6 +21,8 @@ class TransactionParticipant {
 
   // These return a Step if the statement cannot go on.
 
+  // Undoes the last attempt of a transaction's WRITE: see rpc::Write::write_count.
+  std::optional<Step> UndoEarlierAttempt(const PendingRequest& request);
   // Sets `transaction` to that of `request`, which may begin it.
   std::optional<Step> JoinTransaction(PendingRequest& request,
                                       std::shared_ptr<Transaction>& transaction);
@@ -59,7 +61,8 @@ class TransactionParticipant {
 
   // Queues a request whose answer nobody receives.
   void SubmitOwnRequest(rpc::Request message);
-  void KeepAlive(const rpc::TransactionId& id, bool is_idle = false);
+  void KeepAlive(const rpc::TransactionId& id,
+                 rpc::TransactionReference::Activity activity = rpc::TransactionReference::BUSY);
   void HandleProbe(const rpc::DeadlockProbe& probe);
   // Aborts the connection's unprepared transactions.
   void DropConnection(ConnectionId connection_id);
@@ -73,7 +76,12 @@ class TransactionParticipant {
 
  private:
   void MarkPrepared(Transaction& transaction, ShardId deciding_shard_id, bool has_writes);
+  // Returns a Step unless ValidateCommit() lets the transaction prepare or commit.
+  std::optional<Step> AdmitCommit(const PendingRequest& request, Transaction& transaction);
+  void StampCommit(rpc::LogEntry& entry, LogicalTime timestamp, const Transaction& transaction);
   void EndTransaction(Transaction& transaction);
+  // Undoes all but the first `write_count` WRITEs. A failure aborts the transaction.
+  Status RollBackWrites(Transaction& transaction, size_t write_count);
   Step LogCommitPrepared(const PendingRequest& request, Transaction& transaction,
                          const Status& replay_status);
   // Returns the request's transaction if it is open and has the expected number of writes.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/probe.h"
 
@@ -10,16 +11,36 @@ namespace kintsugi::shard {
 namespace {
 
 constexpr size_t kMaxAbortRecordCount = 256;
-// The tag of a key is its hash. This one is arbitrary, and PREPARE entries store it.
-constexpr uint64_t kShardTag = 0x9e3779b97f4a7c15;
+
+constexpr LockModes AddIntention(LockModes modes) { return modes | GetIntention(modes); }
 
 }  // namespace
 
-std::vector<ShardLock> MakeKeyLocks(std::span<const uint64_t> key_hashes, LockModes mode) {
-  std::vector<ShardLock> locks;
-  locks.reserve(1 + key_hashes.size());
-  locks.push_back({kShardTag, key_hashes.empty() ? mode : GetIntention(mode)});
-  for (const uint64_t key_hash : key_hashes) locks.push_back({key_hash, mode});
+bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right) {
+  return std::tuple(left.start_time_us(), left.origin(), left.sequence()) >
+         std::tuple(right.start_time_us(), right.origin(), right.sequence());
+}
+
+std::vector<ShardLock> SelectWriteLocks(std::vector<ShardLock> locks, bool has_untracked_writes) {
+  using namespace lock_mode;  // NOLINT(google-build-using-namespace)
+  const LockModes write_modes = AddIntention(kWrite | (has_untracked_writes ? kExclusive : 0));
+  std::erase_if(locks, [&](ShardLock lock) { return (lock.modes & write_modes) == 0; });
+  for (ShardLock& lock : locks) {
+    lock.modes &= write_modes | AddIntention(kNoKeyUpdate | kUpdate);
+    // A row must not reference a new value that its snapshot lacks.
+    if (lock.modes == kWrite) lock.modes |= kUpdate;
+  }
+  return locks;
+}
+
+std::vector<ShardLock> SelectDuplicateReads(std::vector<ShardLock> locks) {
+  constexpr LockModes kAwaitModes = lock_mode::kAwaitWrite | lock_mode::kAwaitRemove;
+  std::erase_if(locks,
+                [](ShardLock lock) { return (lock.modes & AddIntention(kAwaitModes)) == 0; });
+  for (ShardLock& lock : locks) {
+    lock.modes =
+        (lock.modes & kAwaitModes) != 0 ? lock_mode::kRead : GetIntention(lock_mode::kRead);
+  }
   return locks;
 }
 
@@ -117,7 +138,7 @@ void TransactionTable::LockKeys(Transaction& transaction, std::span<const uint64
   const std::vector<ShardLock> locks = MakeKeyLocks(key_hashes, mode);
   AddLock(transaction, locks.front());
   for (const ShardLock& lock : std::span(locks).subspan(1)) {
-    if (AddLock(transaction, lock) || lock.tag == kShardTag)
+    if (AddLock(transaction, lock) || lock.tag == storage::kShardTag)
       transaction.key_hashes.push_back(lock.tag);
   }
 }
@@ -139,6 +160,44 @@ bool TransactionTable::AddLock(Transaction& transaction, ShardLock lock) {
   return true;
 }
 
+void TransactionTable::ShareKeys(Transaction& transaction) {
+  using namespace lock_mode;  // NOLINT(google-build-using-namespace)
+  for (const uint64_t tag : transaction.lock_tags) {
+    LockModes& modes =
+        std::ranges::find(holders_.at(tag), &transaction, &Holder::transaction)->modes;
+    if ((modes & kExclusive) != 0) modes |= kAccess;
+    if ((modes & GetIntention(kExclusive)) != 0) modes |= GetIntention(kAccess);
+    modes &= ~AddIntention(kExclusive);
+  }
+  transaction.locks_shard = transaction.has_exclusive_locks = false;
+  transaction.has_row_locks = true;
+}
+
+bool TransactionTable::OverlapsOwnWrites(const Transaction& transaction,
+                                         std::span<const ShardLock> locks) const {
+  using namespace lock_mode;  // NOLINT(google-build-using-namespace)
+  return std::ranges::any_of(locks, [&](ShardLock lock) {
+    const auto entry = holders_.find(lock.tag);
+    if (entry == holders_.end()) return false;
+    const auto* holder = std::ranges::find(entry->second, &transaction, &Holder::transaction);
+    if (holder == entry->second.end()) return false;
+    // Without kWrite, these come from FOR UPDATE and the like.
+    const LockModes ignored_modes =
+        (holder->modes & kWrite) != 0 ? 0 : kShare | kNoKeyUpdate | kUpdate;
+    return (holder->modes & ~ignored_modes & GetConflictingModes(lock.modes)) != 0;
+  });
+}
+
+std::vector<ShardLock> TransactionTable::ListLocks(const Transaction& transaction) const {
+  std::vector<ShardLock> locks;
+  locks.reserve(transaction.lock_tags.size());
+  for (const uint64_t tag : transaction.lock_tags) {
+    locks.push_back(
+        {tag, std::ranges::find(holders_.at(tag), &transaction, &Holder::transaction)->modes});
+  }
+  return locks;
+}
+
 storage::LockMap TransactionTable::CopyForeignLocks(const Transaction* requester) const {
   storage::LockMap locks;
   locks.reserve(holders_.size());
@@ -155,10 +214,9 @@ void TransactionTable::SaveLocks(const Transaction& transaction,
   prepared.mutable_key_hashes()->Add(transaction.key_hashes.begin(), transaction.key_hashes.end());
   prepared.set_locks_shard(transaction.covers_shard);
   if (!transaction.has_row_locks || transaction.locks_shard) return;
-  for (const uint64_t tag : transaction.lock_tags) {
-    prepared.add_lock_tags(tag);
-    prepared.add_lock_modes(
-        std::ranges::find(holders_.at(tag), &transaction, &Holder::transaction)->modes);
+  for (const ShardLock& lock : ListLocks(transaction)) {
+    prepared.add_lock_tags(lock.tag);
+    prepared.add_lock_modes(lock.modes);
   }
 }
 
@@ -173,6 +231,7 @@ void TransactionTable::RestoreLocks(Transaction& transaction,
   KINTSUGI_CHECK(prepared.lock_tags_size() == prepared.lock_modes_size());
   for (int index = 0; index < prepared.lock_tags_size(); ++index) {
     AddLock(transaction, {prepared.lock_tags(index), prepared.lock_modes(index)});
+    transaction.has_read_locks |= (prepared.lock_modes(index) & lock_mode::kRead) != 0;
   }
 }
 

@@ -55,6 +55,10 @@ struct Transaction {
   bool locks_shard = false;  // Exclusively.
   bool has_exclusive_locks = false;
   bool has_row_locks = false;
+  bool has_read_locks = false;        // It is serializable, and its reads have been validated.
+  bool has_untracked_writes = false;  // Only kExclusive covers one of its changes.
+  bool has_unlisted_tables = false;   // Only kExclusive covers a row that it has changed or locked.
+  bool is_idle = false;               // See rpc::TransactionReference::IDLE.
   std::vector<uint64_t> lock_tags;
   absl::InlinedVector<TableId, 2> written_table_ids;  // Without those that only cascades reach.
   bool may_write_any_table = false;
@@ -79,8 +83,16 @@ struct Transaction {
   bool is_known_committed = false;
 };
 
-// Returns the locks in `mode` on `key_hashes`, or on the whole shard if there are none.
-std::vector<ShardLock> MakeKeyLocks(std::span<const uint64_t> key_hashes, LockModes mode);
+using storage::MakeKeyLocks;
+
+// The order in which transactions give way to each other.
+bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right);
+
+// Returns those of `locks` that stand for changed rows, in the modes that make a transaction with
+// an older snapshot fail. kExclusive counts only if `has_untracked_writes`.
+std::vector<ShardLock> SelectWriteLocks(std::vector<ShardLock> locks, bool has_untracked_writes);
+// Returns kRead for those of `locks` that stand for a duplicate which a write may have found.
+std::vector<ShardLock> SelectDuplicateReads(std::vector<ShardLock> locks);
 
 // The open and prepared transactions of a shard, and their locks. Requests run one at a time, so
 // one outside a transaction needs no lock, only the absence of blockers.
@@ -108,6 +120,11 @@ class TransactionTable {
   // These require that there are no blockers. `mode` is kAccess or kExclusive.
   void LockKeys(Transaction& transaction, std::span<const uint64_t> key_hashes, LockModes mode);
   void AddLocks(Transaction& transaction, std::span<const ShardLock> locks);
+  // Replaces kExclusive by kAccess. Requires that its other locks cover its rows.
+  void ShareKeys(Transaction& transaction);
+  // Whether a statement of `transaction` that needs `locks` may depend on its earlier writes.
+  bool OverlapsOwnWrites(const Transaction& transaction, std::span<const ShardLock> locks) const;
+  std::vector<ShardLock> ListLocks(const Transaction& transaction) const;
   storage::LockMap CopyForeignLocks(const Transaction* requester) const;
 
   // These store the locks in a PREPARE entry, and take them from one.

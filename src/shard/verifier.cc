@@ -8,8 +8,8 @@ namespace kintsugi::shard {
 Verifier::Verifier(Host& host, ShardStore& store, Replicator& replicator, RequestPointer request,
                    Lsn lsn, std::shared_ptr<const storage::ShardSnapshot> snapshot)
     : host_(host), replicator_(replicator), request_(std::move(request)), lsn_(lsn) {
-  store.ComputeDigest(std::move(snapshot), lifetime_, [this, &store](uint64_t digest) {
-    digest_ = digest;
+  store.ComputeDigest(std::move(snapshot), lifetime_, [this, &store](Result<uint64_t> digest) {
+    digest_ = std::move(digest);
     host_.SchedulePoll(store.shard_id());
   });
 }
@@ -21,12 +21,18 @@ void Verifier::Refuse() {
 
 bool Verifier::Poll() {
   if (!digest_) return false;
+  if (!digest_->ok()) {
+    host_.clients().Respond(request_->connection_id,
+                            MakeErrorResponse(request_->request.sequence(), digest_->status()));
+    request_ = nullptr;
+    return true;
+  }
   rpc::Response response = MakeResponse(request_->request.sequence());
   response.set_is_consistent(true);
   for (const Replica& replica : replicator_.replicas()) {
-    if (replica.repair_id != 0) continue;
+    if (replica.role != Replica::Role::kFollower) continue;
     if (replica.verified_lsn != lsn_) return false;
-    if (replica.content_digest == *digest_) continue;
+    if (replica.content_digest == **digest_) continue;
     response.set_is_consistent(false);
     LOG_ERROR("placements differ", "shard_id", request_->request.shard_id(), "lsn", lsn_,
               "follower_node_id", replica.node_id);

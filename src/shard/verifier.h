@@ -26,7 +26,7 @@ class Verifier {
   Replicator& replicator_;
   RequestPointer request_;
   const Lsn lsn_;
-  std::optional<uint64_t> digest_;
+  std::optional<Result<uint64_t>> digest_;
   Lifetime lifetime_;
 };
 

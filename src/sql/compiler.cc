@@ -1,10 +1,13 @@
 #include "sql/compiler.h"
 
+#include "sql/explained_statement.h"
 #include "sql/former_rules.h"
 #include "sql/generator/sql_generator.h"
+#include "sql/index_maintenance.h"
 #include "sql/index_zones.h"
 #include "sql/planner/distributor.h"
 #include "sql/planner/explain.h"
+#include "sql/planner/index_lookups.h"
 #include "sql/planner/normalize.h"
 #include "sql/planner/read_settings.h"
 #include "sql/planner/routine_calls.h"
@@ -75,12 +78,15 @@ Plan DescribeStatement(const BoundStatement& statement, const StatementContext& 
           .tables = statement.tables,
           .checked_sequence_ids = statement.checked_sequence_ids,
           .has_unconverted_literals = statement.has_unconverted_literals,
-          .unqualified_relation_name = statement.unqualified_relation_name,
-          .select_checks = statement.select_checks};
+          .enum_literals = statement.enum_literals,
+          .named_schema_ids = statement.named_schema_ids,
+          .select_checks = statement.select_checks,
+          .user_code = context.user_code};
 }
 
-Status DescribeWrite(const Relation& write, StepBuilder* builder, Plan* plan) {
-  AddIndexZones(write, &plan->index_zones);
+Status DescribeWrite(const Relation& write, const catalog::NameResolver& names,
+                     StepBuilder* builder, Plan* plan) {
+  AddIndexZones(write, names, &plan->index_zones);
   const WriteAction& action = *write.write;
   const bool is_insert = action.command == Command::kInsert;
   if (is_insert && (!action.conflict || action.conflict->assignments.empty())) return {};
@@ -114,10 +120,27 @@ Result<Plan> PlanPreparedStatement(const BoundStatement& statement, StatementCon
   return failure;
 }
 
+// `node` is a part of `statement`.
+Result<Plan> CompileNode(const pg_query::Node& node, const ParsedStatement& statement,
+                         const Catalogs& catalogs, std::span<const types::Oid> parameter_types,
+                         const types::EvaluationContext* preparation_context) {
+  BinderOptions options = MakeBinderOptions(statement, catalogs);
+  options.parameter_types = parameter_types;
+  options.literal_context = preparation_context;
+  StatementContext context;
+  ASSIGN_OR_RETURN(const BoundStatement bound, Binder(options, &context).BindStatement(node));
+  return preparation_context != nullptr ? PlanPreparedStatement(bound, &context)
+                                        : PlanStatement(bound, &context);
+}
+
 }  // namespace
 
 BinderOptions MakeBinderOptions(const ParsedStatement& statement, const Catalogs& catalogs) {
-  return {.query = *statement.query, .catalog = &catalogs.user, .system_catalog = &catalogs.system};
+  return {.query = *statement.query,
+          .catalog = &catalogs.user,
+          .system_catalog = &catalogs.system,
+          .names = catalogs.GetNames(),
+          .routine_scope = statement.routine_scope.get()};
 }
 
 Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* context,
@@ -144,14 +167,20 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
     plan.setting_names = ListReadSettings(result);
     if (statement.modifying_tables.empty()) plan.locked_scans = ListLockedScans(result, columns);
   }
+  // Entries follow the last step, so they do not show the writes of a WITH query.
+  const bool requires_unique_row = statement.modifying_tables.empty() &&
+                                   statement.catalog != nullptr &&
+                                   AddIndexLookups(result, *statement.catalog, context, &plan);
   StepBuilder builder(context, &distributor, &plan);
   for (const RelationPtr& write : statement.modifying_tables) {
     RETURN_IF_ERROR(RefuseFormerRules(*write, statement.has_former_triggers));
-    RETURN_IF_ERROR(DescribeWrite(*write, &builder, &plan));
+    RETURN_IF_ERROR(DescribeWrite(*write, statement.names, &builder, &plan));
+    RETURN_IF_ERROR(AddIndexMaintenance(*write, *statement.catalog, &plan));
   }
   if (statement.write != nullptr) {
     RETURN_IF_ERROR(RefuseFormerRules(*statement.write, statement.has_former_triggers));
-    RETURN_IF_ERROR(DescribeWrite(*statement.write, &builder, &plan));
+    RETURN_IF_ERROR(DescribeWrite(*statement.write, statement.names, &builder, &plan));
+    RETURN_IF_ERROR(AddIndexMaintenance(*statement.write, *statement.catalog, &plan));
   }
   std::vector<RelationPtr> early_reads;
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
@@ -170,33 +199,40 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   }
   for (const Relation* check : checks) RETURN_IF_ERROR(builder.AddSteps(*check));
   RETURN_IF_ERROR(builder.AddResult(*result, columns));
+  RETURN_IF_ERROR(CheckMaintenanceOrder(plan));
+  plan.is_unique_lookup = requires_unique_row && HasUniqueLookupSteps(plan);
   if (template_parameters != nullptr) *template_parameters = builder.template_parameters();
   return plan;
 }
 
 bool IsPlannable(const pg_query::Node& statement) {
   return statement.has_select_stmt() || statement.has_insert_stmt() ||
-         statement.has_update_stmt() || statement.has_delete_stmt() || statement.has_explain_stmt();
+         statement.has_update_stmt() || statement.has_delete_stmt() || statement.has_merge_stmt() ||
+         statement.has_explain_stmt();
 }
 
 Result<Plan> Compile(const ParsedStatement& statement, const Catalogs& catalogs,
                      std::span<const types::Oid> parameter_types,
                      const types::EvaluationContext* preparation_context) {
-  const bool is_explain = statement.node->has_explain_stmt();
-  const pg_query::ExplainStmt& explain = statement.node->explain_stmt();
-  ASSIGN_OR_RETURN(const ExplainOptions explain_options, ReadExplainOptions(explain.options()));
-  BinderOptions options = MakeBinderOptions(statement, catalogs);
-  options.parameter_types = parameter_types;
-  options.literal_context = preparation_context;
-  StatementContext context;
+  if (!statement.node->has_explain_stmt()) {
+    return CompileNode(*statement.node, statement, catalogs, parameter_types, preparation_context);
+  }
   ASSIGN_OR_RETURN(
-      const BoundStatement bound,
-      Binder(options, &context).BindStatement(is_explain ? explain.query() : *statement.node));
-  ASSIGN_OR_RETURN(Plan plan, preparation_context != nullptr
-                                  ? PlanPreparedStatement(bound, &context)
-                                  : PlanStatement(bound, &context));
-  if (is_explain) return MakeExplainPlan(std::move(plan), catalogs.user, explain_options);
-  return plan;
+      ExplainedStatement explained,
+      CompileExplainedStatement(statement, catalogs, parameter_types, preparation_context));
+  return MakeExplainPlan(std::move(explained), catalogs.user);
+}
+
+Result<ExplainedStatement> CompileExplainedStatement(
+    const ParsedStatement& statement, const Catalogs& catalogs,
+    std::span<const types::Oid> parameter_types,
+    const types::EvaluationContext* preparation_context) {
+  const pg_query::ExplainStmt& explain = statement.node->explain_stmt();
+  ExplainedStatement result;
+  ASSIGN_OR_RETURN(result.options, ReadExplainOptions(explain.options()));
+  ASSIGN_OR_RETURN(result.plan, CompileNode(explain.query(), statement, catalogs, parameter_types,
+                                            preparation_context));
+  return result;
 }
 
 Result<Plan> CompileCopyFrom(const ParsedStatement& statement, const Catalogs& catalogs) {

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "catalog/names.h"
 #include "common/status.h"
 #include "sql/parser.h"
 #include "sql/plan.h"
@@ -10,9 +11,7 @@
 #include "types/context.h"
 #include "types/type.h"
 
-namespace kintsugi::catalog {
-class Catalog;
-}  // namespace kintsugi::catalog
+// namespace kintsugi::catalog
 
 // Compiles statements into plans. Every function is pure and thread-safe.
 namespace kintsugi::sql {
@@ -20,6 +19,9 @@ namespace kintsugi::sql {
 struct Catalogs {
   const catalog::Catalog& user;
   const SystemCatalog& system;
+  const catalog::SearchPath& search_path = catalog::GetDefaultSearchPath();
+
+  catalog::NameResolver GetNames() const { return {user.definitions(), search_path}; }
 };
 
 // Whether Compile takes `statement`: SELECT, VALUES, TABLE, INSERT, UPDATE, DELETE or EXPLAIN.

@@ -41,7 +41,8 @@ Status RefuseFormerTriggers(catalog::Table table) {
 
 std::optional<catalog::Expression> RecompileIfStale(const catalog::Table& table,
                                                     const catalog::Expression& expression,
-                                                    TableExpressionKind kind) {
+                                                    TableExpressionKind kind,
+                                                    const catalog::NameResolver& names) {
   const bool may_depend_on_rules = MayDependOnRules(expression);
   if (expression.column_ids().empty() ||
       (!may_depend_on_rules && kind == TableExpressionKind::kCheck)) {
@@ -49,14 +50,11 @@ std::optional<catalog::Expression> RecompileIfStale(const catalog::Table& table,
   }
   const auto tree = ParseExpression(expression.source());
   if (!tree.ok()) return std::nullopt;
-  ddl::Draft draft;
-  const ddl::EditContext context;
-  const ddl::Editor editor(&draft, context);
+  TableExpressionOptions options = MakeTableExpressionOptions(table, kind, names);
   // A new index may not depend on the machine.
-  if (!may_depend_on_rules && editor.CompileExpression(**tree, table, kind).ok())
-    return std::nullopt;
-  Result<catalog::Expression> compiled =
-      editor.CompileExpression(**tree, table, kind, /*is_stored=*/true);
+  if (!may_depend_on_rules && CompileCatalogExpression(**tree, options).ok()) return std::nullopt;
+  options.is_stored = true;
+  Result<catalog::Expression> compiled = CompileCatalogExpression(**tree, options);
   if (!compiled.ok() || compiled->sql() == expression.sql()) return std::nullopt;
   return std::move(*compiled);
 }

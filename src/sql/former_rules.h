@@ -14,7 +14,8 @@ struct Relation;
 // Returns the expression as it compiles now, if that may have other results than the stored one.
 std::optional<catalog::Expression> RecompileIfStale(const catalog::Table& table,
                                                     const catalog::Expression& expression,
-                                                    TableExpressionKind kind);
+                                                    TableExpressionKind kind,
+                                                    const catalog::NameResolver& names = {});
 
 // Gives the triggers of the table's stale checks the current rules, and sets has_former_rules in
 // its unique indexes. Returns whether it has changed anything.

@@ -16,14 +16,14 @@ std::string RenderZoneRules(const std::string& zone_name) {
 }
 
 void AddExpressionZones(const catalog::Table& table, const catalog::Index& index,
-                        const catalog::Expression& expression, std::vector<IndexZone>* zones) {
+                        const catalog::Expression& expression, const catalog::NameResolver& names,
+                        std::vector<IndexZone>* zones) {
   // The length of x' and of the magic number in hexadecimal, with which all rules start.
   constexpr size_t kRulesPrefixLength = 10;
   if (expression.source().find("timezone") == std::string::npos) return;
-  TableExpressionOptions options{.kind = TableExpressionKind::kIndexExpression, .is_stored = true};
-  for (const catalog::Column& column : table.columns()) {
-    options.columns.push_back({column.id(), column.name(), GetColumnType(column)});
-  }
+  TableExpressionOptions options =
+      MakeTableExpressionOptions(table, TableExpressionKind::kIndexExpression, names);
+  options.is_stored = true;
   const Result<TableExpression> compiled = CompileTableExpression(expression.source(), options);
   if (!compiled.ok()) return;
   for (const std::string& zone_name : compiled->zone_names) {
@@ -67,11 +67,12 @@ std::vector<catalog::TableIndex> ListExtendedUniqueIndexes(const Relation& write
   return indexes;
 }
 
-void AddIndexZones(const Relation& write, std::vector<IndexZone>* zones) {
+void AddIndexZones(const Relation& write, const catalog::NameResolver& names,
+                   std::vector<IndexZone>* zones) {
   for (const auto [table, index] : ListExtendedUniqueIndexes(write)) {
-    AddExpressionZones(*table, *index, index->predicate(), zones);
+    AddExpressionZones(*table, *index, index->predicate(), names, zones);
     for (const catalog::IndexKey& key : index->keys()) {
-      AddExpressionZones(*table, *index, key.expression(), zones);
+      AddExpressionZones(*table, *index, key.expression(), names, zones);
     }
   }
 }

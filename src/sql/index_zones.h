@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "common/status.h"
 #include "sql/plan.h"
 
@@ -16,7 +17,8 @@ struct Relation;
 std::vector<catalog::TableIndex> ListExtendedUniqueIndexes(const Relation& write);
 
 // Appends the zones of those indexes.
-void AddIndexZones(const Relation& write, std::vector<IndexZone>* zones);
+void AddIndexZones(const Relation& write, const catalog::NameResolver& names,
+                   std::vector<IndexZone>* zones);
 
 // Fails with 55000 if this machine has other rules for one of plan.index_zones than its index.
 Status CheckIndexZones(const Plan& plan);

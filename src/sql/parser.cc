@@ -191,16 +191,35 @@ Status SetErrorLocation(const Status& status, std::string_view query, int locati
   return error;
 }
 
+Status ClearErrorLocation(const Status& status) {
+  if (status.ok()) return status;
+  Error error = status.error();
+  error.position = 0;
+  return error;
+}
+
 Result<bool> ReadBooleanOption(const pg_query::DefElem& option) {
   if (!option.has_arg()) return true;
   const pg_query::Node& argument = option.arg();
   std::string text =
       argument.has_integer() ? std::to_string(argument.integer().ival()) : argument.string().sval();
+  if (argument.has_boolean()) return argument.boolean().boolval();
   // In WITH (...), an unquoted word is parsed as a type name.
   if (argument.type_name().names_size() == 1) text = GetNames(argument.type_name().names())[0];
   const Result<types::Value> value = types::ParseText(types::oid::kBool, text, {});
   if (value.ok()) return value->integer() != 0;
   return MakeError(sqlstate::kSyntaxError, "{} requires a Boolean value", option.defname());
+}
+
+Result<std::shared_ptr<const pg_query::Node>> ParseExpression(std::string_view text) {
+  ASSIGN_OR_RETURN(const auto statements, ParseQuery(fmt::format("SELECT {}", text)));
+  const pg_query::SelectStmt& select = statements[0].node->select_stmt();
+  if (statements.size() != 1 || select.target_list_size() != 1) {
+    return MakeError(sqlstate::kSyntaxError, "\"{}\" is not one expression", text);
+  }
+  RETURN_IF_ERROR(CheckHandledFields(select, {"target_list"}));
+  return std::shared_ptr<const pg_query::Node>(statements[0].node,
+                                               &select.target_list(0).res_target().val());
 }
 
 }  // namespace kintsugi::sql

@@ -16,6 +16,8 @@ inline constexpr size_t kMaxQueryBytes = 64 << 20;
 
 using NodeList = google::protobuf::RepeatedPtrField<pg_query::Node>;
 
+struct RoutineScope;
+
 // One statement of a query string. Copies are cheap and share the immutable tree.
 struct ParsedStatement {
   std::shared_ptr<const pg_query::Node> node;
@@ -23,6 +25,7 @@ struct ParsedStatement {
   std::shared_ptr<const std::string> query;
   // This statement's part of `*query`.
   std::string_view text;
+  std::shared_ptr<const RoutineScope> routine_scope;  // Null outside a function's body.
 };
 
 // Parses zero or more statements. Fails with 42601 for a syntax error, 54000 above kMaxQueryBytes
@@ -52,5 +55,10 @@ Result<bool> ReadBooleanOption(const pg_query::DefElem& option);
 // Returns `status` with its position set from the tree location `location` in `query`, unless it
 // is OK or has a position.
 Status SetErrorLocation(const Status& status, std::string_view query, int location);
+// For an error in another text than the client's query.
+Status ClearErrorLocation(const Status& status);
+
+// Parses `text` as the only expression of a select list.
+Result<std::shared_ptr<const pg_query::Node>> ParseExpression(std::string_view text);
 
 }  // namespace kintsugi::sql

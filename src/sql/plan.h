@@ -80,12 +80,37 @@ enum class Route {
   kRoutine,
 };
 
+// The values of Step::routine_id that run users' code, with their arguments.
+namespace user_routine {
+// The function's id, whether the row reaches the call, and the function's arguments.
+inline constexpr uint32_t kStableFunction = 10000;
+inline constexpr uint32_t kVolatileFunction = 10001;
+// The table's id, the event, an array of the triggers' ids, and the old and new rows that the event
+// has. Returns the row to write, or none.
+inline constexpr uint32_t kBeforeTriggers = 10002;
+// The body of DO.
+inline constexpr uint32_t kAnonymousBlock = 10003;
+}  // namespace user_routine
+
 // Lets a step of kAllShards lock only the keys of the rows that it finds.
 struct KeySearch {
   // A read with the step's parameters and inputs, which returns the key of each of those rows.
   std::string sql;
   // Replaces the step's `sql`, and touches only the keys in one more input.
   std::string restricted_sql;
+};
+
+// A scan of a distributed or plain table.
+struct TableScan {
+  struct Column {
+    uint32_t id = 0;
+    types::Oid type_oid = 0;
+    bool is_distribution_column = false;
+    std::vector<KeySource> values;  // Each row that passes the scan's filter has one of them.
+  };
+  TableId table_id = 0;
+  std::vector<Column>
+      unique_key;  // Empty unless the filter lists the values of a whole unique key.
 };
 
 enum class ConflictAction { kNone, kDoNothing, kDoUpdate };
@@ -134,10 +159,13 @@ struct Step {
   bool is_replay_safe = false;
   // `sql` scans a distributed or plain table. An INSERT does not scan the table that it writes.
   bool scans_shard_tables = false;
+  uint32_t global_index_id = 0;  // The global index whose entries `sql` scans, or 0.
+  std::vector<TableScan> scans;
   // The reference tables that `sql` names. Foreign key triggers may read others.
   std::vector<TableId> reference_table_ids;
 
   bool IsWrite() const { return written_table_id != 0; }
+  bool RunsUserCode() const { return routine_id >= user_routine::kStableFunction; }
   bool TakesLocks() const { return IsWrite() || locks_rows; }
   bool ScansLockedRows() const { return scans_shard_tables && TakesLocks(); }
   bool RunsOnShards() const { return route >= Route::kKeys && route <= Route::kPartitionedInput; }
@@ -189,7 +217,13 @@ struct IndexZone {
   std::string expression_sql;
 };
 
-enum class Command { kSelect, kInsert, kUpdate, kDelete, kExplain };
+enum class Command { kSelect, kInsert, kUpdate, kDelete, kMerge, kExplain };
+
+// A string literal that was converted to an enum or to an array of enums.
+struct EnumLiteral {
+  types::Oid type = 0;
+  types::Value value;
+};
 
 // When PostgreSQL makes a query's calls of nextval and of routines.
 enum class CallOrder {
@@ -200,7 +234,25 @@ enum class CallOrder {
   kIrregular,  // Between its rows in another way.
 };
 
+// A write that a statement names, of a table that has triggers.
+struct TriggerEvent {
+  TableId table_id = 0;
+  uint32_t event = 0;  // A catalog::TriggerFlag.
+  std::vector<uint32_t> assigned_column_ids;
+};
+
+// The functions and triggers of a statement.
+struct UserCode {
+  // Whether some of it is not inlined, and so runs statements nested in this one.
+  bool is_run = false;
+  std::set<uint32_t> function_ids;       // Each needs the EXECUTE privilege.
+  std::set<uint32_t> view_function_ids;  // Those that the text of a new view names.
+  std::vector<TriggerEvent> trigger_events;
+  std::set<TableId> captured_table_ids;  // Triggers need their changed rows.
+};
+
 struct Analysis;
+struct IndexMaintenance;
 
 struct Plan {
   Command command = Command::kSelect;
@@ -216,6 +268,7 @@ struct Plan {
   std::vector<uint32_t> checked_sequence_ids;
   // Each run converts a literal whose value depends on the time or the time zone.
   bool has_unconverted_literals = false;
+  std::map<int, EnumLiteral> enum_literals;  // By their locations in the syntax tree.
   // Set for a SELECT.
   CallOrder call_order = CallOrder::kAtOnce;
   // The parameters on which its rows may depend. An empty name stands for any.
@@ -223,13 +276,18 @@ struct Plan {
   std::vector<LockedScan> locked_scans;  // Of a SELECT without writes.
   std::vector<RowChange> row_changes;
   std::vector<IndexZone> index_zones;
-  // A relation that the statement names without its schema, public. Empty if there is none.
-  std::string unqualified_relation_name;
+  std::set<uint32_t> named_schema_ids;  // They need the privilege USAGE.
   std::vector<SelectCheck> select_checks;
+  UserCode user_code;
+  // The global indexes whose entries the steps' changed rows may affect.
+  std::vector<std::shared_ptr<const IndexMaintenance>> index_maintenance;
+  // The last two steps read one entry of a unique global index and then only that entry's row, so
+  // a result or a change proves that the entry was current. See plan_run_global_indexes.cc.
+  bool is_unique_lookup = false;
   // Run in order, as one atomic statement. Never empty.
   std::vector<Step> steps;
   // The write step whose changed rows, summed over its shards, are the count in the command tag.
-  // Without it the count is the number of rows returned.
+  // Without it the count is the number of rows returned. MERGE also counts its other writes.
   std::optional<size_t> counted_step;
 };
 

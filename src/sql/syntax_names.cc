@@ -27,11 +27,11 @@ constexpr Spelling kFields[] = {
     {"coldeflist", "a column definition list"},
     {"collation", "COLLATE in this position"},
     {"cols", "a column list in this position"},
-    {"composite_type_stmt", "CREATE TYPE"},
+    {"composite_type_stmt", "a composite type"},
     {"constraints_set_stmt", "SET CONSTRAINTS"},
     {"create_enum_stmt", "CREATE TYPE"},
     {"create_function_stmt", "CREATE FUNCTION or PROCEDURE"},
-    {"create_range_stmt", "CREATE TYPE"},
+    {"create_range_stmt", "a range type"},
     {"create_table_as_stmt", "CREATE TABLE AS or CREATE MATERIALIZED VIEW"},
     {"createdb_stmt", "CREATE DATABASE"},
     {"current_of_expr", "WHERE CURRENT OF"},
@@ -42,8 +42,6 @@ constexpr Spelling kFields[] = {
     {"func_variadic", "VARIADIC"},
     {"grant_option", "WITH GRANT OPTION"},
     {"grantor", "GRANTED BY"},
-    {"grouping_func", "GROUPING"},
-    {"grouping_set", "GROUPING SETS, ROLLUP or CUBE"},
     {"indirection", "assignment to a subscript or field"},
     {"inh_relations", "INHERITS or PARTITION OF"},
     {"into_clause", "SELECT INTO"},
@@ -124,6 +122,7 @@ std::string DescribeField(std::string_view name) {
 }
 
 std::string DescribeObjectType(pg_query::ObjectType type) {
+  if (type == pg_query::OBJECT_MATVIEW) return "materialized view";
   const std::string name = absl::AsciiStrToLower(pg_query::ObjectType_Name(type));
   return SpellWords(name.substr(name.find('_') + 1));
 }

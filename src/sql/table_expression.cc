@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "catalog/functions.h"
+#include "common/memory_account.h"
+#include "common/work_meter.h"
 #include "sql/binder/binder.h"
 #include "sql/generator/deparse.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/planner/normalize.h"
+#include "sql/stored_names.h"
+#include "sql/tree/table_layout.h"
 #include "types/index_functions.h"
 #include "types/io.h"
 
@@ -22,6 +27,8 @@ std::string_view GetClauseName(TableExpressionKind kind) {
       return "index expressions";
     case TableExpressionKind::kIndexPredicate:
       return "index predicates";
+    case TableExpressionKind::kGeneration:
+      return "column generation expressions";
     default:
       return "transform expressions";
   }
@@ -42,9 +49,11 @@ Result<ExpressionPtr> BindTableExpression(const pg_query::Node& node,
                      "cannot use column reference in DEFAULT expression");
   }
   RETURN_IF_ERROR(value.status());
-  if (options.kind == TableExpressionKind::kIndexExpression) return binder->ResolveUnknown(*value);
+  if (options.kind == TableExpressionKind::kIndexExpression ||
+      options.kind == TableExpressionKind::kConversion)
+    return binder->ResolveUnknown(*value);
   return binder->CoerceToColumn(*value, options.target.name, options.target.type,
-                                is_default ? "default expression" : "expression");
+                                "default expression");
 }
 
 bool IsCastToText(const pg_query::Node& node) {
@@ -65,6 +74,11 @@ Status CheckIndexable(const Expression& expression, const TableExpression& compi
   };
   if (ContainsNode(expression, compares_elements))
     return MakeUnsupportedError("ANY or ALL in an index");
+  const auto is_raise = [](const Expression& node) {
+    return node.kind == Expression::Kind::kRaise;
+  };
+  if (options.kind != TableExpressionKind::kConversion && ContainsNode(expression, is_raise))
+    return MakeUnsupportedError("a cast to a domain in an index");
   Status status;
   ContainsNode(expression, [&](const Expression& node) {
     if (node.kind != Expression::Kind::kCall) return false;
@@ -81,34 +95,79 @@ Status CheckIndexable(const Expression& expression, const TableExpression& compi
   return status;
 }
 
-}  // namespace
-
-Result<types::Type> ResolveTypeName(const pg_query::TypeName& type_name) {
-  RETURN_IF_ERROR(CheckHandledFields(type_name, {"names", "typmods", "typemod", "array_bounds"}));
-  const std::vector<std::string> names = GetNames(type_name.names());
-  if (names.size() == 2 && names[0] == "information_schema") {
-    return MakeUnsupportedError("type information_schema." + names[1]);
-  }
-  if (names.size() > 2 || (names.size() == 2 && names[0] != "pg_catalog")) {
-    return MakeError(sqlstate::kUndefinedObject, "type \"{}.{}\" does not exist", names[0],
-                     names.back());
-  }
-  std::vector<int32_t> modifiers;
-  for (const pg_query::Node& modifier : type_name.typmods()) {
-    if (!modifier.a_const().has_ival())
-      return MakeUnsupportedError("a type modifier that is not an integer");
-    modifiers.push_back(modifier.a_const().ival().ival());
-  }
-  return types::ResolveTypeName(names.back(), modifiers, !type_name.array_bounds().empty());
+// Returns null unless `node` is a call of a user function.
+const catalog::Function* FindCalledFunction(const Expression& node,
+                                            const catalog::NameResolver& names) {
+  if (node.kind != Expression::Kind::kHostCall) return nullptr;
+  const std::vector<StoredName> stored = ListStoredNames(node.text);
+  return stored.empty()
+             ? nullptr
+             : catalog::FindFunction(names.definitions().header, stored[0].GetFunctionId());
 }
 
-Result<types::Type> ResolveTypeName(const pg_query::TypeName& type_name,
-                                    const catalog::Catalog* catalog) {
-  Result<types::Type> type = ResolveTypeName(type_name);
-  if (type.ok() || catalog == nullptr) return type;
-  const std::string name = GetNames(type_name.names()).back();
-  if (catalog->FindTable(name) == nullptr && catalog->FindView(name) == nullptr) return type;
-  return MakeRowTypeError(name);
+// A user function has the volatility that it declares.
+types::Volatility GetVolatility(const Expression& expression,
+                                const TableExpressionOptions& options) {
+  using types::Volatility;
+  Volatility volatility = Volatility::kImmutable;
+  ContainsNode(expression, [&](const Expression& node) {
+    const bool is_enum_cast = node.kind == Expression::Kind::kCast &&
+                              (types::IsEnumOrEnumArray(node.type.oid) ||
+                               types::IsEnumOrEnumArray(node.arguments[0]->type.oid));
+    const catalog::Function* function = FindCalledFunction(node, options.names);
+    if (function != nullptr && function->volatility() == catalog::VOLATILITY_IMMUTABLE)
+      return false;
+    if (!is_enum_cast || options.kind != TableExpressionKind::kConversion)
+      volatility = std::max(volatility, GetNodeVolatility(node));
+    return false;
+  });
+  return volatility;
+}
+
+// Replaces the calls of user functions with their bodies. `*opaque` becomes one that has none.
+ExpressionPtr ExpandFunctions(const ExpressionPtr& expression, const catalog::NameResolver& names,
+                              const catalog::Function** opaque) {
+  constexpr uint64_t kWorkPerNode = 10;
+  CheckWork(kWorkPerNode);
+  const catalog::Function* function = FindCalledFunction(*expression, names);
+  if (function == nullptr)
+    return MapArguments(expression, [&](const ExpressionPtr& argument) {
+      return ExpandFunctions(argument, names, opaque);
+    });
+  if (expression->guard != nullptr) return ExpandFunctions(expression->guard, names, opaque);
+  *opaque = function;
+  return MakeNull(expression->type);
+}
+
+}  // namespace
+
+TableExpressionOptions MakeTableExpressionOptions(const catalog::Table& table,
+                                                  TableExpressionKind kind,
+                                                  const catalog::NameResolver& names) {
+  TableExpressionOptions options{.kind = kind, .table_name = table.name(), .names = names};
+  for (const catalog::Column& column : table.columns())
+    options.columns.push_back({column.id(), column.name(), GetColumnType(column)});
+  return options;
+}
+
+Result<catalog::Expression> CompileCatalogExpression(const pg_query::Node& expression,
+                                                     TableExpressionOptions options) {
+  ASSIGN_OR_RETURN(TableExpression compiled, CompileTableExpression(expression, options));
+  RETURN_IF_ERROR(AdmitMemory(compiled.sql.size()));
+  catalog::Expression result;
+  result.set_sql(compiled.sql);
+  result.set_source(compiled.text);
+  result.set_type_oid(compiled.type.oid);
+  result.set_enum_labels(
+      std::string(CatalogTypes(options.names).FindEnumLabels(compiled.type.oid).value_or("")));
+  result.mutable_function_ids()->Add(compiled.function_ids.begin(), compiled.function_ids.end());
+  result.mutable_column_ids()->Add(compiled.column_ids.begin(), compiled.column_ids.end());
+  if (options.kind == TableExpressionKind::kCheck) {
+    options.column_qualifier = "NEW";
+    ASSIGN_OR_RETURN(compiled, CompileTableExpression(expression, options));
+    result.set_trigger_sql(compiled.sql);
+  }
+  return result;
 }
 
 Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
@@ -140,15 +199,37 @@ Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
                                catalog::GetPhysicalColumnName(column.id);
     names[variable] = column.name;
   }
-  Binder binder({.literal_context = &options.context}, &context);
-  ASSIGN_OR_RETURN(const ExpressionPtr bound,
+  Binder binder({.names = options.names, .literal_context = &options.context}, &context);
+  ASSIGN_OR_RETURN(const ExpressionPtr written,
                    BindTableExpression(expression, options, &scope, &binder));
-  if (ContainsNode(*bound, IsHostNode)) {
+  const catalog::Function* opaque_function = nullptr;
+  const ExpressionPtr bound = ExpandFunctions(written, options.names, &opaque_function);
+  result.needs_coordinator = opaque_function != nullptr;
+  result.function_ids = context.user_code.function_ids;
+  result.volatility = GetVolatility(*written, options);
+  const auto is_look_up = [&](const Expression& node) {
+    return IsHostNode(node) && FindCalledFunction(node, options.names) == nullptr;
+  };
+  if (ContainsNode(*bound, is_look_up) || ContainsNode(*written, is_look_up)) {
     return MakeUnsupportedError(
         fmt::format("a catalog look-up in {}", GetClauseName(options.kind)));
   }
-  ContainsNode(*bound, [&](const Expression& node) {
-    result.volatility = std::max(result.volatility, GetNodeVolatility(node));
+  const bool must_be_immutable =
+      options.kind != TableExpressionKind::kCheck && options.kind != TableExpressionKind::kDefault;
+  const bool is_mutable = must_be_immutable && result.volatility != types::Volatility::kImmutable;
+  if (opaque_function != nullptr && options.kind != TableExpressionKind::kDefault && !is_mutable) {
+    return MakeUnsupportedError(
+        fmt::format("the function {}, which is not a single expression, in {}",
+                    opaque_function->name(), GetClauseName(options.kind)));
+  }
+  // Every placement computes an index's entries and a conversion by itself.
+  if (must_be_immutable && !is_mutable && options.kind != TableExpressionKind::kGeneration &&
+      GetVolatility(*bound, options) != types::Volatility::kImmutable) {
+    if (options.kind != TableExpressionKind::kConversion)
+      return MakeUnsupportedError("an IMMUTABLE function whose body is not immutable in an index");
+    result.volatility = types::Volatility::kStable;
+  }
+  ContainsNode(*written, [&](const Expression& node) {
     const uint32_t id =
         context.GetVariable(node.kind == Expression::Kind::kVariable ? node.id : 0).column_id;
     std::vector<uint32_t>& ids = result.column_ids;
@@ -156,13 +237,17 @@ Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
     return false;
   });
   result.type = bound->type;
-  result.text = DeparseExpression(*bound, names);
+  result.text = DeparseExpression(*written, names);
   // A constant expression that fails does so when a row is written, as in PostgreSQL.
   const Result<ExpressionPtr> simplified = SimplifyExpression(bound, &context);
   const ExpressionPtr& evaluated = simplified.ok() ? *simplified : bound;
   SqlGenerator generator(&context, nullptr);
-  if (options.kind == TableExpressionKind::kIndexExpression ||
-      options.kind == TableExpressionKind::kIndexPredicate) {
+  if (options.kind == TableExpressionKind::kGeneration) {
+    if (result.volatility != types::Volatility::kImmutable)
+      return MakeError(sqlstate::kInvalidObjectDefinition,
+                       "generation expression is not immutable");
+  } else if (options.kind != TableExpressionKind::kCheck &&
+             options.kind != TableExpressionKind::kDefault) {
     generator.set_is_index_definition(true);
     RETURN_IF_ERROR(CheckIndexable(*evaluated, result, options));
     ContainsNode(*evaluated, [&](const Expression& node) {

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "catalog/catalog.h"
 #include "common/status.h"
+#include "sql/catalog_types.h"
 #include "sql/parser.h"
 #include "types/context.h"
 #include "types/functions.h"
@@ -15,11 +17,6 @@
 
 // Expressions that are stored in a table's definition.
 namespace kintsugi::sql {
-
-Result<types::Type> ResolveTypeName(const pg_query::TypeName& type_name);
-// Also refuses the row types of the tables and views in `catalog`, which may be null.
-Result<types::Type> ResolveTypeName(const pg_query::TypeName& type_name,
-                                    const catalog::Catalog* catalog);
 
 struct ExpressionColumn {
   uint32_t id = 0;
@@ -32,6 +29,8 @@ enum class TableExpressionKind {
   kDefault,          // No columns. Assigned to `target`.
   kIndexExpression,  // Immutable.
   kIndexPredicate,   // Boolean and immutable.
+  kGeneration,       // Immutable. Assigned to `target`.
+  kConversion,  // As kIndexExpression, but it runs at once, and so may use a type's definition.
 };
 
 struct TableExpressionOptions {
@@ -45,7 +44,12 @@ struct TableExpressionOptions {
   types::EvaluationContext context;
   // The table already has the expression. Version 0.3 accepted sin and the like in an index.
   bool is_stored = false;
+  catalog::NameResolver names;
 };
+
+TableExpressionOptions MakeTableExpressionOptions(const catalog::Table& table,
+                                                  TableExpressionKind kind,
+                                                  const catalog::NameResolver& names);
 
 struct TableExpression {
   // An operand in SQLite's dialect, with no parameters. It has no COLLATE of its own: an index
@@ -58,12 +62,18 @@ struct TableExpression {
   types::Volatility volatility = types::Volatility::kImmutable;
   std::vector<uint32_t> column_ids;     // The referenced columns, in order of first use.
   std::vector<std::string> zone_names;  // For an index: the arguments of AT TIME ZONE.
+  std::set<uint32_t> function_ids;      // The user functions that it calls, directly or not.
+  // For a default: only a coordinator can run one of those functions, so `sql` is only NULL.
+  bool needs_coordinator = false;
   // For a default that is exactly nextval('name'): that name. `sql` is then empty.
   std::optional<std::string> sequence_name;
 };
 
 Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
                                                const TableExpressionOptions& options);
+// The same in the catalog's form, for every kind but kDefault.
+Result<catalog::Expression> CompileCatalogExpression(const pg_query::Node& expression,
+                                                     TableExpressionOptions options);
 // The same for the `text` of an earlier result.
 Result<TableExpression> CompileTableExpression(std::string_view text,
                                                const TableExpressionOptions& options);

@@ -2,17 +2,12 @@
 
 #include <algorithm>
 
-#include "sql/binder/binder.h"
-#include "sql/binder/view_recorder.h"
+#include "sql/recorded_statement.h"
 
 namespace kintsugi::sql {
 namespace {
 
-Status CheckQuery(const BoundStatement& bound, const types::EvaluationContext& evaluation) {
-  if (!evaluation.is_public_in_search_path && !bound.unqualified_relation_name.empty()) {
-    return MakeError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist",
-                     bound.unqualified_relation_name);
-  }
+Status CheckQuery(const BoundStatement& bound) {
   if (!bound.parameter_types.empty()) {
     return MakeError(sqlstate::kUndefinedParameter, "there is no parameter ${}",
                      bound.parameter_types.size());
@@ -33,24 +28,13 @@ Status CheckQuery(const BoundStatement& bound, const types::EvaluationContext& e
 Result<CompiledView> CompileView(const std::string& text, const Catalogs& catalogs,
                                  const types::EvaluationContext& evaluation) {
   ASSIGN_OR_RETURN(const std::vector<ParsedStatement> statements, ParseQuery(text));
-  ViewRecorder recorder(text);
-  StatementContext context;
-  Binder binder({.query = text,
-                 .catalog = &catalogs.user,
-                 .system_catalog = &catalogs.system,
-                 .literal_context = &evaluation,
-                 .view_recorder = &recorder},
-                &context);
-  const Result<BoundStatement> bound = binder.BindStatement(*statements.at(0).node);
-  if (!bound.ok()) {
-    // The position refers to `text`, which the client did not send.
-    Error error = bound.status().error();
-    error.position = 0;
-    return error;
-  }
-  RETURN_IF_ERROR(CheckQuery(*bound, evaluation));
-  CompiledView view{.query = recorder.MakeQuery()};
-  for (const NamedValue& output : bound->query.outputs) {
+  RecordedStatement statement(statements.at(0), catalogs, evaluation);
+  ASSIGN_OR_RETURN(const BoundStatement bound, statement.BindQuery());
+  RETURN_IF_ERROR(CheckQuery(bound));
+  CompiledView view{.query = statement.recorder().MakeQuery(),
+                    .named_schema_ids = bound.named_schema_ids};
+  for (const uint32_t id : statement.user_code().view_function_ids) view.query.add_function_ids(id);
+  for (const NamedValue& output : bound.query.outputs) {
     view.query.add_output_names(output.name);
     view.columns.push_back({.name = output.name, .type = output.value->type});
   }

@@ -11,6 +11,7 @@ namespace kintsugi::sql {
 struct CompiledView {
   catalog::ViewQuery query;
   std::vector<ResultColumn> columns;
+  std::set<uint32_t> named_schema_ids;
 };
 
 // Checks the query of a new view, and returns its stored form. `text` has no TABLE shorthand.

@@ -7,7 +7,10 @@
 #include <vector>
 
 #include "common/check.h"
+#include "sql/catalog_types.h"
+#include "sql/citext_qualification.h"
 #include "sql/lexer.h"
+#include "sql/stored_names.h"
 #include "types/io.h"
 
 namespace kintsugi::sql {
@@ -61,9 +64,18 @@ std::string FormatAlias(const catalog::ViewSource& source, const catalog::Table&
 
 }  // namespace
 
+std::vector<const catalog::Table*> ListViews(const catalog::Definitions& definitions) {
+  std::vector<const catalog::Table*> views;
+  for (const catalog::Table& view : definitions.views) views.push_back(&view);
+  for (const catalog::Table& table : definitions.tables) {
+    if (table.has_materialized_query()) views.push_back(&table);
+  }
+  return views;
+}
+
 std::string FormatViewQuery(const catalog::Catalog& catalog, const catalog::Table& view,
-                            bool qualifies_names) {
-  const catalog::ViewQuery& query = view.query();
+                            const catalog::SearchPath& path) {
+  const catalog::ViewQuery& query = GetViewQuery(view);
   std::set<std::string> used_names = ListIdentifiers(query);
   const bool may_have_common_tables = used_names.contains("with");
   std::string text;
@@ -73,22 +85,25 @@ std::string FormatViewQuery(const catalog::Catalog& catalog, const catalog::Tabl
     KINTSUGI_CHECK(relation != nullptr);
     text.append(query.text(), offset, source.offset() - offset);
     offset = source.offset();
-    if (qualifies_names || may_have_common_tables || relation->name().starts_with("pg_")) {
-      text.append(catalog::kSchemaName).append(".");
-    }
-    text += QuoteIdentifier(relation->name()) + FormatAlias(source, *relation, &used_names);
+    const bool may_be_hidden = may_have_common_tables || relation->name().starts_with("pg_");
+    text +=
+        FormatRelationName(catalog, may_be_hidden ? catalog::SearchPath{.schema_ids = {}} : path,
+                           relation->schema_id(), relation->name()) +
+        FormatAlias(source, *relation, &used_names);
   }
   return text.append(query.text(), offset);
 }
 
-std::string FormatViewDefinition(const catalog::Catalog& catalog, const catalog::Table& view,
-                                 bool qualifies_names) {
-  std::string query = FormatViewQuery(catalog, view, qualifies_names);
+Result<std::string> FormatViewDefinition(const catalog::Table& view, const Catalogs& catalogs) {
+  ASSIGN_OR_RETURN(
+      std::string query,
+      QualifyCitextInQuery(FormatViewQuery(catalogs.user, view, catalogs.search_path), catalogs));
+  query = ExpandStoredNames(query, catalogs.user, catalogs.search_path);
   std::vector<std::string> names;
   bool has_renamed_column = false;
   for (int i = 0; i < view.columns_size(); ++i) {
     names.push_back(QuoteIdentifier(view.columns(i).name()));
-    has_renamed_column |= view.columns(i).name() != view.query().output_names(i);
+    has_renamed_column |= view.columns(i).name() != GetViewQuery(view).output_names(i);
   }
   if (!has_renamed_column) return query;
   return fmt::format("SELECT {0} FROM ({1}) {2}({0})", fmt::join(names, ", "), query,

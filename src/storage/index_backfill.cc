@@ -11,6 +11,7 @@
 #include "storage/execution/row_change.h"
 #include "storage/execution/row_identity.h"
 #include "types/row.h"
+#include "types/search_tokens.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -46,6 +47,12 @@ Status IndexBackfill::ReadLayout(Database& database, const rpc::HiddenIndex& ind
   constexpr int64_t kRowIdColumn = -1;
   index_name_ = index.name();
   table_name_ = index.table_name();
+  if (index.predicate_sql().starts_with(types::kPostingCallPrefix)) {
+    posting_range_start_ = "1";
+    row_key_sql_ = fmt::format("{}", fmt::join(index.key_sql(), ", "));
+    posting_call_sql_ = index.predicate_sql();
+    return {};
+  }
   ASSIGN_OR_RETURN(
       const std::string rows,
       SelectRows(database, fmt::format("SELECT x.cid, x.name, x.coll, x.\"desc\", ifnull(t.pk, 0) "
@@ -90,10 +97,10 @@ Status IndexBackfill::ReadLayout(Database& database, const rpc::HiddenIndex& ind
 
 std::shared_ptr<ChangedRowFilter> IndexBackfill::Start(
     std::shared_ptr<const ShardSnapshot> snapshot) {
-  snapshot_ = std::move(snapshot);
   changed_rows_ = std::make_shared<ChangedRowFilter>(
       table_name_,
-      std::min(snapshot_->GetSizeBytes() / kShardBytesPerFilterBit, kMaxFilterBitCount));
+      std::min(snapshot->GetSizeBytes() / kShardBytesPerFilterBit, kMaxFilterBitCount));
+  if (!posting_range_start_) snapshot_ = std::move(snapshot);
   return changed_rows_;
 }
 
@@ -124,6 +131,10 @@ Result<rpc::SchemaStep> IndexBackfill::MakeStep(Database& database) {
   rpc::SchemaStep step;
   step.set_kind(rpc::SchemaStep::ADD_INDEX_ENTRIES);
   step.set_name(index_name_);
+  if (posting_range_start_) {
+    RETURN_IF_ERROR(AddPostingRange(database, step));
+    return step;
+  }
   RETURN_IF_ERROR(remaining_entries_.empty() && next_local_row_id_
                       ? AddLocalRowRange(database, step)
                       : AddSortedEntries(database, step));
@@ -154,6 +165,28 @@ Status IndexBackfill::AddSortedEntries(Database& database, rpc::SchemaStep& step
   }
   remaining_entries_ = reader.remaining();
   return {};
+}
+
+Status IndexBackfill::AddPostingRange(Database& database, rpc::SchemaStep& step) {
+  constexpr int64_t kEntriesPerRow = 16;
+  const int64_t row_count = std::max<int64_t>(kStepEntryCount / kEntriesPerRow, 1);
+  std::string range = std::exchange(posting_range_start_, std::nullopt).value_or("");
+  ASSIGN_OR_RETURN(
+      const std::string row,
+      SelectRows(database,
+                 fmt::format("SELECT {0} FROM {1} WHERE {2} ORDER BY {0} LIMIT 1 OFFSET {3}",
+                             row_key_sql_, table_name_, range, row_count - 1)));
+  ASSIGN_OR_RETURN(const std::vector<types::Value> last_key, types::DecodeValues(row));
+  if (!last_key.empty()) {
+    std::vector<std::string> literals(last_key.size());
+    std::ranges::transform(last_key, literals.begin(), types::RenderLiteral);
+    range += fmt::format(" AND ({}) <= ({})", row_key_sql_, fmt::join(literals, ", "));
+    posting_range_start_ = fmt::format("({}) > ({})", row_key_sql_, fmt::join(literals, ", "));
+    entry_count_ += row_count;
+  }
+  step.set_sql(
+      fmt::format("SELECT count({}) FROM {} WHERE {}", posting_call_sql_, table_name_, range));
+  return SelectRows(database, step.sql()).status();
 }
 
 Status IndexBackfill::AddLocalRowRange(Database& database, rpc::SchemaStep& step) {

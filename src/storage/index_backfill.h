@@ -37,7 +37,8 @@ class IndexBackfill {
   Result<rpc::SchemaStep> MakeStep(Database& database);
 
   bool is_finished() const {
-    return snapshot_ == nullptr && remaining_entries_.empty() && !next_local_row_id_;
+    return snapshot_ == nullptr && remaining_entries_.empty() && !next_local_row_id_ &&
+           !posting_range_start_;
   }
   uint64_t entry_count() const { return entry_count_; }
 
@@ -45,6 +46,7 @@ class IndexBackfill {
   Status ReadLayout(Database& database, const rpc::HiddenIndex& index);
   Status AddSortedEntries(Database& database, rpc::SchemaStep& step);
   Status AddLocalRowRange(Database& database, rpc::SchemaStep& step);
+  Status AddPostingRange(Database& database, rpc::SchemaStep& step);
 
   std::string index_name_;
   std::string table_name_;
@@ -57,6 +59,12 @@ class IndexBackfill {
   // Placements may differ in the row ids that SQLite chose, so each selects the entries of those
   // rows by itself. This is the start of the next such range.
   std::optional<int64_t> next_local_row_id_;
+
+  // An inverted index needs no snapshot: each placement computes the postings of a range of rows.
+  // This is the condition for the rows after the last range.
+  std::optional<std::string> posting_range_start_;
+  std::string row_key_sql_;
+  std::string posting_call_sql_;
 
   std::shared_ptr<ChangedRowFilter> changed_rows_;
   std::shared_ptr<const ShardSnapshot> snapshot_;  // Null once all entries are fetched.

@@ -139,6 +139,16 @@ std::set<PageNumber> ListUnreadablePages(PageSnapshot& snapshot) {
   return page_numbers;
 }
 
+Status CheckTablePages(const std::shared_ptr<PagePool>& pool,
+                       const std::shared_ptr<PageSnapshot>& snapshot) {
+  ASSIGN_OR_RETURN(const std::vector<Tree> trees, ListTrees(pool, snapshot));
+  std::vector<PageNumber> root_page_numbers = {1};
+  for (const Tree& tree : trees) {
+    if (!tree.is_index) root_page_numbers.push_back(tree.root_page_number);
+  }
+  return FindTreePages(*snapshot, std::move(root_page_numbers)).status();
+}
+
 Status ReplaceUnreadablePages(const std::shared_ptr<PagePool>& pool,
                               const std::shared_ptr<PageStore>& store,
                               const std::set<PageNumber>& page_numbers) {

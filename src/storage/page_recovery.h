@@ -14,6 +14,9 @@ namespace kintsugi::storage {
 bool IsPageReadable(PageSnapshot& snapshot, PageNumber page_number);
 // Returns the pages that fail a read from the disk, or a checksum.
 std::set<PageNumber> ListUnreadablePages(PageSnapshot& snapshot);
+// Fails if a page of a table or of the schema can be read neither from the disk nor from a cache.
+Status CheckTablePages(const std::shared_ptr<PagePool>& pool,
+                       const std::shared_ptr<PageSnapshot>& snapshot);
 
 // Commits a new version of each page in `page_numbers`, and keeps all rows and the state. It copies
 // a page that a cache still holds, rebuilds each index that owns one of the others, and frees all

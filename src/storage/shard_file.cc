@@ -1,9 +1,12 @@
 #include "storage/shard_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <charconv>
 
 #include "common/probe.h"
+#include "common/shard_probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
 #include "io/file_system.h"
@@ -26,6 +29,7 @@ constexpr std::string_view kInitialSchema =
     "PRAGMA user_version=1; CREATE TABLE kintsugi_state(state BLOB);"
     "INSERT INTO kintsugi_state VALUES (x'')";
 constexpr uint64_t kMaxSnapshotCacheBytes = 8 << 20;  // For each connection.
+constexpr size_t kMaxLostPageCount = 256;
 constexpr int64_t kUnpacedStepSizeBytes = 2 << 20;
 
 // A compaction pauses the shard, so its work must be in proportion to what it frees. These are
@@ -53,6 +57,15 @@ Result<types::Value> SelectValue(Database& database, std::string sql) {
 Status FinishCheckpoint(PageStore& store) {
   while (store.is_checkpointing()) RETURN_IF_ERROR(store.ContinueCheckpoint(kUnpacedStepSizeBytes));
   return {};
+}
+
+std::set<PageNumber> SelectMarkedPages(PageSnapshot& snapshot, std::set<PageNumber> page_numbers) {
+  std::erase_if(page_numbers, [&](PageNumber page_number) {
+    char page[kPageSize];
+    return page_number > snapshot.GetPageCount() ||
+           !IsLostPageError(snapshot.ReadPages(page_number, page));
+  });
+  return page_numbers;
 }
 
 Status QuarantineFile(FileSystem* file_system, const ShardPaths& paths) {
@@ -88,12 +101,15 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
   for (const std::string& name : names) {
     uint32_t shard_id = 0;
     const char* suffix = std::from_chars(name.data(), name.data() + name.size(), shard_id).ptr;
-    if (name.ends_with(".tmp") || name.ends_with(ChecksumFile::FormatPath(".tmp"))) {
+    if (name.ends_with(".tmp") || name.ends_with(ChecksumFile::FormatPath(".tmp")) ||
+        name.ends_with(ChecksumFile::FormatPath(std::string(PartialImages::kSuffix)))) {
       RETURN_IF_ERROR(file_system->Remove(fmt::format("{}/{}", path, name)));
     } else if (shard_id != 0 && std::string_view(suffix) == ".db") {
       directory->initial_shard_ids_.push_back(shard_id);
     } else if (shard_id != 0 && std::string_view(suffix) == ".damaged") {
       directory->damaged_shard_ids_.insert(shard_id);
+    } else if (shard_id != 0 && name.ends_with(PartialImages::kSuffix)) {
+      RETURN_IF_ERROR(directory->AdoptPartialImage(shard_id, name));
     }
   }
   std::sort(directory->initial_shard_ids_.begin(), directory->initial_shard_ids_.end());
@@ -102,13 +118,42 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
   return directory;
 }
 
-Result<std::unique_ptr<ImageWriter>> ShardDirectory::CreateImageWriter() {
-  std::string path = fmt::format("{}/image-{}.tmp", path_, ++image_count_);
-  ASSIGN_OR_RETURN(auto file, file_system_->Open(path, OpenMode::kTruncate));
+Status ShardDirectory::AdoptPartialImage(ShardId shard_id, const std::string& name) {
+  uint64_t image_number = 0;
+  std::from_chars(name.data() + name.find('-') + 1, name.data() + name.size(), image_number);
+  image_count_ = std::max<uint64_t>(image_count_, image_number);
+  const std::string path = fmt::format("{}/{}", path_, name);
+  ASSIGN_OR_RETURN(const auto file, file_system_->Open(path, OpenMode::kReadOnly));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSize());
+  if (size_bytes <= partial_images_->GetSizeBytes(shard_id)) return file_system_->Remove(path);
+  partial_images_->Discard(shard_id);
+  partial_images_->SetSizeBytes(shard_id, partial_images_->Acquire(shard_id, path), size_bytes);
+  partial_images_->Release(shard_id, path, /*is_reusable=*/true);
+  return {};
+}
+
+Result<std::unique_ptr<ImageWriter>> ShardDirectory::CreateImageWriter(ShardId shard_id) {
+  const uint64_t image_number = ++image_count_;
+  const std::string path =
+      shard_id == 0
+          ? fmt::format("{}/image-{}.tmp", path_, image_number)
+          : partial_images_->Acquire(shard_id, fmt::format("{}/{}-{}{}", path_, shard_id,
+                                                           image_number, PartialImages::kSuffix));
+  absl::Cleanup discard = [&] { partial_images_->Release(shard_id, path, /*is_reusable=*/false); };
+  ASSIGN_OR_RETURN(auto file, file_system_->Open(path, OpenMode::kCreate));
   ASSIGN_OR_RETURN(ChecksumFile checksums,
                    ChecksumFile::Open(file_system_, path, OpenMode::kTruncate));
-  return std::make_unique<ImageWriter>(pool_, std::move(path), std::move(file),
-                                       std::move(checksums));
+  ImageWriter::Base base;
+  if (shard_id != 0) {
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSize());
+    base = {shard_id, partial_images_, size_bytes / kPageSize * kPageSize};
+    auto shard_file = file_system_->Open(
+        ShardPaths(fmt::format("{}/{}", path_, shard_id)).GetDatabase(), OpenMode::kReadOnly);
+    if (shard_file.ok()) base.shard_file = *std::move(shard_file);
+  }
+  std::move(discard).Cancel();
+  return std::make_unique<ImageWriter>(pool_, path, std::move(file), std::move(checksums),
+                                       std::move(base));
 }
 
 ShardId ShardDirectory::FindIncompleteChecksumFile(ShardId previous_shard_id) const {
@@ -226,15 +271,24 @@ Result<uint64_t> ShardFile::RecoverPages(bool checks_all_pages) {
   }
   const PageNumber suspect_page_number = unreadable_page_number_->exchange(0);
   std::set<PageNumber> page_numbers;
-  if (!is_readable(suspect_page_number)) page_numbers.insert(suspect_page_number);
-  if (checks_all_pages || !page_numbers.empty()) {
+  {
+    const std::lock_guard lock(mutex_);
+    page_numbers.swap(recoverable_page_numbers_);
+  }
+  std::erase_if(page_numbers, is_readable);
+  const bool is_unscanned =
+      !is_readable(suspect_page_number) && page_numbers.insert(suspect_page_number).second;
+  if (checks_all_pages || is_unscanned) {
     page_numbers.merge(ListUnreadablePages(*store->CreateSnapshot()));
   }
   if (page_numbers.empty()) return 0;
   const Status status = ReplaceUnreadablePages(pool(), store, page_numbers);
+  std::set<PageNumber> marked_page_numbers =
+      SelectMarkedPages(*store->CreateSnapshot(), page_numbers);
   *unreadable_page_number_ = 0;
   const std::lock_guard lock(mutex_);
   if (!status.ok()) {
+    marked_page_numbers_.merge(marked_page_numbers);
     unrecoverable_page_numbers_.merge(page_numbers);
     return status;
   }
@@ -246,6 +300,50 @@ bool ShardFile::NeedsPageRecovery() const {
   const PageNumber page_number = *unreadable_page_number_;
   const std::lock_guard lock(mutex_);
   return page_number != 0 && !unrecoverable_page_numbers_.contains(page_number);
+}
+
+std::set<PageNumber> ShardFile::ListLostPages() const {
+  const std::lock_guard lock(mutex_);
+  std::set<PageNumber> page_numbers = unrecoverable_page_numbers_;
+  for (const PageNumber page_number : marked_page_numbers_) page_numbers.erase(page_number);
+  if (page_numbers.size() > kMaxLostPageCount || page_numbers.contains(1)) return {};
+  return page_numbers;
+}
+
+Function<Result<bool>()> ShardFile::PrepareDamageScan() {
+  const std::lock_guard lock(mutex_);
+  if (!store_) return nullptr;
+  return [this, snapshot = store_->CreateSnapshot(), generation = damage_generation_] {
+    return ScanDamage(snapshot, generation);
+  };
+}
+
+Result<bool> ShardFile::ScanDamage(const std::shared_ptr<PageSnapshot>& snapshot,
+                                   uint64_t generation) {
+  WorkMeter meter(/*budget=*/0, /*is_cancelled=*/nullptr);
+  meter.Attach();
+  PageNumber suspect_page_number = *unreadable_page_number_;
+  if (IsPageReadable(*snapshot, suspect_page_number)) {
+    unreadable_page_number_->compare_exchange_strong(suspect_page_number, 0);
+    return false;
+  }
+  std::set<PageNumber> page_numbers = ListUnreadablePages(*snapshot);
+  page_numbers.insert(suspect_page_number);
+  const Status status = CheckTablePages(pool(), snapshot);
+  std::set<PageNumber> marked_page_numbers = SelectMarkedPages(*snapshot, page_numbers);
+  const std::lock_guard lock(mutex_);
+  if (generation != damage_generation_) return false;
+  if (!status.ok()) marked_page_numbers_.merge(marked_page_numbers);
+  (status.ok() ? recoverable_page_numbers_ : unrecoverable_page_numbers_).merge(page_numbers);
+  RETURN_IF_ERROR(status);
+  return true;
+}
+
+void ShardFile::ForgetDamagedPages() {
+  unrecoverable_page_numbers_.clear();
+  marked_page_numbers_.clear();
+  recoverable_page_numbers_.clear();
+  ++damage_generation_;
 }
 
 void ShardFile::DropStoreIfUnused() {
@@ -298,7 +396,7 @@ Status ShardFile::InspectHeader() {
   if (has_new_schema) {
     // The table that owned them may have been dropped.
     const std::lock_guard lock(mutex_);
-    unrecoverable_page_numbers_.clear();
+    ForgetDamagedPages();
   }
   const bool is_under_pressure = pool()->disk_budget().IsUnderPressure();
   has_dropped_trees_ = HasDroppedTrees(database_->connection().handle());
@@ -374,6 +472,27 @@ Status ShardFile::Rollback() {
   connection.vfs().writer()->Rollback();
   connection.written_row_bytes = 0;
   return connection.RunControlStatement("BEGIN");
+}
+
+Status ShardFile::Rewind(const ShardSnapshot& snapshot) {
+  RETURN_IF_ERROR(Open());
+  const std::shared_ptr<PageStore> store = GetStore();
+  Close();
+  PageSnapshot& pages = *snapshot.pages_;
+  KINTSUGI_CHECK(&pages.store() == store.get());
+  PageWriter writer(store);
+  for (const PageNumber page_number : pages.ListChangedPages()) {
+    char page[kPageSize];
+    RETURN_IF_ERROR(pages.ReadPage(page_number, page, ReadMode::kScan));
+    RETURN_IF_ERROR(writer.WritePage(page_number, page));
+  }
+  writer.Truncate(pages.GetPageCount());
+  RETURN_IF_ERROR(writer.Commit(/*needs_checkpoint=*/true));
+  {
+    const std::lock_guard lock(mutex_);
+    store_ = store;
+  }
+  return Checkpoint();
 }
 
 // The journal holds the old pages that were changed. New pages are estimated from the rows.
@@ -510,7 +629,7 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
   const std::lock_guard lock(mutex_);
   KINTSUGI_CHECK(!has_connection_);
   *unreadable_page_number_ = 0;
-  unrecoverable_page_numbers_.clear();
+  ForgetDamagedPages();
   store_.reset();
   idle_store_.reset();
   closed_size_bytes_ = 0;
@@ -519,9 +638,17 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
 
 Status ShardFile::Install(std::unique_ptr<ImageWriter> image, bool quarantines) {
   RETURN_IF_ERROR(image->Finish());
+  // Delete() keeps it: a target's empty placement is removed between two attempts at a copy.
+  directory_->partial_images_->Discard(shard_id_);
+  quarantines |= image->has_lost_pages_;
   // After a digest mismatch the old file may be the correct one, so it keeps its last commits.
   if (quarantines) std::ignore = Checkpoint();
-  return ChangeFiles([&](FileSystem* file_system, const ShardPaths& paths) {
+  return ChangeFiles([&](FileSystem* file_system, const ShardPaths& paths) -> Status {
+    KINTSUGI_SHARD_PROBE("storage.installation_began", shard_id_);
+    if (image->has_lost_pages_) {
+      ASSIGN_OR_RETURN(const bool has_original, file_system->Exists(paths.GetOriginal()));
+      if (!has_original) RETURN_IF_ERROR(PageFile::Remove(file_system, paths, paths.GetOriginal()));
+    }
     if (quarantines) RETURN_IF_ERROR(QuarantineFile(file_system, paths));
     return PageFile::Replace(file_system, paths, image->path_);
   });
@@ -533,7 +660,8 @@ Result<std::unique_ptr<ImageWriter>> ShardFile::ConvertToImage() {
   ASSIGN_OR_RETURN(auto file, directory_->file_system_->Open(path, OpenMode::kReadWrite));
   ASSIGN_OR_RETURN(ChecksumFile checksums,
                    ChecksumFile::Open(directory_->file_system_, path, OpenMode::kCreate));
-  auto image = std::make_unique<ImageWriter>(pool(), path, std::move(file), std::move(checksums));
+  auto image = std::make_unique<ImageWriter>(pool(), path, std::move(file), std::move(checksums),
+                                             ImageWriter::Base());
   image->size_bytes_ = image->expected_size_bytes_ = GetSizeBytes();
   return image;
 }

@@ -12,6 +12,7 @@
 #include "common/ids.h"
 #include "common/status.h"
 #include "storage/execution/database.h"
+#include "storage/image_writer.h"
 #include "storage/pages/checkpoint.h"
 #include "storage/pages/page_pool.h"
 #include "storage/shard_snapshot.h"
@@ -57,8 +58,9 @@ class ShardDirectory {
   ShardId FindIncompleteChecksumFile(ShardId previous_shard_id) const;
   int64_t CountIncompleteChecksumFiles() const;
 
-  // Blocking.
-  Result<std::unique_ptr<ImageWriter>> CreateImageWriter();
+  // Blocking. With a `shard_id`, the image continues that shard's unfinished copy, if there is one.
+  Result<std::unique_ptr<ImageWriter>> CreateImageWriter(ShardId shard_id = 0);
+  PartialImages& partial_images() { return *partial_images_; }
 
   const std::shared_ptr<PagePool>& pool() const { return pool_; }
   int64_t GetOpenShardCount() const { return open_shard_count_; }
@@ -71,11 +73,13 @@ class ShardDirectory {
  private:
   friend class ShardFile;
 
+  Status AdoptPartialImage(ShardId shard_id, const std::string& name);
   void SetChecksumFileIncomplete(ShardId shard_id, bool is_incomplete);
 
   FileSystem* const file_system_;
   const std::string path_;
   const std::shared_ptr<PagePool> pool_;
+  const std::shared_ptr<PartialImages> partial_images_ = std::make_shared<PartialImages>(pool_);
   const std::unique_ptr<CacheBudget> cache_budget_;
   const std::shared_ptr<CacheBudget> snapshot_cache_budget_;
   std::vector<ShardId> initial_shard_ids_;
@@ -143,6 +147,10 @@ class ShardFile {
   // Blocking. Frees the trees of a complete `scan`, under the same conditions as Compact().
   Status FreeDroppedTrees(const TreeScan& scan);
 
+  // Blocking. Closes the shard, and durably returns it to `snapshot`, which must be of this file.
+  // After a failure the file has that commit or a later one.
+  Status Rewind(const ShardSnapshot& snapshot);
+
   // Thread-safe methods.
 
   ShardId shard_id() const { return shard_id_; }
@@ -175,6 +183,14 @@ class ShardFile {
   EvictionSizes GetEvictionSizes() const;
   // Whether a page has failed a read, unless RecoverPages() has failed for it in this schema.
   bool NeedsPageRecovery() const;
+  // The unreadable pages that a scan could not recover and that are not marked as lost yet, if they
+  // are so few that the rest of the file is worth a copy. Otherwise the device is at fault, and may
+  // recover.
+  std::set<PageNumber> ListLostPages() const;
+  // Returns a blocking job that does the scan of RecoverPages() on a snapshot, while the shard
+  // serves. It fails if a table's page is lost, and otherwise returns whether RecoverPages() must
+  // follow. This object must outlive it. Returns null if the shard's file is not open.
+  Function<Result<bool>()> PrepareDamageScan();
   // Blocking. Adds the missing ChecksumFile entries of the next `size_bytes` of the file.
   Status BackfillChecksums(uint64_t size_bytes);
   // Blocking. Durably notes that the shard is damaged, until its file is replaced or removed.
@@ -184,7 +200,8 @@ class ShardFile {
   // the commits that are not durable, and are atomic and durable.
 
   // Replaces the shard's content and state. `quarantines` keeps the old file, as Quarantine does;
-  // a crash may then leave the shard without a file.
+  // a crash may then leave the shard without a file. If `image` has lost pages, the old file may
+  // have their rows, so the first such file is kept for good.
   Status Install(std::unique_ptr<ImageWriter> image, bool quarantines = false);
   // Gives the checkpointed file away, for another shard's Install. No call may follow.
   Result<std::unique_ptr<ImageWriter>> ConvertToImage();
@@ -201,6 +218,9 @@ class ShardFile {
   // Commits one round of a compaction, and returns whether that was the last.
   Result<bool> MovePages(const std::shared_ptr<PageStore>& store, uint64_t max_count);
   std::shared_ptr<PageStore> GetStore() const;
+  Result<bool> ScanDamage(const std::shared_ptr<PageSnapshot>& snapshot, uint64_t generation);
+  // Requires mutex_.
+  void ForgetDamagedPages();
   // Runs `change` on the shard's files, and drops the store.
   Status ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change);
   // Requires mutex_.
@@ -232,6 +252,9 @@ class ShardFile {
   bool has_connection_ = false;
   uint64_t closed_size_bytes_ = 0;
   std::set<PageNumber> unrecoverable_page_numbers_;
+  std::set<PageNumber> marked_page_numbers_;       // Those of them that a copy has marked as lost.
+  std::set<PageNumber> recoverable_page_numbers_;  // From ScanDamage(), for RecoverPages().
+  uint64_t damage_generation_ = 0;                 // Counts the calls of ForgetDamagedPages().
 };
 
 }  // namespace kintsugi::storage

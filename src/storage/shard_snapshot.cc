@@ -7,6 +7,7 @@
 #include "storage/execution/internal_sql.h"
 #include "storage/execution/logged_write.h"
 #include "storage/execution/pending_triggers.h"
+#include "storage/execution/posting_writer.h"
 #include "storage/execution/sqlite_connection.h"
 #include "storage/pages/page_store.h"
 #include "storage/pages/tree_scan.h"
@@ -16,10 +17,6 @@ namespace kintsugi::storage {
 namespace {
 
 constexpr uint64_t kFetchBytes = 256 << 10;
-// Bounds the dirty data that a sync of the statement log may have to wait for.
-constexpr uint64_t kImageSyncIntervalBytes = 4 << 20;
-// Direct writes can wait only in the device's cache.
-constexpr uint64_t kDirectImageSyncIntervalBytes = 16 << 20;
 
 // Returns the sum of the hashes of the rows of `sql`.
 Result<uint64_t> HashRows(Database& database, const std::string& sql, uint64_t seed,
@@ -116,9 +113,7 @@ uint64_t ShardSnapshot::GetSizeBytes() const {
   return uint64_t{pages_->GetPageCount()} * kPageSize;
 }
 
-uint64_t ShardSnapshot::GetRetainedBytes() const {
-  return pages_->GetReplacedPageCount() * kPageSize;
-}
+uint64_t ShardSnapshot::GetRetainedBytes() const { return pages_->GetRetainedBytes(); }
 
 Result<std::unique_ptr<Database>> ShardSnapshot::OpenReader() const {
   ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(pool_, pages_, nullptr));
@@ -149,6 +144,23 @@ Status ShardSnapshot::ReadImageOnce(uint64_t offset, std::span<char> pages) cons
   return pages_->ReadPages(offset / kPageSize + 1, pages, ReadMode::kOnce);
 }
 
+Result<bool> ShardSnapshot::ReadImageWithLostPages(
+    uint64_t offset, std::span<char> pages, ReadMode mode,
+    const std::set<PageNumber>& lost_page_numbers) const {
+  KINTSUGI_CHECK(offset % kPageSize == 0 && offset + pages.size() <= GetSizeBytes());
+  if (pages_->ReadPages(offset / kPageSize + 1, pages, mode).ok()) return false;
+  bool has_lost_page = false;
+  for (size_t start = 0; start < pages.size(); start += kPageSize) {
+    const PageNumber page_number = (offset + start) / kPageSize + 1;
+    const Status status = pages_->ReadPages(page_number, pages.subspan(start, kPageSize), mode);
+    if (status.ok()) continue;
+    if (!IsLostPageError(status) && !lost_page_numbers.contains(page_number)) return status;
+    MarkPageAsLost(page_number, &pages[start]);
+    has_lost_page = true;
+  }
+  return has_lost_page;
+}
+
 bool ShardSnapshot::IsCached(uint64_t offset, uint64_t size_bytes) const {
   return pages_->store().IsCached(offset, size_bytes);
 }
@@ -156,21 +168,24 @@ bool ShardSnapshot::IsCached(uint64_t offset, uint64_t size_bytes) const {
 Status ShardSnapshot::Scrub(uint64_t offset, uint64_t max_bytes) const {
   KINTSUGI_CHECK(offset < GetSizeBytes());
   std::string pages(std::min(max_bytes, GetSizeBytes() - offset), '\0');
-  return pages_->ReadPages(offset / kPageSize + 1, pages, ReadMode::kUncached);
+  return ReadImageWithLostPages(offset, pages, ReadMode::kUncached, {}).status();
 }
 
 Result<uint64_t> ShardSnapshot::ComputeContentDigest(const std::atomic<bool>* is_cancelled) const {
   ASSIGN_OR_RETURN(const auto database, OpenReader());
   const ExecuteOptions options{.is_cancelled = is_cancelled};
   ASSIGN_OR_RETURN(uint64_t digest, HashSchema(*database, options));
+  // Placements may differ in the rowids of postings.
   // A scan that is free to choose may read a covering index instead of the table.
   rpc::Statement list_scans;
   list_scans.set_sql(fmt::format(
-      "SELECT format('SELECT * FROM \"%w\" ', name) || ifnull((SELECT format('INDEXED BY \"%w\"', "
+      "SELECT format('SELECT %s FROM \"%w\" ', iif(name GLOB '{}*', 'token', '*'), name) || "
+      "ifnull((SELECT format('INDEXED BY \"%w\"', "
       "name) FROM pragma_index_list(s.name) WHERE origin = 'pk'), 'NOT INDEXED') "
       "FROM sqlite_schema s WHERE type = 'table' AND name NOT IN ('kintsugi_state', '{}', '{}') "
-      "AND name NOT GLOB '{}*'",
-      kPendingTriggerTable, kDroppedTreeTable, kPreparedTablePrefix));
+      "AND name NOT GLOB '{}*' AND name NOT GLOB '{}hidden*'",
+      kPostingTablePrefix, kPendingTriggerTable, kDroppedTreeTable, kPreparedTablePrefix,
+      kPostingTablePrefix));
   const ExecuteResult scans = database->Execute(list_scans, options);
   RETURN_IF_ERROR(scans.status);
   types::RowReader reader(scans.rows);
@@ -199,52 +214,6 @@ Status ShardSnapshot::ScanDroppedTrees(std::unique_ptr<TreeScan>& scan,
     scan = std::make_unique<TreeScan>(std::move(root_page_numbers));
   }
   return scan->ReadNextPages(*pages_, max_page_count);
-}
-
-ImageWriter::ImageWriter(std::shared_ptr<PagePool> pool, std::string path,
-                         std::unique_ptr<File> file, ChecksumFile checksums)
-    : pool_(std::move(pool)),
-      path_(std::move(path)),
-      file_(std::move(file)),
-      checksums_(std::move(checksums)) {}
-
-ImageWriter::~ImageWriter() {
-  pool_->DiscardFile(path_, std::move(file_));
-  pool_->DiscardFile(ChecksumFile::FormatPath(path_), nullptr);
-}
-
-Status ImageWriter::Append(std::string_view pages, bool should_cache) {
-  if (pages.size() % kPageSize != 0) {
-    return MakeError(sqlstate::kDataCorrupted, "{} bytes for {} are not whole pages", pages.size(),
-                     path_);
-  }
-  for (size_t offset = 0; offset < pages.size(); offset += kPageSize) {
-    const PageNumber page_number = (size_bytes_ + offset) / kPageSize + 1;
-    RETURN_IF_ERROR(VerifyPageChecksum(page_number, &pages[offset], path_));
-    if (page_number == 1) expected_size_bytes_ = uint64_t{ParsePageCount(pages.data())} * kPageSize;
-  }
-  if (should_cache) {
-    RETURN_IF_ERROR(file_->Write(size_bytes_, pages));
-    file_->Advise(size_bytes_, pages.size(), CacheAdvice::kStartWriteback);
-  } else {
-    RETURN_IF_ERROR(file_->WriteUncached(size_bytes_, pages));
-  }
-  RETURN_IF_ERROR(checksums_.Store(size_bytes_ / kPageSize + 1, pages));
-  size_bytes_ += pages.size();
-  if (size_bytes_ - synced_bytes_ <
-      (should_cache ? kImageSyncIntervalBytes : kDirectImageSyncIntervalBytes)) {
-    return {};
-  }
-  synced_bytes_ = size_bytes_;
-  return file_->Sync();
-}
-
-Status ImageWriter::Finish() {
-  if (size_bytes_ == 0 || size_bytes_ != expected_size_bytes_) {
-    return MakeError(sqlstate::kDataCorrupted, "{} has {} bytes, expected {}", path_, size_bytes_,
-                     expected_size_bytes_);
-  }
-  return file_->Sync();
 }
 
 }  // namespace kintsugi::storage

@@ -3,12 +3,13 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
 #include "common/status.h"
 #include "storage/execution/database.h"
-#include "storage/pages/checksum_file.h"
+#include "storage/pages/page_checksum.h"
 #include "storage/pages/page_pool.h"
 
 namespace kintsugi::storage {
@@ -45,6 +46,10 @@ class ShardSnapshot {
   Result<std::string> ReadImage(uint64_t offset, uint64_t max_bytes) const;
   // The same for exactly `pages`, without adding to the operating system's cache.
   Status ReadImageOnce(uint64_t offset, std::span<char> pages) const;
+  // The same in `mode`, but it accepts lost pages, and marks those of `lost_page_numbers` as lost
+  // that are still unreadable. Returns whether `pages` has a lost page.
+  Result<bool> ReadImageWithLostPages(uint64_t offset, std::span<char> pages, ReadMode mode,
+                                      const std::set<PageNumber>& lost_page_numbers) const;
   // Whether that cache is known to hold all of the range.
   bool IsCached(uint64_t offset, uint64_t size_bytes) const;
 
@@ -61,6 +66,8 @@ class ShardSnapshot {
   Status ScanDroppedTrees(std::unique_ptr<TreeScan>& scan, uint64_t max_page_count) const;
 
  private:
+  friend class ShardFile;
+
   // Gives `connection` a share of cache_budget_ until it closes.
   void ShareCache(SqliteConnection& connection) const;
 
@@ -68,34 +75,6 @@ class ShardSnapshot {
   std::shared_ptr<PagePool> pool_;
   std::shared_ptr<CacheBudget> cache_budget_;
   std::shared_ptr<const std::string> state_;
-};
-
-// Receives a snapshot's image into a temporary file, which is deleted with this object unless it
-// was installed. All methods block; only one thread may use it at a time.
-class ImageWriter {
- public:
-  ImageWriter(std::shared_ptr<PagePool> pool, std::string path, std::unique_ptr<File> file,
-              ChecksumFile checksums);
-  ~ImageWriter();
-
-  // Appends whole pages after verifying their checksums (XX001), and syncs every few MiB.
-  // `should_cache` keeps them in the operating system's cache.
-  Status Append(std::string_view pages, bool should_cache = false);
-  uint64_t size_bytes() const { return size_bytes_; }
-
- private:
-  friend class ShardFile;
-
-  // Verifies that the image is complete, and makes it durable.
-  Status Finish();
-
-  std::shared_ptr<PagePool> pool_;
-  std::string path_;
-  std::unique_ptr<File> file_;
-  ChecksumFile checksums_;
-  uint64_t size_bytes_ = 0;
-  uint64_t synced_bytes_ = 0;
-  uint64_t expected_size_bytes_ = 0;
 };
 
 }  // namespace kintsugi::storage

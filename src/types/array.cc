@@ -1,6 +1,7 @@
 #include "types/array.h"
 
 #include "types/row.h"
+#include "types/user_types.h"
 
 namespace kintsugi::types {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 template <typename Element>
 Value EncodeArray(Oid element_type, std::span<const Element> elements, int32_t lower_bound) {
   std::string bytes;
-  AppendValue(ValueView::Integer(element_type), &bytes);
+  AppendValue(ValueView::Integer(IsEnum(element_type) ? oid::kEnumValue : element_type), &bytes);
   AppendValue(ValueView::Integer(elements.empty() ? 1 : lower_bound), &bytes);
   AppendRow(elements, &bytes);
   return Value::Text(std::move(bytes));
@@ -22,6 +23,12 @@ Value MakeArray(Oid element_type, std::span<const ValueView> elements, int32_t l
 
 Value MakeArray(Oid element_type, std::span<const Value> elements, int32_t lower_bound) {
   return EncodeArray(element_type, elements, lower_bound);
+}
+
+ArrayView DecodeArray(ValueView array, Oid array_type) {
+  ArrayView view = DecodeArray(array);
+  if (IsEnumArray(array_type)) view.element_type = GetElementType(array_type);
+  return view;
 }
 
 ArrayView DecodeArray(ValueView array) {

@@ -22,5 +22,7 @@ struct ArrayView {
 
 // Decodes a non-NULL array value.
 ArrayView DecodeArray(ValueView array);
+// Also gives enum elements their own type, in place of oid::kEnumValue.
+ArrayView DecodeArray(ValueView array, Oid array_type);
 
 }  // namespace kintsugi::types

@@ -47,6 +47,8 @@ class TimeZone {
 Result<TimeZone> FindTimeZone(std::string_view name, std::string* canonical_name = nullptr,
                               uint64_t zone_database_id = 0);
 
+class UserTypes;
+
 // Functions that need the coordinator's state, called by name: those of RenderHostCall, and the
 // conversions "regclassin" (text to OID) and "regclassout" (OID to text), and likewise for
 // regnamespace, regrole and regproc.
@@ -54,6 +56,7 @@ class HostFunctions {
  public:
   virtual ~HostFunctions() = default;
   virtual Result<Value> Call(std::string_view name, std::span<const ValueView> arguments) = 0;
+  virtual const UserTypes* GetUserTypes() const { return nullptr; }
 };
 
 // The values are stored in rpc::StatementContext.
@@ -73,7 +76,7 @@ struct EvaluationContext {
   std::array<uint64_t, 2> uuid_key = {};
   int extra_float_digits = 1;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
-  bool is_public_in_search_path = true;
+
   // Version 0.3 logged any statement as written, so its replay needs that version's results. Each
   // later change of a result, or of an accepted input, must keep the old one under this flag.
   bool replays_version_0_3 = false;

@@ -53,6 +53,8 @@ Oid GetHashFamily(Oid type) {
     case oid::kInt4:
     case oid::kInt8:
       return oid::kNumeric;
+    case oid::kCidr:
+      return oid::kInet;
     case oid::kFloat4:
       return oid::kFloat8;
     case oid::kVarchar:
@@ -72,6 +74,7 @@ uint64_t HashValue(Oid type, ValueView value) {
     return HashNumber(value.real() == 0 ? 0.0 : value.real());
   }
   if (type == oid::kNumeric) return HashNumeric(value.bytes());
+  if (type == oid::kCitext) return HashBytes(ConvertToLower(value.bytes()));
   if (type == oid::kBpchar) return HashBytes(TrimPadding(value.bytes()));
   if (type == oid::kInterval) return HashNumber(Interval::Decode(value.bytes()).GetSpan());
   if (type == oid::kJsonb) {

@@ -35,4 +35,7 @@ bool TakesJsonPath(const Function& function);
 // the same results for the text arguments `path`. Requires TakesJsonPath.
 ResolvedCall SelectPathRevision(ResolvedCall call, std::span<const ValueView> path);
 
+// What the function "non-null key" returns for NULL. It is no value of `type`.
+ValueView GetNullKey(Oid type);
+
 }  // namespace kintsugi::types

@@ -3,11 +3,18 @@
 #include <algorithm>
 
 #include "common/memory_account.h"
+#include "types/enum_labels.h"
 #include "types/postgres_names.h"
+#include "types/text_search/configurations.h"
+#include "types/text_search/query.h"
+#include "types/text_search/vector.h"
+#include "types/user_types.h"
 #include "types/values/array_io.h"
+#include "types/values/bit_string.h"
 #include "types/values/calendar.h"
 #include "types/values/interval.h"
 #include "types/values/json.h"
+#include "types/values/network_address.h"
 #include "types/values/numeric_text.h"
 #include "types/values/scalar.h"
 #include "types/values/text.h"
@@ -28,6 +35,7 @@ bool IsObjectReference(Oid type) {
 int64_t ParseObjectReference(Oid type, std::string_view input, const EvaluationContext& context) {
   if (input == "-") return 0;
   if (!input.empty() && std::all_of(input.begin(), input.end(), IsDigit)) return ParseOid(input);
+  const UserTypeScope scope(FindUserTypes(context.host_functions));
   if (type == oid::kRegtype) return GetOrThrow(ParseTypeName(input));
   const std::string& type_name = GetTypeInfo(type).name;
   if (context.host_functions == nullptr) {
@@ -40,7 +48,9 @@ int64_t ParseObjectReference(Oid type, std::string_view input, const EvaluationC
 void AppendObjectReference(Oid type, ValueView value, const EvaluationContext& context,
                            std::string* output) {
   if (value.integer() == 0) return output->push_back('-');
-  if (type == oid::kRegtype && FindType(value.integer()) != nullptr) {
+  const UserTypeScope scope(FindUserTypes(context.host_functions));
+  const bool has_name = FindUserTypes() != nullptr || !IsUserType(value.integer());
+  if (type == oid::kRegtype && has_name && !FormatType(value.integer()).starts_with("???")) {
     output->append(FormatType(value.integer()));
     return;
   }
@@ -53,6 +63,19 @@ void AppendObjectReference(Oid type, ValueView value, const EvaluationContext& c
     }
   }
   AppendInteger(value.integer(), output);
+}
+
+std::string_view ParseEnum(Oid type, std::string_view input, const EvaluationContext& context) {
+  const UserTypeScope scope(FindUserTypes(context.host_functions));
+  if (const auto key = EnumLabels(FindEnumLabels(type).value_or("")).FindSortKey(input))
+    return *key;
+  Fail(sqlstate::kInvalidTextRepresentation, "invalid input value for enum {}: \"{}\"",
+       FormatType(type), input);
+}
+
+void AppendEnum(Oid type, ValueView value, const EvaluationContext& context, std::string* output) {
+  const EnumLabels labels(FindEnumLabels(type, context.host_functions).value_or(""));
+  output->append(labels.FindLabel(value.bytes()).value_or("???"));
 }
 
 ValueView ParseTextValue(Type type, std::string_view input, const EvaluationContext& context,
@@ -98,11 +121,23 @@ ValueView ParseTextValue(Type type, std::string_view input, const EvaluationCont
     case oid::kInterval:
       return ValueView::Text(
           *scratch = ParseInterval(input, type.typmod, context.interval_style).Encode());
+    case oid::kInet:
+    case oid::kCidr:
+      return ValueView::Blob(*scratch = NetworkAddress::Parse(type.oid, input).Encode());
+    case oid::kBit:
+    case oid::kVarbit:
+      return ValueView::Text(*scratch = FitBitString(ParseBitString(input), type, false));
     case oid::kJson:
       ValidateJson(input);
       return ValueView::Text(input);
     case oid::kJsonb:
       return ValueView::Text(*scratch = FormatJsonb(ParseJsonb(input)));
+    case oid::kTsvector:
+      return ValueView::Text(*scratch = SearchVector::Parse(input).Encode());
+    case oid::kTsquery:
+      return ValueView::Blob(*scratch = SearchQuery::Parse(input).Encode());
+    case oid::kRegconfig:
+      return ValueView::Integer(ParseConfiguration(input));
     case oid::kVoid:
       return ValueView::Text("");
     default:
@@ -110,6 +145,7 @@ ValueView ParseTextValue(Type type, std::string_view input, const EvaluationCont
       if (IsObjectReference(type.oid)) {
         return ValueView::Integer(ParseObjectReference(type.oid, input, context));
       }
+      if (IsEnum(type.oid)) return ValueView::Text(*scratch = ParseEnum(type.oid, input, context));
       if (!IsArray(type.oid)) return ValueView::Text(input);
       return ValueView::Text(*scratch = ParseArray(type, input, context).bytes());
   }
@@ -158,6 +194,16 @@ ValueView TakeBinaryValue(Type type, std::string_view* input, const EvaluationCo
       interval.months = TakeBigEndian<int32_t>(input);
       return ValueView::Text(*scratch = ApplyIntervalTypmod(interval, type.typmod).Encode());
     }
+    case oid::kInet:
+    case oid::kCidr:
+      return ValueView::Blob(*scratch = NetworkAddress::TakeBinary(type.oid, input).Encode());
+    case oid::kBit:
+    case oid::kVarbit:
+      return ValueView::Text(*scratch = FitBitString(TakeBinaryBitString(input), type, false));
+    case oid::kTsvector:
+      return ValueView::Text(*scratch = SearchVector::TakeBinary(input).Encode());
+    case oid::kTsquery:
+      return ValueView::Blob(*scratch = SearchQuery::TakeBinary(input).Encode());
     case oid::kBytea:
       return ValueView::Blob(TakeBytes(input, input->size()));
     case oid::kUuid:
@@ -252,6 +298,16 @@ void AppendText(Oid type, ValueView value, const EvaluationContext& context, std
       return AppendInterval(Interval::Decode(value.bytes()), context.interval_style, output);
     case oid::kBytea:
       return AppendHex(value.bytes(), &output->append("\\x"));
+    case oid::kInet:
+    case oid::kCidr:
+      output->append(NetworkAddress::Decode(value.bytes()).Format(type));
+      return;
+    case oid::kTsquery:
+      output->append(SearchQuery::Decode(value.bytes()).Format());
+      return;
+    case oid::kRegconfig:
+      output->append(FormatConfiguration(value.integer()));
+      return;
     case oid::kUuid:
       return AppendUuid(value.bytes(), output);
     case oid::kChar:
@@ -259,11 +315,13 @@ void AppendText(Oid type, ValueView value, const EvaluationContext& context, std
     default:
       if (IsObjectReference(type)) return AppendObjectReference(type, value, context, output);
       if (IsArray(type)) return AppendArray(type, value, context, output);
+      if (IsEnum(type)) return AppendEnum(type, value, context, output);
   }
   output->append(value.bytes());
 }
 
-void AppendBinary(Oid type, ValueView value, std::string* output) {
+void AppendBinary(Oid type, ValueView value, const EvaluationContext& context,
+                  std::string* output) {
   switch (type) {
     case oid::kBool:
       return AppendBigEndian<uint8_t>(value.integer(), output);
@@ -279,6 +337,14 @@ void AppendBinary(Oid type, ValueView value, std::string* output) {
                              output);
     case oid::kFloat8:
       return AppendBigEndian(std::bit_cast<uint64_t>(DecodeFloat(value)), output);
+    case oid::kInet:
+    case oid::kCidr:
+      return NetworkAddress::Decode(value.bytes()).AppendBinary(type, output);
+    case oid::kBit:
+    case oid::kVarbit:
+      return AppendBinaryBitString(value.bytes(), output);
+    case oid::kTsvector:
+      return SearchVector::Decode(value.bytes()).AppendBinary(output);
     case oid::kNumeric:
       return AppendBinaryNumeric(value.bytes(), output);
     case oid::kInterval: {
@@ -296,7 +362,8 @@ void AppendBinary(Oid type, ValueView value, std::string* output) {
       if (GetTypeInfo(type).storage_class == StorageClass::kInteger) {
         return AppendBigEndian<uint32_t>(value.integer(), output);
       }
-      if (IsArray(type)) return AppendBinaryArray(value, output);
+      if (IsArray(type)) return AppendBinaryArray(type, value, context, output);
+      if (IsEnum(type)) return AppendEnum(type, value, context, output);
   }
   output->append(value.bytes());
 }

@@ -27,7 +27,7 @@ Status ParseValue(Type type, Format format, std::string_view input,
 
 // Append a non-NULL `value` of `type` to `*output`, without a length prefix.
 void AppendText(Oid type, ValueView value, const EvaluationContext& context, std::string* output);
-void AppendBinary(Oid type, ValueView value, std::string* output);
+void AppendBinary(Oid type, ValueView value, const EvaluationContext& context, std::string* output);
 std::string FormatText(Oid type, ValueView value, const EvaluationContext& context);
 
 // Whether ParseText for `type` can depend on the context (time zone, 'now', catalog). A cached plan

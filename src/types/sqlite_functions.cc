@@ -1,7 +1,10 @@
 #include "types/sqlite_functions.h"
 
+#include <algorithm>
+
 #include "types/registry/descriptor.h"
 #include "types/registry/dispatchers.h"
+#include "types/registry/hash_aggregation.h"
 #include "types/registry/registry.h"
 #include "types/values/numeric_text.h"
 #include "types/written_rows.h"
@@ -81,8 +84,10 @@ Status InstallFunctions(sqlite3* connection, EvaluationContext* context) {
         install(kVolatileDispatcher, 0, DispatchCall), install("kintsugi_raise", 0, RaiseError),
         InstallAggregateDispatchers(connection, context), InstallSetDispatcher(connection, context),
         InstallWrittenRowFunctions(connection, context),
-        InstallCollation<oid::kNumeric>(connection), InstallCollation<oid::kInterval>(connection),
-        InstallCollation<oid::kJsonb>(connection), InstallCollation<oid::kTextArray>(connection)}) {
+        InstallHashAggregation(connection, context), InstallCollation<oid::kNumeric>(connection),
+        InstallCollation<oid::kInterval>(connection), InstallCollation<oid::kJsonb>(connection),
+        InstallCollation<oid::kCitext>(connection), InstallCollation<oid::kTsvector>(connection),
+        InstallCollation<oid::kTextArray>(connection)}) {
     if (code != SQLITE_OK) {
       return MakeError(sqlstate::kInternalError, "could not install SQLite functions: {}",
                        sqlite3_errstr(code));
@@ -133,8 +138,9 @@ ValueView GetValue(sqlite3_value* value) {
 }
 
 ArgumentList GetValues(int count, sqlite3_value** values) {
-  ArgumentList arguments;
-  for (int i = 0; i < count; ++i) arguments.push_back(GetValue(values[i]));
+  ArgumentList arguments(count);
+  // push_back() would copy each value through the stack, and stall on its stores.
+  std::transform(values, values + count, arguments.begin(), GetValue);
   return arguments;
 }
 

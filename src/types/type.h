@@ -26,6 +26,10 @@
 //                                  int64 limits are the infinities
 //   interval                       text "months days microseconds", collation "interval"
 //   jsonb                          text in output format, collation "jsonb"
+//   enums                          text: the value's sort key (types/enum_labels.h)
+//   inet, cidr                     blob (types/values/network_address.h)
+//   bit, varbit                    text of the digits 0 and 1
+//   citext                         text, collation "citext"
 //   arrays, int2vector, oidvector  text (types/array.h), collation "array"
 //
 // A function result or parameter has no collation in SQLite. Whoever compares, sorts, groups,
@@ -51,9 +55,11 @@ inline constexpr Oid kXid = 28;
 inline constexpr Oid kOidVector = 30;
 inline constexpr Oid kJson = 114;
 inline constexpr Oid kPgNodeTree = 194;
+inline constexpr Oid kCidr = 650;
 inline constexpr Oid kFloat4 = 700;
 inline constexpr Oid kFloat8 = 701;
 inline constexpr Oid kUnknown = 705;
+inline constexpr Oid kInet = 869;
 inline constexpr Oid kAclItem = 1033;
 inline constexpr Oid kBpchar = 1042;
 inline constexpr Oid kVarchar = 1043;
@@ -62,14 +68,23 @@ inline constexpr Oid kTime = 1083;
 inline constexpr Oid kTimestamp = 1114;
 inline constexpr Oid kTimestamptz = 1184;
 inline constexpr Oid kInterval = 1186;
+inline constexpr Oid kBit = 1560;
+inline constexpr Oid kVarbit = 1562;
 inline constexpr Oid kNumeric = 1700;
 inline constexpr Oid kRegprocedure = 2202;
 inline constexpr Oid kRegclass = 2205;
 inline constexpr Oid kRegtype = 2206;
 inline constexpr Oid kUuid = 2950;
+inline constexpr Oid kTsvector = 3614;
+inline constexpr Oid kTsquery = 3615;
+inline constexpr Oid kRegconfig = 3734;
 inline constexpr Oid kJsonb = 3802;
 inline constexpr Oid kRegnamespace = 4089;
 inline constexpr Oid kRegrole = 4096;
+inline constexpr Oid kCitext = 13100;
+// An enum of any type. Arrays store it as their element type, since a type's OID is not final
+// before its transaction commits.
+inline constexpr Oid kEnumValue = 13102;
 
 // GetArrayType returns the other array types.
 inline constexpr Oid kCharArray = 1002;
@@ -87,17 +102,26 @@ inline constexpr Oid kAnyArray = 2277;
 inline constexpr Oid kVoid = 2278;
 inline constexpr Oid kAnyElement = 2283;
 inline constexpr Oid kAnyNonArray = 2776;
+inline constexpr Oid kAnyEnum = 3500;
 inline constexpr Oid kAnyCompatible = 5077;
 inline constexpr Oid kAnyCompatibleArray = 5078;
 }  // namespace oid
 
+// See types/user_types.h.
+inline constexpr Oid kFirstUserTypeOid = 1 << 28;
+inline constexpr Oid kUserTypeOidLimit = 1 << 30;
+
 struct Type {
   constexpr Type() = default;
   constexpr Type(Oid type_oid, int32_t type_modifier = -1) : oid(type_oid), typmod(type_modifier) {}
-  friend constexpr bool operator==(Type, Type) = default;
+  friend constexpr bool operator==(Type left, Type right) {
+    return left.oid == right.oid && left.typmod == right.typmod;
+  }
 
   Oid oid = types::oid::kUnknown;
   int32_t typmod = -1;  // As in pg_attribute.atttypmod. For an array it applies to the elements.
+  // The domain over this type that the value was declared with. It affects no computation.
+  Oid domain = types::oid::kInvalid;
 };
 
 // The values are those of pg_type.typcategory.
@@ -105,11 +129,14 @@ enum class Category : char {
   kArray = 'A',
   kBoolean = 'B',
   kDateTime = 'D',
+  kEnum = 'E',
+  kNetwork = 'I',
   kNumeric = 'N',
   kPseudo = 'P',
   kString = 'S',
   kTimespan = 'T',
   kUser = 'U',
+  kBitString = 'V',
   kUnknown = 'X',
   kInternal = 'Z',
 };
@@ -128,7 +155,8 @@ struct TypeInfo {
 };
 
 std::span<const TypeInfo> GetAllTypes();
-// These return null for a type that is not supported.
+// These return null for a type that is not supported. All enums share one TypeInfo, and so do their
+// arrays.
 const TypeInfo* FindType(Oid type);
 const TypeInfo* FindTypeByName(std::string_view name);  // By pg_type.typname.
 // Requires a supported type, as do all the functions below that take one.
@@ -147,8 +175,8 @@ Result<Oid> ParseTypeName(std::string_view text);
 std::string FormatType(Type type);
 
 // These return kInvalid if there is no such type.
-inline Oid GetArrayType(Oid element_type) { return GetTypeInfo(element_type).array_type; }
-inline Oid GetElementType(Oid array_type) { return GetTypeInfo(array_type).element_type; }
+Oid GetArrayType(Oid element_type);
+Oid GetElementType(Oid array_type);
 
 // The SQLite collation as an identifier that needs no quoting, or "" for BINARY.
 inline std::string_view GetCollation(Oid type) { return GetTypeInfo(type).collation; }

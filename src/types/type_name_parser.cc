@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "types/type.h"
+#include "types/user_types.h"
 
 namespace kintsugi::types {
 namespace {
@@ -105,6 +106,12 @@ Result<Oid> ParseTypeName(std::string_view text) {
   }
   if (syntax->schema == "information_schema") {
     return MakeError(sqlstate::kFeatureNotSupported, "type {} is not supported", input);
+  }
+  const UserTypes* user_types = FindUserTypes();
+  if (user_types != nullptr &&
+      (!syntax->schema.empty() || !ResolveTypeName(syntax->name, {}, false).ok())) {
+    const Oid type = user_types->FindByName(syntax->schema, syntax->name);
+    if (type != oid::kInvalid) return syntax->is_array ? GetArrayType(type) : type;
   }
   if (!syntax->schema.empty() && syntax->schema != "pg_catalog") {
     return MakeError(sqlstate::kUndefinedObject, "type \"{}.{}\" does not exist", syntax->schema,

@@ -5,6 +5,7 @@
 
 #include "types/postgres_names.h"
 #include "types/type.h"
+#include "types/user_types.h"
 #include "types/values/interval.h"
 #include "types/values/numeric_text.h"
 #include "types/values/text.h"
@@ -71,6 +72,11 @@ Result<int32_t> EncodeTypmod(const TypeInfo& type, std::span<const int32_t> modi
       return EncodeStringLength("char", modifiers);
     case oid::kVarchar:
       return EncodeStringLength("varchar", modifiers);
+    case oid::kBit:
+    case oid::kVarbit: {
+      ASSIGN_OR_RETURN(const int32_t typmod, EncodeStringLength(type.name, modifiers));
+      return typmod - kHeaderSize;
+    }
     case oid::kNumeric:
       return EncodeNumericModifiers(modifiers);
     case oid::kTime:
@@ -123,6 +129,13 @@ Result<Type> ResolveTypeName(std::string_view name, std::span<const int32_t> mod
 }
 
 std::string FormatType(Type type) {
+  if (IsUserArray(type.oid) || type.oid == GetArrayType(oid::kCitext))
+    return FormatType(GetElementType(type.oid)) + "[]";
+  if (const UserTypes* user_types = FindUserTypes();
+      user_types != nullptr && (IsUserType(type.oid) || type.oid == oid::kCitext)) {
+    if (std::string name = user_types->FormatName(type.oid); !name.empty()) return name;
+    if (type.oid != oid::kCitext) return "???";
+  }
   const TypeInfo* info = FindType(type.oid);
   if (info == nullptr) return "???";
   if (type.typmod < 0) return info->display_name;
@@ -130,6 +143,9 @@ std::string FormatType(Type type) {
     case oid::kBpchar:
     case oid::kVarchar:
       return fmt::format("{}({})", info->display_name, type.typmod - kHeaderSize);
+    case oid::kBit:
+    case oid::kVarbit:
+      return fmt::format("{}({})", info->display_name, type.typmod);
     case oid::kNumeric: {
       const NumericTypmod typmod = DecodeNumericTypmod(std::max(type.typmod, kHeaderSize));
       return fmt::format("numeric({},{})", typmod.precision, typmod.scale);

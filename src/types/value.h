@@ -11,51 +11,54 @@ namespace kintsugi::types {
 // SQLite's storage classes, in its sort order. types/type.h maps PostgreSQL's types to them.
 enum class StorageClass : uint8_t { kNull, kInteger, kReal, kText, kBlob };
 
-// A value that does not own its bytes. The default is NULL. Pass it by value.
+// A value that does not own its bytes. The default is NULL. Pass it by value: it is two whole
+// words, which travel in registers. See journal/request-profile.md.
 class ValueView {
  public:
   constexpr ValueView() = default;
   static constexpr ValueView Null() { return {}; }
-  static constexpr ValueView Integer(int64_t value) {
-    return {StorageClass::kInteger, value, {}, 0};
-  }
+  static constexpr ValueView Integer(int64_t value) { return {StorageClass::kInteger, value}; }
   // Requires that `value` is not NaN, which SQLite cannot store.
   static constexpr ValueView Real(double value) {
-    return {StorageClass::kReal, std::bit_cast<int64_t>(value), {}, 0};
+    return {StorageClass::kReal, std::bit_cast<int64_t>(value)};
   }
-  static constexpr ValueView Text(std::string_view bytes) {
-    return {StorageClass::kText, 0, bytes.data(), bytes.size()};
-  }
-  static constexpr ValueView Blob(std::string_view bytes) {
-    return {StorageClass::kBlob, 0, bytes.data(), bytes.size()};
-  }
+  static constexpr ValueView Text(std::string_view bytes) { return {StorageClass::kText, bytes}; }
+  static constexpr ValueView Blob(std::string_view bytes) { return {StorageClass::kBlob, bytes}; }
 
-  constexpr StorageClass storage_class() const { return storage_class_; }
-  constexpr bool is_null() const { return storage_class_ == StorageClass::kNull; }
+  constexpr StorageClass storage_class() const { return static_cast<StorageClass>(header_); }
+  constexpr bool is_null() const { return storage_class() == StorageClass::kNull; }
   // The accessor of another storage class returns an unspecified number or no bytes.
-  constexpr int64_t integer() const { return number_; }
-  constexpr double real() const { return std::bit_cast<double>(number_); }
+  constexpr int64_t integer() const { return HasBytes(storage_class()) ? 0 : number_; }
+  constexpr double real() const { return std::bit_cast<double>(integer()); }
   // Text may contain zero bytes and is not terminated. The pointer is never null.
-  constexpr std::string_view bytes() const { return {data_, size_}; }
+  constexpr std::string_view bytes() const {
+    return {HasBytes(storage_class()) ? data_ : "", header_ >> kSizeShift};
+  }
 
   // Identical representation, which is stricter than SQL equality (see CompareValues).
   friend constexpr bool operator==(ValueView left, ValueView right) {
-    return left.storage_class_ == right.storage_class_ && left.number_ == right.number_ &&
+    return left.header_ == right.header_ && left.integer() == right.integer() &&
            left.bytes() == right.bytes();
   }
 
  private:
   friend class Value;
-  constexpr ValueView(StorageClass storage_class, int64_t number, const char* data, size_t size)
-      : number_(number),
-        data_(data == nullptr ? "" : data),
-        size_(static_cast<uint32_t>(size)),
-        storage_class_(storage_class) {}
+  static constexpr int kSizeShift = 8;
 
-  int64_t number_ = 0;
-  const char* data_ = "";
-  uint32_t size_ = 0;
-  StorageClass storage_class_ = StorageClass::kNull;
+  static constexpr bool HasBytes(StorageClass storage_class) {
+    return storage_class >= StorageClass::kText;
+  }
+  constexpr ValueView(StorageClass storage_class, int64_t number)
+      : number_(number), header_(static_cast<uint64_t>(storage_class)) {}
+  constexpr ValueView(StorageClass storage_class, std::string_view bytes)
+      : data_(bytes.data() == nullptr ? "" : bytes.data()),
+        header_(bytes.size() << kSizeShift | static_cast<uint64_t>(storage_class)) {}
+
+  union {
+    int64_t number_ = 0;
+    const char* data_;
+  };
+  uint64_t header_ = 0;  // The storage class in the low byte, and above it the size of the bytes.
 };
 
 // A value that owns its bytes. The default is NULL.
@@ -63,7 +66,7 @@ class Value {
  public:
   Value() = default;
   explicit Value(ValueView view)
-      : bytes_(view.bytes()), number_(view.number_), storage_class_(view.storage_class_) {}
+      : bytes_(view.bytes()), number_(view.integer()), storage_class_(view.storage_class()) {}
   static Value Null() { return {}; }
   static Value Integer(int64_t value) { return {StorageClass::kInteger, value}; }
   static Value Real(double value) { return {StorageClass::kReal, std::bit_cast<int64_t>(value)}; }
@@ -78,7 +81,10 @@ class Value {
   std::string_view bytes() const { return bytes_; }
 
   // Valid until this value is changed, moved or destroyed.
-  ValueView view() const { return {storage_class_, number_, bytes_.data(), bytes_.size()}; }
+  ValueView view() const {
+    return ValueView::HasBytes(storage_class_) ? ValueView(storage_class_, bytes())
+                                               : ValueView(storage_class_, number_);
+  }
   operator ValueView() const { return view(); }
 
   friend bool operator==(const Value& left, const Value& right) = default;

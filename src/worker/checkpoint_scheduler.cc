@@ -42,29 +42,30 @@ constexpr int64_t kAvailableBytesPerLogByte = 4;
 const ShrinkableLimit<uint64_t> kMaxRelocationBytes("checkpoint.max_relocation_bytes", 256 << 20,
                                                     256);
 constexpr uint64_t kRelocationDivisor = 2;
+// While writers wait for a trim. After the timeout they continue until the disk is full.
+constexpr int64_t kAwaitedTrimIntervalUs = 10 * kMicrosecondsPerMillisecond;
+constexpr int64_t kAwaitedTrimTimeoutUs = 5 * kMicrosecondsPerSecond;
 
 }  // namespace
 
 void CheckpointScheduler::NoteCommit(ShardId shard_id) {
   dirty_shard_ids_.insert(shard_id);
   if (unevictable_shard_ids_.empty() || running_step_count_ == 0) RelievePool();
+  ScheduleAwaitedTrim();
   RequestSteps();
 }
 
 void CheckpointScheduler::Poll() {
+  directory_->partial_images().DiscardExpiredFiles(host_.GetRunningTimeUs());
   const int64_t retention_bytes = ChooseLogRetentionBytes();
   const bool needs_disk_space = directory_->pool()->disk_budget().IsUnderPressure();
-  host_.log().SetRetentionBytes(retention_bytes);
-  const std::vector<ShardId> pinning_shard_ids = host_.log().Trim();
-  directory_->pool()->disk_budget().SetLogExcessBytes(
-      pinning_shard_ids.empty()
-          ? 0
-          : static_cast<int64_t>(host_.log().GetActiveSizeBytes()) - retention_bytes);
+  const std::vector<ShardId> pinning_shard_ids = TrimLog(retention_bytes);
+  ScheduleAwaitedTrim();
   RelocateIdleRecords(pinning_shard_ids);
   due_shard_ids_.assign(pinning_shard_ids.begin(), pinning_shard_ids.end());
   RelievePool();
   backlog_urgency_ = {};
-  if (needs_disk_space) backlog_urgency_.SetMaximum();
+  if (needs_disk_space || trim_timer_.is_pending()) backlog_urgency_.SetMaximum();
   if (!pinning_shard_ids.empty()) {
     backlog_urgency_.Raise(static_cast<double>(host_.log().GetActiveSizeBytes()) / retention_bytes,
                            1, kOverdueLogFactor);
@@ -112,6 +113,45 @@ void CheckpointScheduler::Poll() {
   aged_shards.resize(std::min(aged_shards.size(), 1 + dirty_shard_ids_.size() / kAgedShardDivisor));
   for (const auto& [time_us, shard_id] : aged_shards) due_shard_ids_.push_back(shard_id);
   RequestSteps();
+}
+
+std::vector<ShardId> CheckpointScheduler::TrimLog(int64_t retention_bytes) {
+  storage::DiskBudget& disk_budget = directory_->pool()->disk_budget();
+  const uint64_t old_size_bytes = host_.log().GetActiveSizeBytes();
+  host_.log().SetRetentionBytes(retention_bytes);
+  std::vector<ShardId> pinning_shard_ids = host_.log().Trim();
+  const uint64_t size_bytes = host_.log().GetActiveSizeBytes();
+  disk_budget.SetLogExcessBytes(
+      pinning_shard_ids.empty() ? 0 : static_cast<int64_t>(size_bytes) - retention_bytes);
+  if (size_bytes < old_size_bytes) disk_budget.set_may_await_trim(true);
+  return pinning_shard_ids;
+}
+
+void CheckpointScheduler::ScheduleAwaitedTrim() {
+  if (trim_timer_.is_pending() || !directory_->pool()->disk_budget().ShouldAwaitTrim()) return;
+  trim_timer_.Start(0, [this, deadline_us = host_.GetRunningTimeUs() + kAwaitedTrimTimeoutUs] {
+    ContinueAwaitedTrim(deadline_us);
+  });
+}
+
+void CheckpointScheduler::ContinueAwaitedTrim(int64_t deadline_us) {
+  storage::DiskBudget& disk_budget = directory_->pool()->disk_budget();
+  disk_budget.Refresh();
+  bool can_checkpoint = false;
+  for (const ShardId shard_id : TrimLog(ChooseLogRetentionBytes())) {
+    const replication::ShardStore* store = find_store_(shard_id);
+    if (store == nullptr || store->log().checkpointed_lsn() >= store->last_lsn()) continue;
+    can_checkpoint = true;
+    if (std::ranges::count(due_shard_ids_, shard_id) == 0) due_shard_ids_.push_front(shard_id);
+  }
+  if (!disk_budget.ShouldAwaitTrim()) return;
+  if (!can_checkpoint || host_.GetRunningTimeUs() > deadline_us) {
+    return disk_budget.set_may_await_trim(false);
+  }
+  backlog_urgency_.SetMaximum();
+  RequestSteps();
+  trim_timer_.Start(kAwaitedTrimIntervalUs,
+                    [this, deadline_us] { ContinueAwaitedTrim(deadline_us); });
 }
 
 int64_t CheckpointScheduler::ChooseLogRetentionBytes() {

@@ -29,10 +29,16 @@ class CheckpointScheduler {
         get_request_count_(std::move(get_request_count)) {}
 
   void NoteCommit(ShardId shard_id);
-  // Trims the log, and queues the checkpoints that are due. Call it periodically.
+  // Trims the log, discards expired partial images, and queues the checkpoints that are due. Call
+  // it periodically.
   void Poll();
 
  private:
+  // Returns the shards that keep the log above `retention_bytes`.
+  std::vector<ShardId> TrimLog(int64_t retention_bytes);
+  // These checkpoint and trim without delay while DiskBudget::ShouldAwaitTrim().
+  void ScheduleAwaitedTrim();
+  void ContinueAwaitedTrim(int64_t deadline_us);
   int64_t ChooseLogRetentionBytes();
   void RelocateIdleRecords(const std::vector<ShardId>& pinning_shard_ids);
   void RelievePool();
@@ -68,6 +74,7 @@ class CheckpointScheduler {
   // Requests and log syncs so far. A worker that has neither checkpoints at full speed.
   uint64_t activity_count_ = 0;
   int64_t last_activity_time_us_ = 0;
+  Timer trim_timer_{host_.loop()};
   Lifetime lifetime_;
 };
 

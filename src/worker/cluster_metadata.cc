@@ -4,6 +4,7 @@
 #include "common/shrinkable_limit.h"
 #include "consensus/generation.h"
 #include "replication/migration_script.h"
+#include "worker/peer_removal.h"
 
 namespace kintsugi::worker {
 namespace {
@@ -24,6 +25,19 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.has_health()) {
     const auto& ids = update.health().postponed_node_ids();
     postponed_node_ids_ = {ids.begin(), ids.end()};
+    const rpc::HealthConfig& health = update.health();
+    is_suspected = health.is_suspected();
+    failed_node_ids_.clear();
+    for (const NodeId id : health.confirmed_node_ids()) {
+      if (MayRemovePeer(health, own_node_id, id)) failed_node_ids_.insert(id);
+    }
+    failed_node_ids_.insert(health.stalled_node_ids().begin(), health.stalled_node_ids().end());
+    failed_node_ids_.insert(health.unreachable_node_ids().begin(),
+                            health.unreachable_node_ids().end());
+  }
+  if (update.worker_count() != 0) {
+    worker_count = update.worker_count();
+    up_worker_count = update.up_worker_count();
   }
   ApplySchemaChanges(update);
   snapshots_.NoteMetadataIndex(update.metadata_index());

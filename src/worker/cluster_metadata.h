@@ -37,6 +37,9 @@ class ClusterMetadata : public replication::ClusterView {
     const rpc::NodeState* node = FindNode(node_id);
     return node != nullptr && node->is_draining();
   }
+  bool HasNodeFailed(NodeId node_id) const override {
+    return IsNodeDown(node_id) || failed_node_ids_.contains(node_id);
+  }
   Incarnation GetIncarnation(NodeId node_id) const override;
   rpc::SchemaChanges GetSchemaHistory(ColocationId colocation_id) const override;
 
@@ -66,6 +69,7 @@ class ClusterMetadata : public replication::ClusterView {
   uint64_t generation_ = 0;
   std::map<NodeId, rpc::NodeState> nodes_;
   std::set<NodeId> down_node_ids_;
+  std::set<NodeId> failed_node_ids_;
   std::set<NodeId> postponed_node_ids_;
   std::map<ColocationId, metadata::SchemaHistory> schema_changes_;
   Lifetime lifetime_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "common/version.h"
 #include "metadata/time_zones.h"
 #include "replication/failure_timeout.h"
 
@@ -30,20 +31,27 @@ ControlClient::ControlClient(replication::Host& host, Scheduler& scheduler,
       process_id_(host.loop().GetRandom()),
       has_identity_(credentials.cluster->id() != 0),
       coordinators_(host.config().coordinators),
-      timer_(host.loop()) {}
+      timer_(host.loop()),
+      standby_channels_(host.loop(), credentials,
+                        [this](uint64_t term, CoordinatorAddress coordinator) {
+                          FollowPrimary(term, std::move(coordinator));
+                        }) {}
 
 void ControlClient::Connect() {
-  const NodeConfig& config = host_.config();
   const CoordinatorAddress& coordinator = GetCoordinator();
-  channel_ = rpc::Channel::Connect(
-      host_.loop(), credentials_, coordinator.address, coordinator.name, rpc::Service::kControl,
-      {.on_message = [this](auto message, auto payload) { HandleMessage(message, payload); },
-       .on_close = [this](const Status& reason) { HandleClose(reason); },
-       .on_open =
-           [this, coordinator] {
-             unreachable_addresses_.erase(coordinator.address);
-             foreign_names_.erase(coordinator.name);
-           }});
+  channel_ = rpc::Channel::Connect(host_.loop(), credentials_, coordinator.address,
+                                   coordinator.name, rpc::Service::kControl, MakeHandlers());
+  SendRegistration();
+}
+
+rpc::Channel::Handlers ControlClient::MakeHandlers() {
+  return {.on_message = [this](auto message, auto payload) { HandleMessage(message, payload); },
+          .on_close = [this](const Status& reason) { HandleClose(reason); },
+          .on_open = [this] { foreign_names_.erase(channel_->peer_name()); }};
+}
+
+void ControlClient::SendRegistration() {
+  const NodeConfig& config = host_.config();
   connect_time_us_ = host_.loop().GetMonotonicTimeUs();
   reference_parts_ = std::string();
   WatchSilence();
@@ -52,14 +60,18 @@ void ControlClient::Connect() {
   rpc::Registration& registration = *message.mutable_registration();
   registration.set_node_name(config.name);
   registration.set_rack(config.rack);
+  registration.set_zone(config.zone);
   registration.set_address(config.advertise_address);
   registration.set_disk_id(host_.log().GetDiskId());
   registration.set_process_id(process_id_);
   registration.set_durable_position(host_.log().GetDurablePosition());
   registration.set_incarnation(host_.cluster().own_incarnation);
   registration.set_reference_version(host_.cluster().reference_version);
+  feed_position_.CopyTo(*registration.mutable_feed_position());
   registration.set_time_zones_id(time_zones_id_);
   registration.set_sqlite_version(sqlite3_libversion());
+  registration.set_release_name(std::string(GetReleaseName()));
+  registration.set_max_cluster_version(GetSupportedVersions().max);
   if (const auto range = host_.log().GetRange(kHistoryShardId);
       range && history_position_.index() == 0 && has_identity_) {
     history_position_.set_segment_id(range->last_epoch);
@@ -86,15 +98,14 @@ void ControlClient::FollowPrimary(uint64_t term, CoordinatorAddress coordinator)
     return;
   }
   announced_primary_.reset();
-  const auto known = std::ranges::find_if(coordinators_, [&](const CoordinatorAddress& other) {
-    return other.name == coordinator.name && !unreachable_addresses_.contains(other.address);
-  });
   if (channel_ != nullptr && channel_->peer_name() != coordinator.name) {
     failed_primary_address_ = GetCoordinator().address;
   }
-  redirect_ = known != coordinators_.end() ? *known : std::move(coordinator);
+  redirect_ = std::move(coordinator);
   is_synchronized_ = false;
-  Connect();
+  channel_ = standby_channels_.PromoteChannel(redirect_->name);
+  channel_->Start(MakeHandlers());
+  SendRegistration();
 }
 
 rpc::WorkerMessage& ControlClient::GetMessage() {
@@ -156,10 +167,11 @@ void ControlClient::HandleMessage(std::string_view message, std::string_view pay
     return Refuse(MakeError(sqlstate::kObjectNotInPrerequisiteState,
                             "the primary refused this worker: {}", update.refusal()));
   }
-  if (update.is_complete()) {
-    if (update.metadata_index() < metadata_index_) return Reconnect();
+  if (update.is_complete() || update.is_resumed()) {
+    if (update.metadata_index() < feed_position_.metadata_index()) return Reconnect();
     LOG_INFO("connected to the primary", "coordinator", channel_->peer_name(), "incarnation",
-             update.incarnation(), "placement_count", update.shards_size());
+             update.is_resumed() ? uint64_t{host_.cluster().own_incarnation} : update.incarnation(),
+             "updated_shard_count", update.shards_size());
     is_synchronized_ = true;
     term_ = std::max(term_, update.term());
     failed_attempt_count_ = 0;
@@ -172,7 +184,7 @@ void ControlClient::HandleMessage(std::string_view message, std::string_view pay
     time_zones_id_ = metadata::GetTimeZonesId(update.time_zones());
   }
   if (!update.coordinators().empty()) UpdateCoordinators(update);
-  metadata_index_ = std::max(metadata_index_, update.metadata_index());
+  feed_position_.RecordUpdate(update);
   handlers_.on_update(update);
   RecordHistoryPosition(update);
 }
@@ -261,6 +273,14 @@ void ControlClient::UpdateCoordinators(const rpc::PrimaryMessage& update) {
   const auto primary =
       std::ranges::find(coordinators_, primary_address, &CoordinatorAddress::address);
   coordinator_index_ = (primary - coordinators_.begin()) % coordinators_.size();
+  std::vector<CoordinatorAddress> other_voters = coordinators_;
+  std::erase_if(other_voters, [&](const CoordinatorAddress& coordinator) {
+    return coordinator.name == channel_->peer_name() ||
+           std::ranges::none_of(update.coordinators(), [&](const rpc::NodeState& node) {
+             return node.is_voter() && node.node_name() == coordinator.name;
+           });
+  });
+  standby_channels_.SetCoordinators(other_voters);
 }
 
 // One foreign coordinator must not stop a member, so only a starting worker gives up, and only if
@@ -291,7 +311,6 @@ void ControlClient::HandleFailure(std::string_view reason) {
   if (is_synchronized_ || redirect_) failed_primary_address_ = GetCoordinator().address;
   if (!channel_->was_opened()) {
     const CoordinatorAddress& peer = GetCoordinator();
-    unreachable_addresses_.insert(peer.address);
     LOG_WARNING("coordinator is unreachable", "peer", peer.name, "address", peer.address, "reason",
                 reason);
   }

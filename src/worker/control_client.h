@@ -8,7 +8,9 @@
 
 #include "replication/host.h"
 #include "rpc/channel.h"
+#include "worker/feed_position.h"
 #include "worker/scheduler.h"
+#include "worker/standby_channels.h"
 
 namespace kintsugi::worker {
 
@@ -33,9 +35,7 @@ class ControlClient {
                 Handlers handlers);
 
   void Connect();
-  // Connects to `coordinator` at once, unless the primary of `term` or a later one is known.
-  void FollowPrimary(uint64_t term, CoordinatorAddress coordinator);
-  // Whether the current connection has delivered a complete update.
+  // Whether the current connection has delivered a complete or resumed update.
   bool is_synchronized() const { return is_synchronized_; }
 
   // Returns the message that the next flush sends. Its content is lost without a primary.
@@ -54,6 +54,10 @@ class ControlClient {
   void HandleSync(storage::SyncSequence sequence);
 
  private:
+  rpc::Channel::Handlers MakeHandlers();
+  void SendRegistration();
+  // Registers on the standby channel, unless the primary of `term` or a later one is known.
+  void FollowPrimary(uint64_t term, CoordinatorAddress coordinator);
   void HandleMessage(std::string_view message, std::string_view payload);
   const CoordinatorAddress& GetCoordinator() const;
   void RecordHistoryPosition(const rpc::PrimaryMessage& update);
@@ -83,12 +87,11 @@ class ControlClient {
   // A candidate that announced itself during the current attempt to reach it.
   std::optional<CoordinatorAddress> announced_primary_;
   std::string failed_primary_address_;
-  std::set<std::string> unreachable_addresses_;  // Those whose last handshake failed.
-  std::set<std::string> foreign_names_;          // Coordinators of another cluster.
+  std::set<std::string> foreign_names_;  // Coordinators of another cluster.
   int failed_attempt_count_ = 0;
   bool is_synchronized_ = false;
   bool is_stopping_ = false;
-  uint64_t metadata_index_ = 0;
+  FeedPosition feed_position_;
   uint64_t time_zones_id_ = 0;
   rpc::HistoryPosition history_position_;
   storage::SyncSequence history_sequence_ = 0;  // Of the log's last record of that position.
@@ -99,6 +102,7 @@ class ControlClient {
   int64_t connect_time_us_ = 0;
   std::string reference_parts_;  // See PrimaryMessage.is_reference_part.
   Timer timer_;
+  StandbyChannels standby_channels_;
 
   rpc::WorkerMessage message_;
   bool has_message_ = false;

@@ -131,7 +131,14 @@ void DataService::OpenSnapshot(replication::ConnectionId connection_id,
   const LogicalTime timestamp =
       host_.snapshots().Open({received_batch_.origin(), request.snapshot().id()},
                              LogicalTime::FromMessage(received_batch_.clock()));
+  if (request.open_snapshot().tracks_writes()) {
+    host_.snapshots().TrackWrites({received_batch_.origin(), request.snapshot().id()});
+  }
+  if (request.snapshot().is_export()) {
+    host_.snapshots().OpenExport({received_batch_.origin(), request.snapshot().id()});
+  }
   timestamp.CopyTo(response.mutable_timestamp());
+  placements_.AddStoppedShards(response);
   for (const auto& [shard_id, deciding_shard_id] : host_.snapshots().ListPreparedWrites()) {
     response.add_prepared_shard_ids(shard_id);
     response.add_deciding_shard_ids(deciding_shard_id);

@@ -56,10 +56,8 @@ int64_t LoadMonitor::TakeMeanDelayUs() {
 }
 
 void LoadMonitor::ScheduleSample() {
-  timer_.Start(kSampleIntervalUs,
-               [this, due_time_us = loop_.GetMonotonicTimeUs() + kSampleIntervalUs] {
-                 TakeSample(due_time_us);
-               });
+  next_sample_time_us_ = loop_.GetMonotonicTimeUs() + kSampleIntervalUs;
+  timer_.Start(kSampleIntervalUs, [this] { TakeSample(next_sample_time_us_); });
 }
 
 void LoadMonitor::TakeSample(int64_t due_time_us) {

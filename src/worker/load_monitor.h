@@ -23,6 +23,8 @@ class LoadMonitor {
   // Returns the mean queueing delay since the last call, or 0 without foreground work. A disk that
   // stalls at its quota counts too, because it leaves the loop idle.
   int64_t TakeMeanDelayUs();
+  // In the past while no samples are taken.
+  int64_t next_sample_time_us() const { return next_sample_time_us_; }
 
  private:
   void ScheduleSample();
@@ -45,6 +47,7 @@ class LoadMonitor {
   uint64_t sample_count_ = 0;
   uint64_t reported_sample_count_ = 0;
   int64_t unreported_delay_us_ = 0;
+  int64_t next_sample_time_us_ = 0;
   bool is_sampling_ = false;
   DiskCounters disk_counters_;
   Timer timer_;

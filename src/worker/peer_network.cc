@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "replication/failure_timeout.h"
 #include "replication/responses.h"
 
@@ -13,9 +14,9 @@ namespace {
 constexpr int64_t kReconnectDelayUs = 100 * kMicrosecondsPerMillisecond;
 // A connection needs several round trips before it can answer.
 constexpr int64_t kConnectTimeoutFactor = 3;
-// The margin for the difference between two machines' clock rates.
-constexpr int64_t kUsableLeaseUs = replication::kLeaseDurationUs * 9 / 10;
 constexpr int64_t kDownNodeTimeoutUs = kMicrosecondsPerSecond;
+constexpr int64_t kEarlyAppendTimeoutUs = 100 * kMicrosecondsPerMillisecond;
+const ShrinkableLimit<size_t> kMaxEarlyAppendBytes("peer.max_early_append_bytes", 8 << 20, 2 << 10);
 
 }  // namespace
 
@@ -58,7 +59,7 @@ void PeerNetwork::HandleDownNode(NodeId node_id) {
 void PeerNetwork::RenewLinks() {
   std::set<NodeId> used_node_ids;
   placements_.VisitAll([&](shard::Placement& placement) {
-    used_node_ids.insert(placement.GetPeerNodeId());
+    for (const Member& peer : placement.peers().placements()) used_node_ids.insert(peer.node_id);
     if (placement.leader() == nullptr) return false;
     for (const replication::Replica& replica : placement.leader()->replicator().replicas()) {
       used_node_ids.insert(replica.node_id);
@@ -91,7 +92,6 @@ void PeerNetwork::Flush() {
     if (found == incoming_.end()) continue;
     Incoming& incoming = found->second;
     incoming.reply.set_available_disk_bytes(disk_budget_.GetReportedBytes());
-    incoming.reply.set_honors_lease(host_.config().read_proof == ReadProof::kLease);
     if (!incoming.reply.results().empty()) {
       incoming.reply.set_durable_position(host_.log().GetDurablePosition());
       incoming.reply.set_incarnation(host_.cluster().own_incarnation);
@@ -105,7 +105,8 @@ void PeerNetwork::Flush() {
 
 bool PeerNetwork::Tick(int64_t peer_timeout_us) {
   const int64_t now_us = host_.GetRunningTimeUs();
-  bool is_awaiting = false;
+  DispatchEarlyAppends();
+  bool is_awaiting = !early_appends_.empty();
   for (auto& [node_id, link] : links_) {
     if (!link.is_awaiting() || !link.channel) continue;
     is_awaiting = true;
@@ -134,6 +135,14 @@ void PeerNetwork::SendReport(NodeId node_id, const rpc::PlacementReport& report)
   *GetLinkForOutput(node_id).batch.add_reports() = report;
 }
 
+void PeerNetwork::SendTakeoverMessage(NodeId node_id, rpc::TakeoverMessage message) {
+  *GetLinkForOutput(node_id).batch.add_takeover_messages() = std::move(message);
+}
+
+void PeerNetwork::SendDivergenceMessage(NodeId node_id, const rpc::DivergenceMessage& message) {
+  *GetLinkForOutput(node_id).batch.add_divergence_messages() = message;
+}
+
 void PeerNetwork::SendAppendResult(replication::ConnectionId connection_id,
                                    const rpc::AppendResult& result) {
   if (rpc::PeerReply* reply = FindReply(connection_id)) *reply->add_results() = result;
@@ -148,20 +157,6 @@ void PeerNetwork::RequestConfirmation(NodeId node_id, ShardId shard_id) {
 replication::Round PeerNetwork::GetConfirmedRound(NodeId node_id) const {
   const auto found = links_.find(node_id);
   return found == links_.end() ? 0 : found->second.confirmed_round;
-}
-
-bool PeerNetwork::HasLease(NodeId node_id) {
-  if (host_.config().read_proof != ReadProof::kLease) return false;
-  const auto found = links_.find(node_id);
-  if (found == links_.end()) return false;
-  Link& link = found->second;
-  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
-  if (link.lease_round == 0 && link.lease_expiry_us - now_us < kUsableLeaseUs / 2) {
-    AwaitConfirmation(GetLinkForOutput(node_id));
-    link.lease_round = round_;
-    link.lease_request_time_us = now_us;
-  }
-  return now_us < link.lease_expiry_us;
 }
 
 int64_t PeerNetwork::GetAvailableDiskBytes(NodeId node_id) const {
@@ -248,11 +243,6 @@ void PeerNetwork::HandleReply(Link& link, std::string_view message) {
        link.waiters.pop_front()) {
     placements_.SchedulePoll(link.waiters.front().second);
   }
-  if (link.lease_round != 0 && link.lease_round <= link.confirmed_round) {
-    link.lease_round = 0;
-    if (received_reply_.honors_lease())
-      link.lease_expiry_us = link.lease_request_time_us + kUsableLeaseUs;
-  }
 }
 
 void PeerNetwork::ResetLink(Link& link) {
@@ -260,8 +250,6 @@ void PeerNetwork::ResetLink(Link& link) {
   link.batch.Clear();
   link.requested_round = link.confirmed_round;
   link.waiters.clear();
-  link.lease_round = 0;
-  link.lease_expiry_us = 0;
 }
 
 void PeerNetwork::FailLink(Link& link, const std::string& reason, shard::Evidence evidence) {
@@ -275,7 +263,7 @@ void PeerNetwork::FailLink(Link& link, const std::string& reason, shard::Evidenc
   link.reconnect_time_us = was_opened ? 0 : host_.GetRunningTimeUs() + kReconnectDelayUs;
   placements_.VisitAll([&](shard::Placement& placement) {
     placement.HandlePeerFailure(link.node_id, cause, evidence);
-    return placement.GetPeerNodeId() == link.node_id ||
+    return placement.peers().IsActiveOn(link.node_id) ||
            placement.config().repair().target_node_id() == link.node_id;
   });
 }
@@ -288,19 +276,64 @@ void PeerNetwork::HandleBatch(replication::ConnectionId connection_id, std::stri
   const NodeId sender_node_id = received_batch_.sender_node_id();
   incoming_.at(connection_id).node_id = sender_node_id;
   for (const rpc::Append& append : received_batch_.appends()) {
-    if (shard::Placement* placement = placements_.FindAndPoll(append.shard_id())) {
-      placement->HandleAppend(sender_node_id, connection_id, append);
-    } else {
-      SendAppendResult(connection_id, replication::MakeRefusal(append));
-    }
+    if (!IsEarly(append) || !HoldAppend(connection_id, append))
+      DispatchAppend(connection_id, append);
   }
   for (const rpc::PlacementReport& report : received_batch_.reports()) {
     if (shard::Placement* placement = placements_.FindAndPoll(report.shard_id())) {
       placement->HandleReport(sender_node_id, report);
     }
   }
+  for (const rpc::TakeoverMessage& takeover : received_batch_.takeover_messages()) {
+    if (shard::Placement* placement = placements_.FindAndPoll(takeover.shard_id())) {
+      placement->HandleTakeoverMessage(sender_node_id, takeover);
+    }
+  }
+  for (const rpc::DivergenceMessage& divergence : received_batch_.divergence_messages()) {
+    if (shard::Placement* placement = placements_.FindAndPoll(divergence.shard_id())) {
+      placement->HandleDivergenceMessage(sender_node_id, divergence);
+    }
+  }
   if (received_batch_.confirmation_request() != 0) {
     FindReply(connection_id)->set_confirmation(received_batch_.confirmation_request());
+  }
+}
+
+bool PeerNetwork::IsEarly(const rpc::Append& append) {
+  if (append.witness_appointment_epoch() == 0) return false;
+  const shard::Placement* placement = placements_.Find(append.shard_id());
+  return placement == nullptr || placement->config().epoch() < append.witness_appointment_epoch();
+}
+
+bool PeerNetwork::HoldAppend(replication::ConnectionId connection_id, const rpc::Append& append) {
+  const size_t size_bytes = sizeof(EarlyAppend) + append.ByteSizeLong();
+  if (early_append_bytes_ + size_bytes > kMaxEarlyAppendBytes) return false;
+  KINTSUGI_PROBE("witness.append_held");
+  scheduler_.RequestTicks();
+  early_append_bytes_ += size_bytes;
+  early_appends_.push_back(
+      {connection_id, append, size_bytes, host_.GetRunningTimeUs() + kEarlyAppendTimeoutUs});
+  return true;
+}
+
+void PeerNetwork::DispatchEarlyAppends() {
+  const int64_t now_us = host_.GetRunningTimeUs();
+  for (EarlyAppend& early : std::exchange(early_appends_, {})) {
+    if (now_us < early.deadline_us && IsEarly(early.append)) {
+      early_appends_.push_back(std::move(early));
+      continue;
+    }
+    early_append_bytes_ -= early.size_bytes;
+    if (incoming_.contains(early.connection_id)) DispatchAppend(early.connection_id, early.append);
+  }
+}
+
+void PeerNetwork::DispatchAppend(replication::ConnectionId connection_id,
+                                 const rpc::Append& append) {
+  if (shard::Placement* placement = placements_.FindAndPoll(append.shard_id())) {
+    placement->HandleAppend(incoming_.at(connection_id).node_id, connection_id, append);
+  } else {
+    SendAppendResult(connection_id, replication::MakeRefusal(append));
   }
 }
 

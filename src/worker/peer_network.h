@@ -48,18 +48,21 @@ class PeerNetwork : public replication::PeerTransport {
   void RefreshDiskSpace(int64_t threshold_bytes);
   // Adds the durable positions that peers have reported after `version`, and returns the latest.
   uint64_t AddPeerPositions(uint64_t version, rpc::ResponseBatch& batch) const;
+  // Call it after shards have been configured.
+  void DispatchEarlyAppends();
   void Flush();
   // Returns whether another tick is needed.
   bool Tick(int64_t peer_timeout_us);
 
   rpc::Append& AddAppend(NodeId node_id) override;
   void SendReport(NodeId node_id, const rpc::PlacementReport& report) override;
+  void SendTakeoverMessage(NodeId node_id, rpc::TakeoverMessage message) override;
+  void SendDivergenceMessage(NodeId node_id, const rpc::DivergenceMessage& message) override;
   void SendAppendResult(replication::ConnectionId connection_id,
                         const rpc::AppendResult& result) override;
   void RequestConfirmation(NodeId node_id, ShardId shard_id) override;
   replication::Round GetCurrentRound() const override { return round_; }
   replication::Round GetConfirmedRound(NodeId node_id) const override;
-  bool HasLease(NodeId node_id) override;
   int64_t GetAvailableDiskBytes(NodeId node_id) const override;
   void WatchPeer(NodeId node_id) override;
   void ProbePeer(NodeId node_id) override;
@@ -84,16 +87,21 @@ class PeerNetwork : public replication::PeerTransport {
     Incarnation incarnation = 0;
     uint64_t durable_position = 0;
     uint64_t position_version = 0;
-
-    replication::Round lease_round = 0;  // Its confirmation extends the lease; zero if none is due.
-    int64_t lease_request_time_us = 0;
-    int64_t lease_expiry_us = 0;
   };
   struct Incoming {
     std::unique_ptr<rpc::Channel> channel;
     NodeId node_id = 0;  // Zero before the first batch.
     rpc::PeerReply reply;
     bool has_output = false;
+  };
+
+  // For a witness whose appointment has reached the leader first. A refusal would delay the shard's
+  // failover by a round trip and a tick.
+  struct EarlyAppend {
+    replication::ConnectionId connection_id;
+    rpc::Append append;
+    size_t size_bytes;
+    int64_t deadline_us;
   };
 
   Link& GetLinkForOutput(NodeId node_id);
@@ -105,6 +113,10 @@ class PeerNetwork : public replication::PeerTransport {
   void FailLink(Link& link, const std::string& reason,
                 shard::Evidence evidence = shard::Evidence::kConfirmed);
   void HandleBatch(replication::ConnectionId connection_id, std::string_view message);
+  bool IsEarly(const rpc::Append& append);
+  // Returns false if too many bytes are held already.
+  bool HoldAppend(replication::ConnectionId connection_id, const rpc::Append& append);
+  void DispatchAppend(replication::ConnectionId connection_id, const rpc::Append& append);
   rpc::PeerReply* FindReply(replication::ConnectionId connection_id);
 
   replication::Host& host_;
@@ -121,6 +133,8 @@ class PeerNetwork : public replication::PeerTransport {
   std::map<replication::ConnectionId, Incoming> incoming_;
   std::vector<replication::ConnectionId> incoming_with_output_;
   replication::ConnectionId last_connection_id_ = 0;
+  std::vector<EarlyAppend> early_appends_;  // In the order of their arrival.
+  size_t early_append_bytes_ = 0;
   // Reused, to keep their allocations.
   rpc::PeerBatch received_batch_;
   rpc::PeerReply received_reply_;

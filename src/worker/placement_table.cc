@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
 #include "worker/control_client.h"
@@ -17,6 +18,10 @@ constexpr size_t kMaxCloseAttemptCount = 16;
 constexpr double kRateWeight = 0.5;
 // The primary moves no leadership away from a worker with a shorter delay.
 constexpr uint32_t kMinShardReportDelayUs = 500;
+
+// An empty log under this id plus a shard's marks the shard as retired, in case the metadata loses
+// its split.
+constexpr ShardId kFirstRetirementMarkId = uint32_t{1} << 30;
 
 }  // namespace
 
@@ -63,7 +68,19 @@ shard::Placement& PlacementTable::Configure(const rpc::ShardConfig& config) {
   Slot& slot = GetSlot(shard_id);
   slot.is_removed = slot.is_erased = false;
   unlisted_shard_ids_.erase(shard_id);
+  if (config.epoch() != slot.placement.config().epoch()) EndSplitter(shard_id, slot);
+  const size_t previous_count = slot.placement.members().placements().size();
   slot.placement.Configure(config);
+  if (slot.placement.leader() != nullptr &&
+      slot.placement.members().placements().size() < previous_count) {
+    StartFailover(slot);
+  }
+  if (config.retirement_index() != 0 && !IsMarkedAsRetired(shard_id)) {
+    host_.log().Reset(kFirstRetirementMarkId + shard_id, /*lsn=*/0, /*epoch=*/0);
+  } else if (config.retirement_index() == 0 && slot.placement.is_active() &&
+             !config.is_distrusted()) {
+    RemoveRetirementMark(shard_id);  // An operator has accepted the loss of its children.
+  }
   // An empty log distinguishes a shard that was never written from a deleted copy.
   if (slot.placement.is_active() && !config.is_distrusted() && slot.placement.store().is_loaded() &&
       !host_.log().GetRange(shard_id)) {
@@ -93,7 +110,13 @@ void PlacementTable::UnlistAllExcept(const std::set<ShardId>& shard_ids) {
   stored_shard_ids.insert(stored_shard_ids.end(), unclaimed_file_shard_ids_.begin(),
                           unclaimed_file_shard_ids_.end());
   for (const ShardId shard_id : stored_shard_ids) {
-    if (shard_id != kHistoryShardId && shard_id < kFirstWorkerNameShardId) GetSlot(shard_id);
+    if (shard_id == kHistoryShardId || shard_id >= kFirstWorkerNameShardId) continue;
+    if (shard_id < replication::kFirstWitnessLogId) {
+      GetSlot(shard_id % kFirstRetirementMarkId);
+      continue;
+    }
+    const shard::Placement* placement = Find(shard_id - replication::kFirstWitnessLogId);
+    if (placement == nullptr || !placement->is_witness()) host_.log().Remove(shard_id);
   }
   for (const auto& [shard_id, slot] : slots_) {
     if (shard_ids.contains(shard_id) || slot->is_removed) continue;
@@ -112,6 +135,8 @@ void PlacementTable::FillInventory(rpc::Inventory& inventory) const {
   for (const auto& [shard_id, slot] : slots_) {
     const std::optional<storage::LogRange> range = host_.log().GetRange(shard_id);
     if (slot->is_removed || !range) continue;
+    // It lacks its children's writes, so it counts as deleted.
+    if (slot->placement.config().retirement_index() == 0 && IsMarkedAsRetired(shard_id)) continue;
     rpc::Inventory::Log& log = *inventory.add_logs();
     log.set_shard_id(shard_id);
     log.set_last_epoch(range->last_epoch);
@@ -120,7 +145,10 @@ void PlacementTable::FillInventory(rpc::Inventory& inventory) const {
 }
 
 void PlacementTable::Clear() {
-  for (const auto& [shard_id, slot] : slots_) slot->placement.Configure({});
+  for (const auto& [shard_id, slot] : slots_) {
+    EndSplitter(shard_id, *slot);
+    slot->placement.Configure({});
+  }
   slot_index_.clear();
   slots_.clear();
 }
@@ -229,7 +257,10 @@ void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
   faults.set_node_id(host_.cluster().own_node_id);
   for (const auto& [shard_id, slot] : slots_) {
     const replication::ShardStore& store = slot->placement.store();
-    if (!slot->placement.is_active() && !slot->is_removed && store.is_loaded()) {
+    const bool is_only_witness =
+        slot->placement.is_witness() && !slot->placement.IsListedAsInactive();
+    if (!slot->placement.is_active() && !is_only_witness && !slot->is_removed &&
+        store.is_loaded()) {
       rpc::InactivePlacement& inactive = *faults.add_inactive_placements();
       inactive.set_shard_id(shard_id);
       inactive.set_has_no_copy(store.HasNoCopy());
@@ -243,7 +274,7 @@ void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
     }
     // Other faults are cleared, and retried, as long as the placement may serve.
     const bool awaits_peer = store.health().recovery_fault().ok() &&
-                             slot->placement.GetPeerNodeId() != 0 &&
+                             slot->placement.members().HasFollower() &&
                              !slot->placement.protocol().MayServeDespiteFault();
     const Status& status = awaits_peer ? store.fault() : store.health().recovery_fault();
     if (status.ok() || !slot->placement.is_active()) continue;
@@ -299,6 +330,7 @@ PlacementTable::Slot& PlacementTable::GetSlot(ShardId shard_id) {
 
 void PlacementTable::Poll(ShardId shard_id, Slot& slot) {
   replication::NextPoll next_poll = slot.placement.Poll();
+  if (slot.is_failing_over) CheckFailover(slot);
   if (slot.is_removed && !slot.is_erased && handlers_.needs_log(shard_id)) {
     if (next_poll != replication::NextPoll::kOnTick)
       next_poll = replication::NextPoll::kOnHeartbeat;
@@ -309,6 +341,12 @@ void PlacementTable::Poll(ShardId shard_id, Slot& slot) {
     PollSource(shard_id, slot);
     if (slot.source) next_poll = replication::NextPoll::kOnTick;
   }
+  if (slot.placement.config().has_split()) {
+    PollSplitter(shard_id, slot);
+    if (slot.splitter) next_poll = replication::NextPoll::kOnTick;
+  } else if (const ShardId parent_id = slot.placement.config().split_parent_shard_id()) {
+    SchedulePoll(parent_id);
+  }
   if (next_poll == replication::NextPoll::kOnHeartbeat && !std::exchange(slot.is_deferred, true)) {
     deferred_shard_ids_.push_back(shard_id);
   }
@@ -316,6 +354,21 @@ void PlacementTable::Poll(ShardId shard_id, Slot& slot) {
     tick_shard_ids_.push_back(shard_id);
     scheduler_.RequestTicks();
   }
+}
+
+void PlacementTable::StartFailover(Slot& slot) {
+  if (std::exchange(slot.is_failing_over, true)) return;
+  if (failover_.pending_count++ == 0) failover_.start_time_us = host_.loop().GetMonotonicTimeUs();
+  ++failover_.shard_count;
+}
+
+void PlacementTable::CheckFailover(Slot& slot) {
+  shard::Leader* leader = slot.placement.leader();
+  if (leader != nullptr && !leader->replicator().IsServing()) return;
+  slot.is_failing_over = false;
+  if (--failover_.pending_count != 0) return;
+  LOG_INFO("failover finished", "shard_count", std::exchange(failover_.shard_count, 0),
+           "elapsed_us", host_.loop().GetMonotonicTimeUs() - failover_.start_time_us);
 }
 
 void PlacementTable::PollSource(ShardId shard_id, Slot& slot) {
@@ -328,6 +381,35 @@ void PlacementTable::PollSource(ShardId shard_id, Slot& slot) {
   if (slot.source->TakeReportUpdate()) handlers_.on_repair_report(slot.source->report());
 }
 
+void PlacementTable::PollSplitter(ShardId shard_id, Slot& slot) {
+  if (!slot.splitter && slot.placement.leader() != nullptr) {
+    slot.splitter = std::make_unique<ShardSplitter>(
+        host_, slot.placement, [this](ShardId id) { return Find(id); }, handlers_.on_import);
+    splitter_shard_ids_.insert(shard_id);
+  }
+  if (slot.splitter) slot.splitter->Poll();
+}
+
+void PlacementTable::EndSplitter(ShardId shard_id, Slot& slot) {
+  slot.splitter = nullptr;
+  splitter_shard_ids_.erase(shard_id);
+}
+
+void PlacementTable::AddStoppedShards(rpc::Response& response) const {
+  for (const ShardId shard_id : splitter_shard_ids_) {
+    shard::Leader* leader = slots_.at(shard_id)->placement.leader();
+    if (leader != nullptr && leader->split().is_stopped()) response.add_stopped_shard_ids(shard_id);
+  }
+}
+
+bool PlacementTable::IsMarkedAsRetired(ShardId shard_id) const {
+  return host_.log().GetRange(kFirstRetirementMarkId + shard_id).has_value();
+}
+
+void PlacementTable::RemoveRetirementMark(ShardId shard_id) {
+  if (IsMarkedAsRetired(shard_id)) host_.log().Remove(kFirstRetirementMarkId + shard_id);
+}
+
 bool PlacementTable::ContinueRemoval(ShardId shard_id, Slot& slot) {
   replication::ShardStore& store = slot.placement.store();
   if (store.is_busy() || store.checkpointer().is_running()) return true;
@@ -336,6 +418,7 @@ bool PlacementTable::ContinueRemoval(ShardId shard_id, Slot& slot) {
     return true;
   }
   host_.log().Remove(shard_id);
+  RemoveRetirementMark(shard_id);
   slot_index_.erase(shard_id);
   slots_.erase(shard_id);
   return false;

@@ -12,6 +12,7 @@
 #include "shard/placement.h"
 #include "worker/decaying_peak.h"
 #include "worker/scheduler.h"
+#include "worker/shard_splitter.h"
 
 namespace kintsugi::worker {
 
@@ -24,6 +25,7 @@ class PlacementTable {
     Function<void(const rpc::RepairReport&)> on_repair_report;
     // Delays the erasure of a removed placement.
     Function<bool(ShardId)> needs_log;
+    ShardSplitter::ImportHandler on_import;
   };
 
   PlacementTable(replication::Host& host, Scheduler& scheduler,
@@ -76,6 +78,8 @@ class PlacementTable {
 
   void FillInventory(rpc::Inventory& inventory) const;
   void AddRepairReports(rpc::WorkerMessage& message) const;
+  // See rpc::Response::stopped_shard_ids.
+  void AddStoppedShards(rpc::Response& response) const;
   void AddFaults(rpc::WorkerFaults& faults) const;
   // Adds the sizes of led shards that may have changed since the last call.
   void AddShardSizes(rpc::WorkerMessage& message);
@@ -90,6 +94,7 @@ class PlacementTable {
 
     shard::Placement placement;
     std::unique_ptr<repair::Source> source;
+    std::unique_ptr<ShardSplitter> splitter;
     uint32_t request_count = 0;  // Since the last AddRequestRates().
     double requests_per_second = 0;
     bool is_poll_scheduled = false;
@@ -99,6 +104,13 @@ class PlacementTable {
     bool is_listed_as_open = false;
     bool is_removed = false;
     bool is_erased = false;
+    bool is_failing_over = false;
+  };
+  // The led shards that have lost a placement, from their new configuration until all serve again.
+  struct Failover {
+    int shard_count = 0;
+    int pending_count = 0;
+    int64_t start_time_us = 0;
   };
   struct SyncWaiter {
     storage::SyncSequence sequence;
@@ -112,7 +124,13 @@ class PlacementTable {
   bool EnqueuePolls(std::vector<ShardId>& shard_ids, std::deque<ShardId>& queue);
   void PollSome(std::deque<ShardId>& queue, bool Slot::*is_queued);
   void Poll(ShardId shard_id, Slot& slot);
+  void StartFailover(Slot& slot);
+  void CheckFailover(Slot& slot);
   void PollSource(ShardId shard_id, Slot& slot);
+  void PollSplitter(ShardId shard_id, Slot& slot);
+  void EndSplitter(ShardId shard_id, Slot& slot);
+  bool IsMarkedAsRetired(ShardId shard_id) const;
+  void RemoveRetirementMark(ShardId shard_id);
   // Returns false once the slot is destroyed.
   bool ContinueRemoval(ShardId shard_id, Slot& slot);
   void CloseUnusedFiles();
@@ -142,7 +160,9 @@ class PlacementTable {
   std::deque<ShardId> open_shard_ids_;
   std::set<ShardId> resized_shard_ids_;
   std::set<ShardId> source_shard_ids_;
+  std::set<ShardId> splitter_shard_ids_;
   int64_t rate_time_us_ = 0;
+  Failover failover_;
 };
 
 }  // namespace kintsugi::worker

@@ -27,7 +27,11 @@ void Scheduler::RequestFlush() {
 void Scheduler::RequestTicks() {
   if (!is_ticking_) AdvanceClock();
   is_ticking_ = true;
-  if (!tick_timer_.is_pending()) tick_timer_.Start(tick_interval_us_, [this] { Tick(); });
+  if (tick_timer_.is_pending()) return;
+  const int64_t shared_delay_us = shared_wake_time_us_ - loop_.GetMonotonicTimeUs();
+  const bool is_shared = shared_delay_us > 0 && tick_interval_us_ == kMinTickIntervalUs;
+  tick_timer_.Start(is_shared ? std::min(shared_delay_us, tick_interval_us_) : tick_interval_us_,
+                    [this] { Tick(); });
 }
 
 void Scheduler::AdaptTickInterval(int64_t sync_wait_us) {

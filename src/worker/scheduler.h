@@ -28,6 +28,9 @@ class Scheduler {
   // Spaces ticks out while log syncs take many of them, because each polls every placement that
   // waits for a sync. See journal/false-failovers.md.
   void AdaptTickInterval(int64_t sync_wait_us);
+  // The loop wakes for another timer at `time_us`, so a tick that is requested before then shares
+  // that wake-up instead of taking its own.
+  void AlignNextTick(int64_t time_us) { shared_wake_time_us_ = time_us; }
   // Advances with the monotonic clock, but by a bounded step between two calls of AdvanceClock().
   int64_t running_time_us() const { return running_time_us_; }
   // Call it at least once a second.
@@ -44,6 +47,7 @@ class Scheduler {
   bool is_ticking_ = false;
   Timer tick_timer_;
   int64_t tick_interval_us_;
+  int64_t shared_wake_time_us_ = 0;
   int64_t running_time_us_ = kMicrosecondsPerSecond;
   int64_t last_advance_time_us_;
   Lifetime lifetime_;

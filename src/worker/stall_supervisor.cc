@@ -35,18 +35,22 @@ void StallSupervisor::Poll(bool has_primary) {
   }
   const int64_t now_us = host_.GetRunningTimeUs();
   placements_.VisitAll([&](shard::Placement& placement) {
-    if (!HasFailedPeer(placement)) return false;
-    const NodeId node_id = placement.GetPeerNodeId();
-    const int64_t since_us = previous.contains(node_id) ? previous.at(node_id) : now_us;
-    tested_since_us_[node_id] = since_us;
-    if (now_us - since_us < kSelfTestDurationUs) return false;
-    const bool is_stalled = stalled_ids_.contains(node_id);
-    is_stalled ? KINTSUGI_PROBE("placement.removes_stalled_peer")
-               : KINTSUGI_PROBE("placement.replaces_unreachable_leader");
-    placement.HandlePeerFailure(
-        node_id, is_stalled ? "its disk has stalled" : "the coordinators cannot reach its worker",
-        shard::Evidence::kConfirmed);
-    return true;
+    bool needs_poll = false;
+    for (const Member& peer : placement.peers().placements()) {
+      const NodeId node_id = peer.node_id;
+      if (!HasPeerFailed(placement, node_id)) continue;
+      const int64_t since_us = previous.contains(node_id) ? previous.at(node_id) : now_us;
+      tested_since_us_[node_id] = since_us;
+      if (now_us - since_us < kSelfTestDurationUs) continue;
+      const bool is_stalled = stalled_ids_.contains(node_id);
+      is_stalled ? KINTSUGI_PROBE("placement.removes_stalled_peer")
+                 : KINTSUGI_PROBE("placement.replaces_unreachable_leader");
+      placement.HandlePeerFailure(
+          node_id, is_stalled ? "its disk has stalled" : "the coordinators cannot reach its worker",
+          shard::Evidence::kConfirmed);
+      needs_poll = true;
+    }
+    return needs_poll;
   });
   if (!tested_since_us_.empty()) test_sequence_ = host_.log().RequestSync();
 }
@@ -85,10 +89,10 @@ bool StallSupervisor::IsListed(NodeId node_id) const {
 }
 
 // An unreachable follower still keeps a second copy of each write.
-bool StallSupervisor::HasFailedPeer(shard::Placement& placement) const {
-  const NodeId node_id = placement.GetPeerNodeId();
+bool StallSupervisor::HasPeerFailed(shard::Placement& placement, NodeId node_id) const {
   if (placement.leader() != nullptr) return stalled_ids_.contains(node_id);
-  return IsListed(node_id) && placement.IsFollowing(placement.config().epoch());
+  return node_id == placement.members().leader().node_id && IsListed(node_id) &&
+         placement.IsFollowing(placement.config().epoch());
 }
 
 }  // namespace kintsugi::worker

@@ -29,7 +29,7 @@ class StallSupervisor {
   // Observers see a slow disk only in log syncs, which a write that waits for a job does not reach.
   void TestDiskIfJobIsLate();
   bool IsListed(NodeId node_id) const;
-  bool HasFailedPeer(shard::Placement& placement) const;
+  bool HasPeerFailed(shard::Placement& placement, NodeId node_id) const;
 
   replication::Host& host_;
   PlacementTable& placements_;

@@ -1,5 +1,7 @@
 #include "worker/worker_health.h"
 
+#include "worker/peer_removal.h"
+
 namespace kintsugi::worker {
 namespace {
 
@@ -18,17 +20,12 @@ std::vector<health::Endpoint> MakeEndpoints(
 
 }  // namespace
 
-WorkerHealth::WorkerHealth(replication::Host& host, EventLoop& probe_loop, ControlClient& control,
-                           PeerNetwork& peers, PlacementTable& placements)
+WorkerHealth::WorkerHealth(replication::Host& host, EventLoop& probe_loop, PeerNetwork& peers,
+                           PlacementTable& placements)
     : host_(host),
       peers_(peers),
       placements_(placements),
-      monitor_(host.config(), host.loop(), probe_loop,
-               {.on_announcement =
-                    [&control](const health::Announcement& announcement) {
-                      control.FollowPrimary(announcement.term(),
-                                            {announcement.node_name(), announcement.address()});
-                    }}),
+      monitor_(host.config(), host.loop(), probe_loop, {}),
       hold_timer_(host.loop()),
       disk_test_timer_(host.loop()) {}
 
@@ -40,33 +37,39 @@ void WorkerHealth::ApplyUpdate(const rpc::PrimaryMessage& update) {
     TestDiskWhileSuspected();
     UpdateDeactivations(update.health());
   }
-  if (deactivations_.empty() || IsDeactivated()) return;
+  if (deactivations_.empty()) return;
   for (const rpc::ShardConfig& config : update.shards()) {
     shard::Placement* placement = placements_.FindAndPoll(config.shard_id());
     if (placement == nullptr) continue;
-    const auto suspect = deactivations_.find(placement->GetPeerNodeId());
-    if (suspect == deactivations_.end()) continue;
-    placement->HandlePeerFailure(suspect->first, kSuspicionReason, suspect->second);
+    for (const Member& peer : placement->peers().placements()) {
+      const auto suspect = deactivations_.find(peer.node_id);
+      if (suspect == deactivations_.end()) continue;
+      placement->HandlePeerFailure(suspect->first, kSuspicionReason, suspect->second);
+    }
   }
 }
 
 void WorkerHealth::UpdateDeactivations(const rpc::HealthConfig& config) {
-  // Of two deactivated workers, neither removes the other.
-  const bool was_deactivated = IsDeactivated();
-  const Deactivations previous = was_deactivated ? Deactivations() : deactivations_;
-  deactivations_.clear();
-  for (const NodeId id : config.deactivated_node_ids())
-    deactivations_[id] = shard::Evidence::kSuspicion;
-  for (const NodeId id : config.confirmed_node_ids())
-    deactivations_[id] = shard::Evidence::kConfirmed;
-  const Deactivations current = IsDeactivated() ? Deactivations() : deactivations_;
+  const NodeId own_id = host_.cluster().own_node_id;
+  const Deactivations previous = std::exchange(deactivations_, {});
+  for (const NodeId id : config.deactivated_node_ids()) {
+    if (!MayRemovePeer(config, own_id, id)) continue;
+    deactivations_[id] = absl::c_linear_search(config.confirmed_node_ids(), id)
+                             ? shard::Evidence::kConfirmed
+                             : shard::Evidence::kSuspicion;
+  }
 
-  if (IsDeactivated() != was_deactivated) HoldNewTransactions(IsDeactivated());
+  const bool is_deactivated = absl::c_linear_search(config.deactivated_node_ids(), own_id);
+  if (std::exchange(is_deactivated_, is_deactivated) != is_deactivated) {
+    HoldNewTransactions(is_deactivated);
+  }
   placements_.VisitAll([&](shard::Placement& placement) {
-    if (!current.contains(placement.GetPeerNodeId())) placement.HandlePeerRecovery();
-    return false;
+    const NodeId leader_id = placement.members().leader().node_id;
+    if (!deactivations_.contains(leader_id)) placement.HandleLeaderRecovery();
+    // A former placement may replace the leader through the witness.
+    return !placement.is_active() && host_.cluster().HasNodeFailed(leader_id);
   });
-  for (const auto& [node_id, evidence] : current) {
+  for (const auto& [node_id, evidence] : deactivations_) {
     if (previous.contains(node_id) && previous.at(node_id) == evidence) continue;
     if (!IsOnlyCatchingUp(node_id)) peers_.FailPeer(node_id, kSuspicionReason, evidence);
   }
@@ -81,7 +84,7 @@ bool WorkerHealth::IsOnlyCatchingUp(NodeId node_id) {
                                       : placement.leader()->replicator().FindReplica(node_id);
     is_target |= replica != nullptr;
     is_awaited |=
-        placement.GetPeerNodeId() == node_id || (replica != nullptr && replica->is_required);
+        placement.peers().IsActiveOn(node_id) || (replica != nullptr && replica->is_required);
     return false;
   });
   return is_target && !is_awaited;

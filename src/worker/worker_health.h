@@ -5,7 +5,6 @@
 
 #include "health/monitor.h"
 #include "replication/host.h"
-#include "worker/control_client.h"
 #include "worker/peer_network.h"
 #include "worker/placement_table.h"
 
@@ -15,8 +14,8 @@ namespace kintsugi::worker {
 // removes the peers that the primary deactivates from its shards.
 class WorkerHealth {
  public:
-  WorkerHealth(replication::Host& host, EventLoop& probe_loop, ControlClient& control,
-               PeerNetwork& peers, PlacementTable& placements);
+  WorkerHealth(replication::Host& host, EventLoop& probe_loop, PeerNetwork& peers,
+               PlacementTable& placements);
 
   void Start() { monitor_.Start(); }
   void NoteActivity() { monitor_.NoteActivity(); }
@@ -36,14 +35,14 @@ class WorkerHealth {
   void UpdateTopology(const rpc::PrimaryMessage& update);
   // A suspected worker may have no traffic that would show whether its disk has recovered.
   void TestDiskWhileSuspected();
-  bool IsDeactivated() const { return deactivations_.contains(host_.cluster().own_node_id); }
 
   replication::Host& host_;
   PeerNetwork& peers_;
   PlacementTable& placements_;
   health::Monitor monitor_;
   health::Monitor::Topology topology_;
-  Deactivations deactivations_;
+  Deactivations deactivations_;  // The peers that this worker removes.
+  bool is_deactivated_ = false;
   bool is_suspected_ = false;
   int64_t peer_timeout_us_ = 0;
   Timer hold_timer_;

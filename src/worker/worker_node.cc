@@ -9,6 +9,8 @@ namespace {
 constexpr int64_t kHeartbeatIntervalUs = 450 * kMicrosecondsPerMillisecond;
 constexpr int64_t kDeferredMigrationIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kHandoverCheckIntervalUs = 10 * kMicrosecondsPerMillisecond;
+// Keeps work that is not urgent out of a new primary's first failovers.
+constexpr int64_t kResumptionDelayUs = 500 * kMicrosecondsPerMillisecond;
 // A write and a flush.
 constexpr DiskCost kLogSyncCost = {2, 4096};
 
@@ -28,6 +30,9 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
           loop.metrics().AddGauge("kintsugi_worker_placements", "Placements on this worker.")),
       snapshot_count_(loop.metrics().AddGauge("kintsugi_worker_snapshots",
                                               "Snapshots that are open on this worker.")),
+      snapshot_retained_bytes_(loop.metrics().AddGauge(
+          "kintsugi_worker_snapshot_retained_bytes",
+          "The most that one snapshot retains, of snapshot_retention_bytes.")),
       log_size_bytes_(
           loop.metrics().AddGauge("kintsugi_worker_log_bytes", "Size of the statement log.")),
       free_disk_bytes_(loop.metrics().AddGauge("kintsugi_worker_free_disk_bytes",
@@ -51,6 +56,10 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                    .needs_log =
                        [this](ShardId shard_id) {
                          return archiver_.NeedsLog(shard_id, free_disk_bytes_.value());
+                       },
+                   .on_import =
+                       [this](ShardId child_id, Lsn parent_lsn) {
+                         return archiver_.NoteImport(child_id, parent_lsn);
                        }}),
       checkpoints_(
           *this, budget_, directory_,
@@ -67,7 +76,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
                 .on_refusal = [this](const Status& status) { Fail(status); },
                 .on_voter_awaited = [this] { standby_voter_.RequestMember(); }}),
       shard_client_(*this, credentials_, control_),
-      health_(*this, probe_loop, control_, peers_, placements_),
+      health_(*this, probe_loop, peers_, placements_),
       scrubber_(*this, file_system, placements_),
       checksum_backfill_(*this, directory_, placements_),
       standby_voter_(copy_loop, config, file_system, credentials_),
@@ -139,6 +148,7 @@ Status WorkerNode::OpenLog() {
 void WorkerNode::Flush() {
   if (has_failed_) return;
   health_.NoteActivity();
+  scheduler_.AlignNextTick(load_monitor_.next_sample_time_us());
   placements_.RunPolls();
   peers_.Flush();
   clients_.Flush();
@@ -176,7 +186,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
     shard::Placement& placement = placements_.Configure(config);
     restorer_.HandleConfig(config);
     // The primary lets a removed placement rejoin as soon as it hears from this worker.
-    if (!placement.is_active() && config.members().placements_size() < kPlacementCount &&
+    if (!placement.is_active() && config.members().placements_size() < config.placement_count() &&
         !config.has_repair()) {
       control_.GetMessage();
     }
@@ -187,6 +197,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
     control_.DropObsoleteProposal(shard_id, 0);
     placements_.Remove(shard_id);
   }
+  peers_.DispatchEarlyAppends();
   reservations_.ApplyUpdate(update);
   health_.ApplyUpdate(update);
   if (update.has_health()) stalls_.Configure(update.health());
@@ -199,10 +210,23 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.is_complete()) placements_.UnlistAllExcept(shard_ids);
   if (update.metadata_index() != 0) is_confirming_shards_ = update.is_confirming_shards();
   if (!is_confirming_shards_) placements_.RemoveUnlisted();
+  if (update.is_resumed()) {
+    resumption_timer_.Start(kResumptionDelayUs, [this] { FinishResumption(); });
+    return SendHeartbeat();
+  }
   if (!update.is_complete()) return;
   control_.DropProposalsExcept(shard_ids);
   peers_.RenewLinks();
   SendHeartbeat();
+}
+
+void WorkerNode::FinishResumption() {
+  peers_.RenewLinks();
+  // The last reports to the previous primary may be lost.
+  placements_.VisitAll([this](shard::Placement& placement) {
+    placements_.NoteResize(placement.store().shard_id());
+    return false;
+  });
 }
 
 void WorkerNode::ApplyNodeState(const rpc::NodeState& node) {
@@ -228,6 +252,7 @@ void WorkerNode::SendHeartbeat() {
   disk_budget.Refresh();
   snapshots_.Poll(GetRunningTimeUs(), log_->GetSizeBytes(), disk_budget.GetRetentionLimitBytes());
   snapshot_count_.Set(static_cast<int64_t>(snapshots_.size()));
+  snapshot_retained_bytes_.Set(static_cast<int64_t>(snapshots_.GetMaxRetainedBytes()));
   if (cluster_.own_incarnation != 0) checkpoints_.Poll();
   placement_count_.Set(static_cast<int64_t>(placements_.size()));
   log_size_bytes_.Set(static_cast<int64_t>(log_->GetSizeBytes()));
@@ -254,14 +279,23 @@ void WorkerNode::SendHeartbeat() {
 void WorkerNode::WaitForHandover(int64_t deadline_us) {
   bool can_hand_over = false;
   placements_.VisitAll([&](shard::Placement& placement) {
-    can_hand_over |= placement.leader() != nullptr && placement.GetPeerNodeId() != 0;
+    can_hand_over |= placement.leader() != nullptr && placement.members().HasFollower();
     return false;
   });
-  const bool is_done = (!can_hand_over && !archiver_.IsHandingOver()) ||
+  const bool is_done = (!can_hand_over && !archiver_.IsHandingOver() && RewindForExports()) ||
                        !control_.is_synchronized() || loop_.GetMonotonicTimeUs() >= deadline_us;
   shutdown_timer_.Start(kHandoverCheckIntervalUs, [this, is_done, deadline_us] {
     is_done ? shutdown_done_() : WaitForHandover(deadline_us);
   });
+}
+
+bool WorkerNode::RewindForExports() {
+  bool is_finished = true;
+  placements_.VisitAll([&](shard::Placement& placement) {
+    if (placement.leader() == nullptr) is_finished &= placement.store().RewindForExports();
+    return false;
+  });
+  return is_finished;
 }
 
 std::unique_ptr<repair::Source> WorkerNode::CreateSource(shard::Placement& placement) {

@@ -75,9 +75,12 @@ class WorkerNode : public replication::Host {
   Status OpenLog();
   void Flush();
   void ApplyUpdate(const rpc::PrimaryMessage& update);
+  void FinishResumption();
   void ApplyNodeState(const rpc::NodeState& node);
   void SendHeartbeat();
   void WaitForHandover(int64_t deadline_us);
+  // Returns whether ShardStore::RewindForExports() has finished for all placements.
+  bool RewindForExports();
   std::unique_ptr<repair::Source> CreateSource(shard::Placement& placement);
   void Fail(const Status& status);
 
@@ -94,6 +97,7 @@ class WorkerNode : public replication::Host {
 
   Metric& placement_count_;
   Metric& snapshot_count_;
+  Metric& snapshot_retained_bytes_;
   Metric& log_size_bytes_;
   Metric& free_disk_bytes_;
 
@@ -126,6 +130,7 @@ class WorkerNode : public replication::Host {
   rpc::ChannelServer server_;
 
   Timer heartbeat_timer_;
+  Timer resumption_timer_{loop_};
   Timer shutdown_timer_;
   Callback shutdown_done_;
 };

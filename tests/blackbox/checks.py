@@ -161,15 +161,49 @@ def check_reported_cutovers(repair_polls):
                 yield "cutover_wait", f"kintsugi.repairs reports {repair} at {poll.start}"
 
 
-def measure_repair_waits(windows, writes):
-    """Yields (seconds spent inside the window, write) for single-key writes that start in one."""
+def list_lock_intervals(operations):
+    """Returns sorted (start, end) of the transactions that may lock a list, by (table, key).
+
+    A migration locks all plain tables, which is listed under ("plain_lists", None).
+    """
+    intervals = defaultdict(list)
+    for operation in sorted(operations, key=lambda operation: operation.start):
+        if operation.kind in ("migration", "invalid_migration"):
+            intervals["plain_lists", None].append((operation.start, operation.end))
+        elif operation.kind == "append" and len(operation.data[2]) > 1:
+            for key in operation.data[2]:
+                intervals[operation.data[0], key].append((operation.start, operation.end))
+    return intervals
+
+
+def measure_uncovered_time(start, end, intervals):
+    """Returns the seconds between start and end that are in none of the sorted intervals."""
+    uncovered_time = 0
+    for interval_start, interval_end in intervals:
+        uncovered_time += max(min(interval_start, end) - start, 0)
+        start = max(start, interval_end)
+    return uncovered_time + max(end - start, 0)
+
+
+def measure_repair_waits(windows, operations):
+    """Yields (seconds, write) for the single-key writes that start in a window.
+
+    The seconds are those inside the window in which no transaction may have locked the key.
+    """
     windows = sorted(windows, key=lambda window: window.start)
     starts = [window.start for window in windows]
-    for write in writes:
+    lock_intervals = list_lock_intervals(operations)
+    for write in operations:
         index = bisect.bisect(starts, write.start) - 1
-        if (index >= 0 and write.start < windows[index].end
-                and (write.kind == "increment" or len(write.data[2]) == 1)):
-            yield min(write.end, windows[index].end) - write.start, write
+        if index < 0 or write.start >= windows[index].end:
+            continue
+        end = min(write.end, windows[index].end)
+        if write.kind in ("increment", "repair_probe"):
+            yield end - write.start, write
+        elif write.kind == "append" and len(write.data[2]) == 1:
+            table, _, (key,), _ = write.data
+            intervals = sorted(lock_intervals[table, key] + lock_intervals[table, None])
+            yield measure_uncovered_time(write.start, end, intervals), write
 
 
 def check_repair_waits(waits):

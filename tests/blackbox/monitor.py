@@ -2,16 +2,18 @@
 
 import contextlib
 import random
+import threading
 import time
 from collections import Counter
 
 from .client import Client, QueryError
 from .generated_workload import read_group_summaries
 from .history import ACKNOWLEDGED, Operation
-from .schema import LIST_TABLES, SELECT_MIGRATIONS, select_intact_keys
-from .workloads import LONG_TIMEOUT
+from .schema import LIST_TABLES, PROBE_KEYS, PROBE_TABLES, SELECT_MIGRATIONS, select_intact_keys
+from .workloads import LONG_TIMEOUT, Session
 
 POLL_TIMEOUT = 1
+PROBE_INTERVAL = 0.01
 
 
 def run_lock_poll(session):
@@ -56,8 +58,8 @@ def run_repair_poll(session, known_repairs):
 def is_healthy(url):
     with Client(url, 5) as client, contextlib.suppress(QueryError):
         return (not client.execute("SELECT node_name FROM kintsugi.nodes WHERE NOT is_up")
-                and not client.execute(
-                    "SELECT shard_id FROM kintsugi.shards WHERE active_placement_count < 2")
+                and not client.execute("SELECT shard_id FROM kintsugi.shards "
+                                       "WHERE active_placement_count < placement_count")
                 and bool(client.execute("SELECT count(*) FROM accounts")))
     return False
 
@@ -72,16 +74,43 @@ def wait_for_health(urls, timeout):
     return True
 
 
-def move_random_placement(client):
-    placements = client.execute(
-        "SELECT shard_id, node_name FROM kintsugi.placements WHERE state = 'active'")
+def list_probe_statements(url):
+    """Returns, by shard id, an update of a row on that shard that no other session locks."""
+    with Client(url, LONG_TIMEOUT) as client:
+        return {shard_id: f"UPDATE {table} SET value = value + 1 WHERE key = {key}"
+                for table in PROBE_TABLES.values() for key, shard_id in client.execute(
+                    f"SELECT key, get_shard_id_for_distribution_column('{table}', key) "
+                    f"FROM generate_series({PROBE_KEYS[0]}, {PROBE_KEYS[-1]}) key")}
+
+
+@contextlib.contextmanager
+def probe_shard(session, sql):
+    """Repeats sql, unless it is None, as operations of the kind "repair_probe"."""
+    is_finished = threading.Event()
+
+    def repeat_statement():
+        while sql is not None and not is_finished.wait(PROBE_INTERVAL):
+            session.perform_statement("repair_probe", {}, sql)
+
+    thread = threading.Thread(target=repeat_statement)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+def move_placement(client, shard_id):
+    node_names = [name for name, in client.execute(
+        "SELECT node_name FROM kintsugi.placements WHERE state = 'active' AND shard_id = $1",
+        shard_id)]
     racks = dict(client.execute("SELECT node_name, rack FROM kintsugi.nodes WHERE role = 'worker'"))
-    shard_id, node_name = random.choice(placements)
-    used_racks = {racks[name] for shard, name in placements if shard == shard_id}
+    node_name = random.choice(node_names)
+    used_racks = {racks[name] for name in node_names}
     targets = [name for name, rack in racks.items() if rack not in used_racks] or [node_name]
     client.execute("SELECT kintsugi.deactivate_placement($1, $2)", shard_id, node_name)
     client.execute("SELECT kintsugi.repair_placement($1, $2)", shard_id, random.choice(targets))
-    return shard_id
 
 
 def record_repair_window(urls, duration, writer):
@@ -89,12 +118,17 @@ def record_repair_window(urls, duration, writer):
 
     Data: the number of rebuilt placements. Each is a "repair" whose data is its shard_id.
     """
+    probes = list_probe_statements(urls[0])
     start, repair_count, errors = time.monotonic(), 0, []
+    session = Session(0, urls, LONG_TIMEOUT, writer, start)
     while time.monotonic() < start + duration:
         with Client(random.choice(urls), LONG_TIMEOUT) as client:
             try:
                 repair_start = time.monotonic()
-                shard_id = move_random_placement(client)
+                shards = client.execute("SELECT shard_id FROM kintsugi.shards")
+                shard_id = random.choice(shards)[0] if repair_count else random.choice(list(probes))
+                with probe_shard(session, probes.get(shard_id)):
+                    move_placement(client, shard_id)
                 writer.write(Operation("repair", 0, repair_start, time.monotonic(), ACKNOWLEDGED,
                                        "", shard_id))
                 repair_count += 1

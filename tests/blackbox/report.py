@@ -21,13 +21,15 @@ def measure_longest_gap(operations):
 
 
 def summarize_repair_waits(waits, repairs, counter_shard_ids):
-    """Returns percentiles of the waits. Only appends also wait for other transactions' locks."""
+    """Returns percentiles of the waits."""
     repairs_by_shard, groups = defaultdict(list), defaultdict(list)
     for repair in repairs:
         repairs_by_shard[repair.data].append(repair)
     for wait, write in sorted(waits, key=lambda entry: entry[0]):
         if write.kind == "append":
             groups["appends"].append(wait)
+        elif write.kind == "repair_probe":
+            groups["probes_on_repaired_shard"].append(wait)
         elif any(repair.start < write.end and write.start < repair.end
                  for repair in repairs_by_shard[counter_shard_ids[write.data["key"]]]):
             groups["increments_on_repaired_shard"].append(wait)
@@ -57,8 +59,7 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
 
     key_limit = math.inf if time_limit is None else get_first_key(time_limit)
     id_limit = math.inf if time_limit is None else get_id_at(time_limit)
-    waits = list(checks.measure_repair_waits(by_kind["repair_window"],
-                                             select("append", "increment")))
+    waits = list(checks.measure_repair_waits(by_kind["repair_window"], operations))
     # These wait for each other's locks, so they do not measure the delay of a repair.
     guarded_appends = [operation._replace(kind="append") for operation in select("guarded_append")]
     violations = defaultdict(list)

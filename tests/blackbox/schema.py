@@ -9,6 +9,9 @@ ACCOUNT_COUNT = 12
 INITIAL_BALANCE = 1000
 # Lock holder N locks this key plus N, which no co-located table has.
 FIRST_HELD_KEY = 1 << 62
+# By the table that each is co-located with. Only monitor.probe_shard writes them.
+PROBE_TABLES = {"lists": "list_probes", "counters": "counter_probes"}
+PROBE_KEYS = range(FIRST_HELD_KEY - 300, FIRST_HELD_KEY)
 # The table of each key that snapshot_workloads.run_ordered_writes increments.
 STEP_TABLES = ("steps",) * 4 + ("plain_steps", "reference_steps") + ("steps",) * 4
 COUNTER_SHARD_COUNT = 6
@@ -191,3 +194,8 @@ def create_tables(client, coordinator_count, shard_count, static_row_count):
     insert_static_rows(client, "static_rows", static_row_count)
     create_counters(client, coordinator_count,
                     static_row_count * COUNTER_SHARD_COUNT // shard_count)
+    for group_table, table in PROBE_TABLES.items():
+        client.execute(f"CREATE TABLE {table} (key bigint PRIMARY KEY, value bigint NOT NULL)")
+        client.execute(
+            f"SELECT create_distributed_table('{table}', 'key', colocate_with => '{group_table}')")
+        client.copy_rows(f"COPY {table} FROM STDIN", [(key, 0) for key in PROBE_KEYS])

@@ -150,6 +150,22 @@ def test_write_waits_are_limited_inside_repair_windows(start, end, error, expect
     assert get_names(checks.check_repair_waits(waits)) == expected
 
 
+@pytest.mark.parametrize("write, lock_holder, expected", [
+    (make_append(1, 11, 14), make_append(2, 10, 13, keys=(0, 1)), set()),
+    (make_append(1, 11, 14), make_append(2, 12, 12.9, keys=(0, 1)), {"cutover_wait"}),
+    (make_append(1, 11, 14), make_append(2, 15, 19, keys=(0, 1)), {"cutover_wait"}),
+    (make_append(1, 11, 14), make_append(2, 10, 14, keys=(1, 2)), {"cutover_wait"}),
+    (make_append(1, 11, 14), make_append(2, 9, 14), {"cutover_wait"}),
+    (make_append(1, 11, 14), make_operation("migration", {}, 10, 14), {"cutover_wait"}),
+    (make_append(1, 11, 14, table="plain_lists"), make_operation("migration", {}, 10, 14), set()),
+    (make_operation("repair_probe", {}, 11, 13.1), make_append(2, 10, 14, keys=(0, 1)),
+     {"cutover_wait"})])
+def test_only_locks_on_its_key_excuse_a_write_wait(write, lock_holder, expected):
+    waits = checks.measure_repair_waits([make_operation("repair_window", 1, 10, 20)],
+                                        [write, lock_holder])
+    assert get_names(checks.check_repair_waits(waits)) == expected
+
+
 @pytest.mark.parametrize("lock_time, takeover_time, dead_coordinators, expected", [
     (9, 9, {0}, set()), (12, 9, {0}, {"lock_release"}), (9, 10.1, {0}, {"lock_release"}),
     (12, 12, {0, 1}, set()), (12, 12, set(), set())])

@@ -82,11 +82,12 @@ class PortBlock:
 class Cluster:
     """A cluster of `kintsugi cluster start`. Fault methods take node names or rack names."""
 
-    def __init__(self, coordinators=3, workers=6, racks=3, ports=None, **settings):
+    def __init__(self, coordinators=3, workers=6, racks=3, ports=None, zones=0, **settings):
         self.directory = Path(tempfile.mkdtemp(prefix="kintsugi-test-"))
         self._ports = ports or PortBlock()
         self._topology = ["--coordinators", coordinators, "--workers", workers, "--racks", racks,
                           "--base-port", self._ports.base_port]
+        self._topology += ["--zones", zones] if zones else []
         self._initial_settings = {"sql_thread_count": 2, **settings}
 
     def _run(self, command, *arguments, settings=None, fault=None):
@@ -139,7 +140,8 @@ class Cluster:
         return [node["name"] for node in self.nodes if role in (None, node["role"])]
 
     def select_nodes(self, *names):
-        nodes = [node for node in self.nodes if node["name"] in names or node.get("rack") in names]
+        nodes = [node for node in self.nodes
+                 if any(node.get(key) in names for key in ("name", "rack", "zone"))]
         assert nodes, f"no node or rack is named {names}"
         return nodes
 
@@ -211,15 +213,15 @@ class Cluster:
                                 coordinator=coordinator)
 
     def wait_for_redundancy(self, *lost_names, timeout=120, coordinator=0):
-        """Waits until every shard has two active placements, none on the lost nodes or racks."""
+        """Waits until every shard has all its placements, none on the lost nodes or racks."""
         lost = {node["name"] for node in self.select_nodes(*lost_names)} if lost_names else set()
 
         def is_redundancy_restored():
             placements = self.query("SELECT node_name FROM kintsugi.placements "
                                     "WHERE state = 'active'", coordinator=coordinator)
             return lost.isdisjoint(name for name, in placements) and self.query_value(
-                "SELECT count(*) FROM kintsugi.shards WHERE active_placement_count < 2",
-                coordinator=coordinator) == 0
+                "SELECT count(*) FROM kintsugi.shards "
+                "WHERE active_placement_count < placement_count", coordinator=coordinator) == 0
 
         wait_until(is_redundancy_restored, timeout)
 
@@ -277,7 +279,7 @@ class Postgres:
                   "--auth=scram-sha-256", "--pwfile=password", "--no-sync")
         self._run("pg_ctl", "start", "--wait", "--log=log", "--options",
                   f"-p {self._ports.base_port} -k '' -h 127.0.0.1 -c fsync=off -c timezone=UTC "
-                  "-c max_connections=300")
+                  "-c max_connections=300 -c wal_level=logical")
 
     def _run(self, program, *arguments):
         run_command(POSTGRES_BINARIES / program, "--pgdata=data", *arguments,

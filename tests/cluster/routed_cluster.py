@@ -22,7 +22,7 @@ class RoutedCluster(Cluster):
 
     Coordinators have racks too, but a rack's name selects only its workers, as in Cluster."""
 
-    def __init__(self, network, racks=3, **settings):
+    def __init__(self, network, racks=3, zones=0, **settings):
         super().__init__()
         self.network = network
         self._processes = {}
@@ -40,6 +40,9 @@ class RoutedCluster(Cluster):
         self._nodes, self._node_settings = {}, {}
         for name in network.names:
             self._define_node(name, racks, common_settings)
+            if zones:
+                zone = f"zone-{(int(name.split('-')[1]) - 1) % racks % zones + 1}"
+                self._nodes[name]["zone"] = self._node_settings[name]["zone"] = zone
 
     def _define_node(self, name, rack_count, common_settings):
         role, number = name.split("-")

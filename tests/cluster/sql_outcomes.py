@@ -1,5 +1,7 @@
 """Helpers for tests that compare statements' outcomes with those of PostgreSQL."""
 
+import re
+
 import psycopg
 
 # By the kind of table: reference, co-located, or distributed in a group of its own. "p" is plain.
@@ -13,6 +15,14 @@ DISTRIBUTION_CALLS = {
 def distribute_table(connection, table, kind, column):
     if kind != "p":
         connection.execute(DISTRIBUTION_CALLS[kind].format(table, column))
+
+
+def has_defined_order(statement):
+    previous = None
+    while previous != statement:
+        previous, statement = statement, re.sub(r"\([^()]*\)", "", statement)
+    is_row_list = statement.startswith("INSERT") and "VALUES" in statement
+    return is_row_list or "ORDER BY" in statement
 
 
 def get_outcome(connection, statement, is_ordered=False):

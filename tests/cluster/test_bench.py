@@ -42,6 +42,15 @@ def test_checker_reports_damage(postgres_url, sql, counters):
     assert all(report[counter] > 0 for counter in counters)
 
 
+def test_transactional_scans_are_checked_for_atomicity(postgres_url):
+    arguments = ["--url", postgres_url, "--transactions", "--rate=500", "--duration=1"]
+    assert run_bench(*arguments, "--load", "--parcels=1000")["acknowledged_write_count"] > 50
+    run_command("psql", "--no-psqlrc", postgres_url, "--command",
+                "CREATE RULE drop_events AS ON UPDATE TO parcels DO ALSO DELETE FROM parcel_events "
+                "WHERE parcel_id = NEW.parcel_id AND event_id > 10")
+    assert run_bench(*arguments, check=False)["wrong_answer_count"] > 0
+
+
 def test_stall_is_measured_from_the_scheduled_time(postgres_url):
     report = run_with_sql_fault(postgres_url, "LOCK parcels; SELECT pg_sleep(1)")
     assert report["disruption_seconds"] > 0.7

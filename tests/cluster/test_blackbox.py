@@ -8,11 +8,16 @@ import json
 import os
 import random
 import shutil
+import struct
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+from blackbox.checks import EXPECTED_CODES, OUTAGE_CODES, QUERY_CANCELED
+from blackbox.client import Client, QueryError
 from blackbox_checker import Checker
 from harness import wait_until
 
@@ -21,6 +26,27 @@ SEED = int(os.environ.get("KINTSUGI_FAULT_SEED", 0))
 SETTINGS = dict(pair.split("=") for pair in os.environ.get("KINTSUGI_FAULT_SETTINGS", "").split())
 # Longer than the 10 s in which a dead coordinator's locks must be released.
 COORDINATOR_OUTAGE_SECONDS = 13
+PAGE_SIZE = 4096
+MIN_SPLIT_COUNT = 10
+UNDEFINED_OBJECT = "42704"
+# A shard is undefined if a split has completed after its statement had lost the connection.
+INTERRUPTION_CODES = {*EXPECTED_CODES, *OUTAGE_CODES, QUERY_CANCELED, UNDEFINED_OBJECT}
+
+
+def get_page(content, page_number):
+    return content[(page_number - 1) * PAGE_SIZE:page_number * PAGE_SIZE]
+
+
+def list_free_pages(content):
+    """Returns the page numbers of the freelist in the content of an SQLite file."""
+    page_numbers = []
+    trunk_number, = struct.unpack_from(">I", content, 32)
+    while trunk_number != 0:
+        page_numbers.append(trunk_number)
+        trunk = get_page(content, trunk_number)
+        trunk_number, leaf_count = struct.unpack_from(">II", trunk)
+        page_numbers += struct.unpack_from(f">{leaf_count}I", trunk, 8)
+    return page_numbers
 
 
 class FaultDriver:
@@ -119,23 +145,49 @@ class FaultDriver:
     def _list_shard_files(self, name):
         return sorted(Path(self._cluster.get_node(name)["data_directory"]).glob("shards/*.db"))
 
-    def damage_shard_files(self):
-        """Restarts a worker with flipped bits, and waits until no damaged placement is left."""
+    def _flip_bits(self, path):
+        """Returns the content of each damaged page by its page number."""
+        content = bytearray(path.read_bytes())
+        offsets = [self._generator.randrange(len(content)) for _ in range(10)]
+        for offset in offsets:
+            content[offset] ^= 1
+        path.write_bytes(content)
+        page_numbers = [offset // PAGE_SIZE + 1 for offset in offsets]
+        return {number: get_page(content, number) for number in page_numbers}
+
+    def _list_active_damaged_pages(self, name, damaged_files):
+        """Returns the pages of damaged_files that an active placement on worker `name` uses."""
+        shard_ids = {shard_id for shard_id, in self._cluster.query(
+            "SELECT shard_id FROM kintsugi.placements WHERE node_name = %s AND state = 'active'",
+            [name])}
+        contents = {path: path.read_bytes() for path in damaged_files
+                    if int(path.stem) in shard_ids and path.exists()}
+        return [(path, number) for path, content in contents.items()
+                for number, page in damaged_files[path].items()
+                if get_page(content, number) == page and number not in list_free_pages(content)]
+
+    def _damage_worker(self):
+        """Restarts a worker with flipped bits, and returns whether it has logged a fault."""
         names = self._cluster.get_node_names("worker")
         name = self._generator.choice(wait_until(
             lambda: list(filter(self._list_shard_files, names)), description="a checkpoint"))
         self._kill_redundant_node(name)
         self.damaged_names.add(name)
-        for path in self._list_shard_files(name):
-            content = bytearray(path.read_bytes())
-            for _ in range(10):
-                content[self._generator.randrange(len(content))] ^= 1
-            path.write_bytes(content)
+        fault_count = len(self._cluster.list_placement_faults())
+        damaged_files = {path: self._flip_bits(path) for path in self._list_shard_files(name)}
         self._cluster.start_node(name)
         self._checker.run("wait")
         wait_until(lambda: self._cluster.query_value(
             "SELECT bool_and(is_consistent) FROM kintsugi.verify_placements()"))
         self._checker.run("wait")
+        if len(self._cluster.list_placement_faults()) > fault_count:
+            return True
+        assert self._list_active_damaged_pages(name, damaged_files) == []
+        return False
+
+    def damage_shard_files(self):
+        """Repeats until a fault is logged: free pages and replaced files are never read."""
+        wait_until(self._damage_worker, 120, "a placement fault")
 
     def drain_and_rebalance(self):
         self._checker.run("wait")
@@ -185,6 +237,49 @@ class FaultDriver:
         self.drain_and_rebalance()
         self.damage_shard_files()
         self.damage_shard_files()
+
+    def _try_statement(self, sql, timeout_seconds=5):
+        """Returns the rows of sql, or None if a fault or the clients' work has interrupted it."""
+        with Client(self._cluster.url, 60) as client:
+            try:
+                client.execute(f"SET statement_timeout = '{timeout_seconds}s'")
+                return client.execute(sql)
+            except QueryError as error:
+                print(time.strftime("%T", time.gmtime()), sql, error)
+                assert error.code in INTERRUPTION_CODES, error
+                return None
+
+    def _split_shards(self, are_faults_finished):
+        """A split that the clients' schema changes keep abandoning gives way to another one."""
+        split_count, deadline = 0, time.monotonic() + 400
+        while split_count < MIN_SPLIT_COUNT or not are_faults_finished.is_set():
+            assert time.monotonic() < deadline, f"only {split_count} splits have completed"
+            shards = self._try_statement(
+                "SELECT shard_id FROM kintsugi.shards WHERE shard_id > 1 ORDER BY random() LIMIT 1")
+            if shards and self._try_statement(f"SELECT kintsugi.split_shard({shards[0][0]})"):
+                split_count += 1
+            time.sleep(0.2)
+
+    def run_split_round(self):
+        """Events are found through a global index, and each step changes an entry of another."""
+        for table, column in [("events", "write_id"), ("steps", "value")]:
+            sql = (f"CREATE INDEX IF NOT EXISTS global_{table} ON {table} ({column}) "
+                   "WITH (global = true)")
+            wait_until(lambda: self._try_statement(sql, timeout_seconds=50) is not None, 200, sql)
+        faults = [(self.kill, "worker", 4), (self.pause, "worker"), (self.kill, "primary"),
+                  (self.restart_gracefully, "worker")]
+        self._generator.shuffle(faults)
+        are_faults_finished = threading.Event()
+        with ThreadPoolExecutor(1) as pool:
+            splits = pool.submit(self._split_shards, are_faults_finished)
+            try:
+                for fault, *arguments in faults:
+                    self._checker.run("wait")
+                    self._sleep()
+                    fault(*arguments)
+            finally:
+                are_faults_finished.set()
+            splits.result()
 
     def run_round(self):
         faults = [(fault, scope) for fault in (self.kill, self.pause)
@@ -237,6 +332,7 @@ def check_rounds_under_load(start_cluster, tmp_path, run_round, added_coordinato
 def test_promises_hold_while_nodes_fail_under_load(start_cluster, tmp_path):
     report = check_rounds_under_load(start_cluster, tmp_path, FaultDriver.run_round)
     assert report["repair_window_write_count"] > 0
+    assert report["repair_window_write_seconds"]["probes_on_repaired_shard"]["count"] > 0
     assert report["lock_takeover_count"] > 0
 
 
@@ -251,6 +347,11 @@ def test_promises_hold_through_moves_and_damaged_files(start_cluster, tmp_path):
 def test_promises_hold_while_coordinators_are_added_and_removed(start_cluster, tmp_path):
     check_rounds_under_load(start_cluster, tmp_path, FaultDriver.run_membership_round,
                             added_coordinator_count=2)
+
+
+@pytest.mark.timeout(600 * ROUND_COUNT)
+def test_promises_hold_through_splits_with_a_global_index(start_cluster, tmp_path):
+    check_rounds_under_load(start_cluster, tmp_path, FaultDriver.run_split_round)
 
 
 def test_checker_reports_a_rollback_of_every_disk(cluster, tmp_path):

@@ -110,18 +110,43 @@ def test_the_resolver_of_an_undecided_cascade_waits_for_no_row_lock(start_cluste
                               "ORDER BY 1") == [(0, 0), (1, 1), (2, None)]
 
 
-@mark_open_bug("key-lock-upgrade-deadlock", is_strict=True)
-def test_volatile_writes_of_different_tables_do_not_deadlock(cluster):
-    tables = ["first_items", "second_items"]
-    for table in tables:
-        cluster.query(f"CREATE TABLE {table} (id int PRIMARY KEY);"
-                      f"SELECT create_distributed_table('{table}', 'id')")
+def run_after_inserts(cluster, tables, keys, statement):
+    """Returns the outcomes of two transactions that insert a row each, and then run `statement`."""
     with open_sessions(cluster, 2) as sessions:
-        for session, table in zip(sessions, tables):
-            session.execute(f"BEGIN; {INSERT(table, 0)}")
-        outcomes = [session.start_statement(
-            f"DELETE FROM {table} WHERE random() < 2; COMMIT")
-            for session, table in zip(sessions, tables)]
-        results = [outcome.result(60) for outcome in outcomes]
+        for session, table, key in zip(sessions, tables, keys):
+            session.execute(f"BEGIN; {INSERT(table, key)}")
+        outcomes = [session.start_statement(statement.format(table=table, key=key) + "; COMMIT")
+                    for session, table, key in zip(sessions, tables, keys)]
+        return [outcome.result(60) for outcome in outcomes]
+
+
+def create_items(cluster, tables):
+    for table in set(tables):
+        cluster.query(f"CREATE TABLE {table} (id int PRIMARY KEY, size int);"
+                      f"SELECT create_distributed_table('{table}', 'id', shard_count => 3)")
+
+
+@pytest.mark.parametrize("statement, row_count", [
+    ("DELETE FROM {table} WHERE random() < 2 AND id + 0 = {key}", 0),
+    ("UPDATE {table} SET size = 1 WHERE random() < 2 AND id + 0 = {key} RETURNING id", 1),
+    ("SELECT FROM {table} a JOIN {table} b USING (id) WHERE id + 0 = {key} FOR UPDATE", 1),
+    ("INSERT INTO {table} TABLE {table} ON CONFLICT DO NOTHING", 1)])
+@pytest.mark.parametrize("tables, keys", [(["first_items", "second_items"], [0, 0]),
+                                          (["first_items", "second_items"], [0, 1]),
+                                          (["third_items"] * 2, [0, 1])])
+def test_writes_of_different_rows_without_keys_do_not_deadlock(cluster, tables, keys, statement,
+                                                               row_count):
+    create_items(cluster, tables)
+    assert run_after_inserts(cluster, tables, keys, statement) == ["COMMIT", "COMMIT"]
+    for table, key in zip(tables, keys):
+        assert len(cluster.query(f"SELECT FROM {table} WHERE id = {key}")) == row_count
+
+
+@mark_open_bug("key-lock-upgrade-deadlock", is_strict=True)
+def test_mass_writes_of_different_rows_do_not_deadlock(cluster):
+    create_items(cluster, ["items"])
+    cluster.query("INSERT INTO items SELECT n, n % 2 FROM generate_series(2, 30001) n")
+    results = run_after_inserts(cluster, ["items"] * 2, [0, 1],
+                                "DELETE FROM {table} WHERE size = {key}")
     expect_fixed("40P01" not in results, f"the transactions ended with {results}")
     assert results == ["COMMIT", "COMMIT"]

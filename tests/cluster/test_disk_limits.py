@@ -10,7 +10,6 @@ from psycopg import errors
 
 from harness import run_command, wait_until
 from limit_checks import MIB, assert_no_failover, create_table, start_pair
-from open_bugs import OpenBugError, mark_open_bug
 
 VOLUME_BYTES = 160 * MIB
 SMALL_DISK_SETTINGS = {"min_free_disk_bytes": 48 * MIB, "cache_size_bytes": 8 * MIB}
@@ -49,14 +48,14 @@ def restart_on_volume(tmp_path_factory):
     return restart
 
 
-def insert_rows(cluster, first_id, row_count, table="items"):
-    cluster.query(f"INSERT INTO {table} SELECT n, repeat(md5(n::text), 30) "
+def insert_rows(cluster, first_id, row_count, table="items", content="repeat(md5(n::text), 30)"):
+    cluster.query(f"INSERT INTO {table} SELECT n, {content} "
                   f"FROM generate_series({first_id}, {first_id + row_count - 1}) n")
 
 
-def try_insert_rows(cluster, first_id, row_count):
+def try_insert_rows(cluster, first_id, row_count, **options):
     try:
-        insert_rows(cluster, first_id, row_count)
+        insert_rows(cluster, first_id, row_count, **options)
         return True
     except errors.DiskFull as error:
         assert "min_free_disk_bytes" in str(error)
@@ -328,27 +327,35 @@ def test_a_worker_below_its_reserve_rejoins_a_shard_that_has_not_grown(start_clu
     restart_on_volume(cluster, [follower], 36 * MIB)
 
 
-@mark_open_bug("writes-refused-after-aborted-image")
+@pytest.mark.parametrize("small_worker", WORKERS)
+def test_a_burst_of_updates_waits_for_the_log_to_be_trimmed(start_cluster, restart_on_volume,
+                                                            small_worker):
+    cluster = start_pair(start_cluster, min_free_disk_bytes=MIB, log_retention_bytes=MIB)
+    restart_on_volume(cluster, [small_worker], 12 * MIB)
+    create_table(cluster, "items", shard_count=1)
+    insert_rows(cluster, 0, 1)
+    with assert_no_failover(cluster), cluster.connect() as connection:
+        for _ in range(150):
+            connection.execute("UPDATE items SET content = %s WHERE id = 0",
+                               [os.urandom(200_000).hex()])
+
+
 def test_a_backup_image_ends_before_its_old_pages_fill_the_disk(start_cluster, restart_on_volume,
                                                                 tmp_path):
     cluster = start_pair(start_cluster, min_free_disk_bytes=4 * MIB, cache_size_bytes=8 * MIB,
                          log_retention_bytes=2 * MIB)
     restart_on_volume(cluster, WORKERS, 88 * MIB)
     create_table(cluster, "items", shard_count=1)
+    # Old pages with repeated text would be retained as small deltas.
+    content = " || ".join(f"md5((30 * n + {index})::text)" for index in range(30))
     for first_id in range(0, 48000, 2000):
-        wait_until(lambda: try_insert_rows(cluster, first_id, 2000))
+        wait_until(lambda: try_insert_rows(cluster, first_id, 2000, content=content))
     cluster.query("SELECT kintsugi.start_backup(%s, bytes_per_second => 100000)", [str(tmp_path)])
     wait_until(lambda: list(tmp_path.glob("*/images/*/*.tmp")), description="an image's start")
-    try:
-        with assert_no_failover(cluster), cluster.connect() as connection:
-            for first_id in range(0, 48000, 200):
-                connection.execute("UPDATE items SET content = reverse(content) WHERE id >= %s "
-                                   "AND id < %s", [first_id, first_id + 200])
-    except (errors.DiskFull, errors.ObjectNotInPrerequisiteState, AssertionError) as error:
-        if isinstance(error, errors.DiskFull) or any(
-                "out of disk space" in line for line in cluster.list_placement_faults()):
-            raise OpenBugError("the log filled a worker's disk") from error
-        raise
+    with assert_no_failover(cluster), cluster.connect() as connection:
+        for first_id in range(0, 48000, 200):
+            connection.execute("UPDATE items SET content = reverse(content) WHERE id >= %s "
+                               "AND id < %s", [first_id, first_id + 200])
     wait_until(lambda: any("the old pages that the image of shard" in Path(
         cluster.get_node(name)["log_file"]).read_text() for name in WORKERS))
     cluster.query("SELECT kintsugi.start_backup(%s)", [str(tmp_path)])

@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from test_backup import query_with_timeout, start_backup
 from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, accept_data_loss, create_shard,
                               get_shard_path, list_active_nodes, list_copy_targets, start_pair,
                               trim_log, update_until_checkpoint, wait_for_file,
@@ -64,3 +65,14 @@ def test_a_returning_placement_that_differs_is_not_replaced(start_cluster):
     cluster.start_node(right)
     choose_copy(cluster, shard_id, right, wrong)
     assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+
+
+def test_a_diverged_shard_can_be_restored_from_a_backup(start_cluster, tmp_path):
+    cluster, shard_id, _, _ = start_with_reverted_page(start_cluster, "follower")
+    start_backup(cluster, tmp_path)
+    cluster.query("UPDATE items SET amount = amount + 10")
+    wait_for_unavailability(cluster, shard_id, REASON)
+    query_with_timeout(cluster, "SELECT kintsugi.restore_shard(%s, true)", [shard_id])
+    assert cluster.query_value(SUM_QUERY) in (2 * ROW_COUNT, 12 * ROW_COUNT)
+    cluster.wait_for_redundancy()
+    assert cluster.query_value("SELECT bool_and(is_consistent) FROM kintsugi.verify_placements()")

@@ -3,6 +3,9 @@
 import pytest
 from harness import wait_until
 from psycopg import errors
+from test_prepared_transactions import (INITIAL_BALANCE, READ_BALANCE, commit_until_pause,
+                                        create_accounts, find_accounts_on_disjoint_workers,
+                                        get_placement_nodes, open_sessions, restart_with_pause)
 
 # A statement that waited for the request timeout would get 57014 first.
 REQUEST_TIMEOUT_MS = 600_000
@@ -47,3 +50,23 @@ def test_statements_on_an_unavailable_shard_fail_until_it_returns(start_cluster,
                 return None
 
         assert wait_until(read_total) == [(10,)]
+
+
+def test_statements_do_not_wait_for_the_decision_of_an_unavailable_shard(start_cluster):
+    cluster = start_cluster(request_timeout_ms=REQUEST_TIMEOUT_MS, balance_leaders=False)
+    create_accounts(cluster, account_count=100, shard_count=12)
+    locked_id, written_id = find_accounts_on_disjoint_workers(cluster)
+    deciding_names = get_placement_nodes(cluster, locked_id)
+    paused, primary = restart_with_pause(cluster, "coordinator.two_phase_commit_decided")
+    with open_sessions(cluster, 1, paused) as [writer], \
+            cluster.connect(primary, options=OPTIONS) as connection:
+        try:
+            commit_until_pause(cluster, paused, writer, locked_id, written_id)
+            cluster.pause(*deciding_names)
+            for sql in (READ_BALANCE(written_id), READ_BALANCE(written_id) + " FOR UPDATE"):
+                try:  # The decision may have been delivered before the workers paused.
+                    assert connection.execute(sql).fetchall() == [(INITIAL_BALANCE + 1,)]
+                except errors.ObjectNotInPrerequisiteState as error:
+                    assert "is unavailable" in str(error)
+        finally:
+            cluster.resume(paused, *deciding_names)

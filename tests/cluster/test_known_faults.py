@@ -149,7 +149,7 @@ def test_alter_and_truncate_loops_finish_during_many_repairs(start_cluster):
 
         return change_schema
 
-    cluster = start_cluster(repair_bytes_per_second=256 << 10, repair_grace_ms=200)
+    cluster = start_cluster(repair_bytes_per_second=4 << 10, repair_grace_ms=200)
     create_accounts(cluster, account_count=20000, shard_count=48)
     cluster.query("CREATE TABLE scratch (id bigint)")
     cluster.query("SELECT create_distributed_table('scratch', 'id', colocate_with => 'accounts')")
@@ -158,8 +158,13 @@ def test_alter_and_truncate_loops_finish_during_many_repairs(start_cluster):
         changers = [stack.enter_context(Repeater(cluster, make_action(index), index))
                     for index in range(3)]
         cluster.kill("rack-1")
+        # The repairs are too slow to end before each loop has had a whole round beside them.
+        wait_until(lambda: cluster.query("SELECT FROM kintsugi.repairs WHERE phase = 'copy'"))
+        for changer in changers:
+            changer.wait_for_successes(2)
+        assert cluster.query("SELECT FROM kintsugi.shards WHERE active_placement_count < 2")
+        cluster.query("SELECT kintsugi.set_repair_bandwidth(256 << 10)")
         cluster.wait_for_redundancy("rack-1")
-        assert all(changer.success_count > 0 for changer in changers)
     assert cluster.query("SELECT * FROM scratch") == []
     assert_incremented_once_per_write(cluster, writer)
 

@@ -1,4 +1,4 @@
-"""pg_stat_activity and pg_locks show which sessions wait for locks."""
+"""pg_stat_activity and pg_locks show which sessions wait for locks or for shards."""
 
 import pytest
 
@@ -63,3 +63,32 @@ def test_pg_locks_is_complete_or_refused(module_cluster, source, expected):
     with open_sessions(module_cluster, 1) as (session,):
         session.execute("BEGIN; SELECT pg_advisory_xact_lock(7)")
         assert session.execute(f"SELECT count(*) FROM {source}") == expected
+
+
+ENDLESS_SUM = "SELECT sum(a.value # b.value # c.value) FROM items a, items b, items c"
+
+
+@pytest.mark.parametrize("statement, kills_worker, event_name", [
+    (ENDLESS_SUM, False, "ShardRead"),
+    (f"INSERT INTO items {ENDLESS_SUM}", False, "ShardWrite"),
+    ("TABLE items", True, "ShardLeader"), ("COMMIT", True, "ShardLeader")])
+def test_wait_for_a_shard_is_shown_on_another_coordinator(start_cluster, statement, kills_worker,
+                                                          event_name):
+    cluster = start_cluster(workers=1, racks=1, request_timeout_ms=600_000)
+    cluster.query("CREATE TABLE items (value bigint)")
+    cluster.query("INSERT INTO items SELECT generate_series(1, 10000)")
+    shard_id = cluster.query_value("SELECT shard_id FROM kintsugi.shards")
+    with open_sessions(cluster, 2) as (observer, waiter):
+        [(pid,)] = waiter.execute("SELECT pg_backend_pid()")
+        query = ("SELECT wait_event_type, wait_event, wait_shard_id FROM pg_stat_activity "
+                 f"WHERE pid = {pid}")
+        if statement == "COMMIT":
+            waiter.execute("BEGIN; INSERT INTO items VALUES (0)")
+        if kills_worker:
+            cluster.kill("worker-1")
+        result = waiter.start_statement(statement)
+        wait_until(lambda: observer.execute(query) == [("Shard", event_name, shard_id)],
+                   description=event_name)
+        observer.execute(f"SELECT pg_cancel_backend({pid})")
+        result.result(30)
+        wait_until(lambda: observer.execute(query) == [("Client", "ClientRead", None)])

@@ -1,4 +1,4 @@
-"""The administration functions, and the procedures of docs/operations.md."""
+"""The administration functions, and the procedures of docs/operations.md and recovery.md."""
 
 import collections
 import re
@@ -222,7 +222,7 @@ def test_full_workers_receive_no_shards(start_cluster):
 
 @pytest.mark.parametrize("choice, expected_values", [("former", [(1,)]), ("wiped", [])])
 def test_loss_of_the_last_placement_waits_for_an_operator(start_cluster, choice, expected_values):
-    cluster = start_cluster(request_timeout_ms=2000, balance_leaders=False)
+    cluster = start_cluster(request_timeout_ms=2000, balance_leaders=False, use_witnesses=False)
     create_counters(cluster, shard_count=1)
     cluster.query("SELECT kintsugi.pause_repairs()")
     shard_id = find_shard(cluster)
@@ -237,7 +237,7 @@ def test_loss_of_the_last_placement_waits_for_an_operator(start_cluster, choice,
     wipe_node(cluster, leader)
     cluster.start_node(leader, follower)
     wait_until(lambda: cluster.query("SELECT 1 FROM kintsugi.shards WHERE is_distrusted"))
-    runbook = (REPOSITORY / "docs" / "operations.md").read_text()
+    runbook = (REPOSITORY / "docs" / "recovery.md").read_text()
     runbook_query = re.search(r"SELECT shard_id, unavailable_reason[^;]*", runbook)[0]
     expected_reason = f"{leader} came back with an old or empty disk"
     assert (shard_id, expected_reason) in cluster.query(runbook_query)

@@ -12,9 +12,9 @@ def test_package_declares_its_libraries_and_has_valid_configuration(tmp_path):
     binary = tmp_path / "root/usr/bin/kintsugi"
     libraries = re.findall(r"NEEDED +(\S+)\.so", run_command("objdump", "-p", binary).stdout)
     assert {name for name in libraries if not name.startswith("ld-linux")} <= {
-        "libc", "libm", "libgcc_s", "libstdc++", "libpq", "libssl", "libcrypto"}
+        "libc", "libm", "libgcc_s", "libstdc++", "libpq", "libssl", "libcrypto", "libcrypt"}
     dependencies = run_command("dpkg-deb", "--field", package, "Depends").stdout
-    assert "libpq5" in dependencies and "libssl3" in dependencies
+    assert all(name in dependencies for name in ["libcrypt1", "libpq5", "libssl3"])
     for role in ["coordinator", "worker"]:
         result = run_command(binary, role, "--config", "cluster.toml", "--config", f"{role}.toml",
                              cwd=tmp_path / "root/etc/kintsugi", check=False)
@@ -38,7 +38,9 @@ def test_documentation_lists_every_setting_with_its_default():
 
 def test_alert_rules_and_documentation_name_only_metrics_that_nodes_export(cluster):
     exported = {*cluster.get_metrics("coordinator-1"), *cluster.get_metrics("worker-1")}
+    exported |= set(re.findall(r"# TYPE (\w+)", cluster.fetch_http("coordinator-1", "/metrics")))
+    exported |= {name.partition("{")[0] for name in exported}
     exported |= {name.removesuffix("_count") for name in exported if name.endswith("seconds_count")}
-    for path in ["packaging/alerts.yml", "docs/operations.md"]:
+    for path in ["packaging/alerts.yml", "packaging/dashboard.json", "docs/monitoring.md"]:
         names = set(re.findall(r"kintsugi_\w+", (REPOSITORY / path).read_text()))
         assert names and names - exported == set()

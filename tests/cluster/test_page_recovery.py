@@ -5,7 +5,8 @@ import pytest
 
 from harness import wait_until
 from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, flip_bit,
-                              list_active_nodes, start_pair, wait_for_file)
+                              get_shard_path, list_active_nodes, start_pair, trim_log,
+                              wait_for_file)
 
 INDEX_LEAF_PAGE_TYPE = 10
 INDEX_QUERY = "SELECT id FROM items WHERE 'label-' || id::text = 'label-{}'".format
@@ -74,13 +75,15 @@ def test_a_sole_placement_replays_its_log_into_a_damaged_index(start_cluster):
     assert cluster.query(INDEX_QUERY(38)) == [(38,)]
 
 
-def test_a_sole_placement_is_repaired_once_its_damaged_table_is_truncated(start_cluster):
+@pytest.mark.parametrize("page_number", [10, 500])  # TRUNCATE reads only a table's first pages.
+def test_a_sole_placement_is_repaired_once_its_damaged_table_is_truncated(start_cluster,
+                                                                          page_number):
     cluster = start_pair(start_cluster, workers=3, racks=3, cache_size_bytes=1 << 20)
     shard_id, leader, follower = create_shard(cluster)
     cluster.query("CREATE TABLE notes (id int PRIMARY KEY); "
                   "SELECT create_distributed_table('notes', 'id', colocate_with => 'items')")
     cluster.query("INSERT INTO notes VALUES (1)")
-    flip_bit(wait_for_checkpoint(cluster, leader, shard_id))
+    flip_bit(wait_for_checkpoint(cluster, leader, shard_id), page_number=page_number)
     cluster.kill(follower)
     wait_until(lambda: list_active_nodes(cluster, shard_id) == [leader])
     with pytest.raises(psycopg.errors.DataCorrupted):
@@ -89,3 +92,85 @@ def test_a_sole_placement_is_repaired_once_its_damaged_table_is_truncated(start_
     wait_for_new_placement(cluster, shard_id, leader, follower)
     cluster.kill(leader)
     assert cluster.query("SELECT id FROM notes") == [(1,)]
+
+
+def damage_table_of_sole_placement(start_cluster, page_number=500, **settings):
+    """Returns once a repair has refused to give up the page, which the killed follower has."""
+    cluster = start_pair(start_cluster, workers=3, racks=3, cache_size_bytes=1 << 20,
+                         repair_grace_ms=200, **settings)
+    shard_id, leader, follower = create_shard(cluster)
+    path = wait_for_checkpoint(cluster, leader, shard_id)
+    wait_for_checkpoint(cluster, follower, shard_id)
+    flip_bit(path, page_number=page_number)
+    cluster.kill(follower)
+    wait_until(lambda: cluster.query(
+        "SELECT 1 FROM kintsugi.repairs WHERE shard_id = %s AND "
+        "end_reason LIKE '%%a former placement can still restore%%'", [shard_id]), timeout=30)
+    return cluster, shard_id, leader, follower
+
+
+def test_a_returning_placement_restores_the_rows_of_a_damaged_page(start_cluster):
+    cluster, shard_id, leader, follower = damage_table_of_sole_placement(start_cluster)
+    cluster.query("UPDATE items SET amount = 2 WHERE id = 1")
+    cluster.start_node(follower)
+    wait_until(lambda: follower in list_active_nodes(cluster, shard_id), timeout=60)
+    assert cluster.query_value(SUM_QUERY) == ROW_COUNT + 1
+    wait_until(lambda: cluster.query(
+        "SELECT active_placement_count, is_damaged FROM kintsugi.shards WHERE shard_id = %s",
+        [shard_id]) == [(2, False)], timeout=60)
+
+
+def test_a_damaged_table_is_copied_once_its_former_worker_is_removed(start_cluster):
+    cluster, shard_id, _, follower = damage_table_of_sole_placement(start_cluster)
+    cluster.query("SELECT kintsugi.remove_worker(%s)", [follower])
+    wait_until(lambda: cluster.query("SELECT shard_id FROM kintsugi.shards WHERE is_damaged")
+               == [(shard_id,)], timeout=60)
+    assert cluster.query_value("SELECT sum(amount) FROM items WHERE id <= 100") == 100
+
+
+def test_a_table_with_a_lost_page_is_not_rewritten_and_can_be_truncated(start_cluster):
+    cluster, shard_id, leader, follower = damage_table_of_sole_placement(start_cluster,
+                                                                         page_number=10)
+    path = get_shard_path(cluster, leader, shard_id)
+    state_query = ("SELECT active_placement_count, is_damaged FROM kintsugi.shards "
+                   f"WHERE shard_id = {shard_id}")
+    cluster.query("SELECT kintsugi.remove_worker(%s)", [follower])
+    wait_until(lambda: path.with_suffix(".original").exists()
+               and cluster.query(state_query) == [(2, True)], timeout=60)
+    with pytest.raises(psycopg.errors.DataCorrupted, match="page 10 of .* is lost"):
+        cluster.query("ALTER TABLE items ALTER content SET STORAGE EXTERNAL")
+    assert cluster.query("SELECT amount FROM items WHERE id = 6000") == [(1,)]
+    cluster.query("TRUNCATE items")
+    cluster.query("INSERT INTO items VALUES (1, 7, '')")
+    assert cluster.query_value(SUM_QUERY) == 7
+    wait_until(lambda: cluster.query(state_query) == [(2, False)], timeout=60)
+    cluster.assert_placements_match()
+
+
+def test_a_sole_placement_with_a_damaged_table_gets_a_peer(start_cluster):
+    cluster, shard_id, leader, follower = damage_table_of_sole_placement(
+        start_cluster, log_retention_bytes=1 << 20)
+    path, former_path = (get_shard_path(cluster, name, shard_id) for name in (leader, follower))
+    intact_page = former_path.read_bytes()[499 * PAGE_SIZE:500 * PAGE_SIZE]
+    create_shard(cluster, "other", 1)
+    trim_log(cluster, leader)
+    wait_until(lambda: path.with_suffix(".original").exists()
+               and len(list_active_nodes(cluster, shard_id)) == 2, timeout=60)
+    epoch_query = "SELECT max(epoch) FROM kintsugi.placements WHERE shard_id = %s"
+    epoch = cluster.query_value(epoch_query, [shard_id])
+    with pytest.raises(psycopg.errors.DataCorrupted, match="page 500 of .* is lost"):
+        cluster.query(SUM_QUERY)
+    for sql in ["UPDATE items SET amount = 3", "CREATE INDEX ON items (amount)",
+                "SELECT * FROM kintsugi.verify_placements()"]:
+        with pytest.raises(psycopg.errors.DataCorrupted, match="page 500 of .* is lost"):
+            cluster.query(sql)
+    cluster.query("UPDATE items SET amount = 2 WHERE id = 1")
+    assert cluster.query_value(epoch_query, [shard_id]) == epoch
+    assert cluster.query("SELECT shard_id FROM kintsugi.shards WHERE is_damaged") == [(shard_id,)]
+
+    cluster.start_node(follower)
+    cluster.kill(leader)
+    wait_until(lambda: follower in list_active_nodes(cluster, shard_id), timeout=60)
+    assert cluster.query_value("SELECT sum(amount) FROM items WHERE id <= 100") == 101
+    assert any(intact_page in file.read_bytes()
+               for file in (former_path, former_path.with_suffix(".original")) if file.exists())

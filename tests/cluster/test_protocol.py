@@ -153,8 +153,7 @@ def test_replies_equal_those_of_postgres(module_cluster, postgres_url, name, dis
 
 
 @pytest.mark.parametrize("sql", [
-    "BEGIN ISOLATION LEVEL SERIALIZABLE", "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY",
-    "SET default_transaction_isolation = 'serializable'", "SET DateStyle = 'German'",
+    "SET DateStyle = 'German'",
     "SET search_path = kintsugi", "SET client_encoding = 'LATIN1'", "LISTEN channel",
     "SET standard_conforming_strings = off", "PREPARE TRANSACTION 'x'",
     "DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT 1", "COPY (SELECT 1) TO 'output.csv'"])

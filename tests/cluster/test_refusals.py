@@ -87,7 +87,7 @@ def test_every_time_zone_abbreviation_is_right_or_refused(kintsugi, reference):
     ("CREATE TABLE routes (origin depots)", 'row type of table "depots"'),
     ("SELECT 1::information_schema.cardinal_number", "cardinal_number"),
     ("SELECT attcacheoff FROM pg_attribute", "attcacheoff"),
-    ("SELECT tsvector('depot')", "tsvector"),
+    ("SELECT macaddr('08:00:2b:01:02:03'::text)", "macaddr"),
     ("SELECT date 'y2027m01d02'", "letter before each field"),
     ("SET lc_numeric = 'C'", "lc_numeric"),
     ("SELECT current_setting('log_lock_waits', true)", "log_lock_waits"),
@@ -99,10 +99,17 @@ def test_every_time_zone_abbreviation_is_right_or_refused(kintsugi, reference):
     ("CREATE TABLE routes (id int) PARTITION BY HASH (id)", "PARTITION BY"),
     ("CREATE TABLE routes () INHERITS (depots)", "INHERITS"),
     ("CREATE VIEW routes AS TABLE depots WITH CHECK OPTION", "CHECK OPTION"),
-    ("DROP MATERIALIZED VIEW IF EXISTS routes", "materialized view"),
     ("ALTER TABLE depots ENABLE TRIGGER ALL", "ENABLE TRIGGER ALL"),
     ("ALTER TABLE depots FORCE ROW LEVEL SECURITY", "FORCE ROW LEVEL SECURITY"),
     ("CREATE FOREIGN DATA WRAPPER routes", "CREATE FOREIGN DATA WRAPPER"),
+    ("CREATE PUBLICATION everything FOR ALL TABLES", "CREATE PUBLICATION"),
+    ("DROP PUBLICATION IF EXISTS everything", "publication"),
+    ("SELECT pg_create_logical_replication_slot('s', 'pgoutput', true)", "replication_slot"),
+    ("SELECT * FROM pg_replication_slots", "pg_replication_slots"),
+    ("ALTER TABLE depots REPLICA IDENTITY FULL", "REPLICA IDENTITY"),
+    ("LISTEN changes", "LISTEN"),
+    ("NOTIFY changes", "NOTIFY"),
+    ("SELECT pg_notify('changes', '')", "pg_notify"),
     ("SELECT oid FROM pg_proc WHERE proname = 'lower'", "proname"),
     ("SELECT 1 FROM pg_type t JOIN pg_operator o ON o.oprname = '+'", "oprname"),
 ])
@@ -111,6 +118,12 @@ def test_refusal_names_the_construct(kintsugi, reference, statement, construct):
     sqlstate, message = get_outcome(kintsugi, statement)
     assert sqlstate == REFUSED
     assert construct in message.decode()
+
+
+@pytest.mark.parametrize("mode", ["database", "true"])
+def test_a_replication_connection_is_refused(module_cluster, mode):
+    with pytest.raises(psycopg.OperationalError, match="replication connections are not supported"):
+        psycopg.connect(module_cluster.url, replication=mode)
 
 
 def test_index_takes_no_function_that_depends_on_the_session(kintsugi, reference):

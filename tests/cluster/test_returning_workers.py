@@ -48,6 +48,19 @@ def test_a_suspected_worker_rejoins_without_a_copy(start_cluster):
     cluster.assert_placements_match()
 
 
+def test_the_leader_of_an_unwritten_shard_rejoins_without_a_copy(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=3, repair_grace_ms=600000)
+    cluster.query("CREATE TABLE notes (id int)")
+    cluster.wait_for_redundancy()
+    leader = cluster.query_value("SELECT node_name FROM kintsugi.placements WHERE is_leader")
+    cluster.pause(leader)
+    wait_until(lambda: count_roles(cluster, leader) == (0, 0))
+    cluster.query("INSERT INTO notes VALUES (1)")
+    cluster.resume(leader)
+    cluster.wait_for_redundancy()
+    assert cluster.query("SELECT DISTINCT bytes_copied FROM kintsugi.repairs") == [(0,)]
+
+
 def test_a_worker_that_returns_with_an_empty_disk_gets_its_share_again(start_cluster):
     cluster = start_cluster(workers=4, racks=4, repair_grace_ms=100)
     create_accounts(cluster, account_count=100, shard_count=SHARD_COUNT)

@@ -5,7 +5,7 @@ A short lock_timeout turns each wait into 55P03, so a schedule needs no threads.
 
 import random
 import re
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import psycopg
 import pytest
@@ -72,23 +72,30 @@ class Schedule:
         return actual
 
 
-@pytest.fixture(params="pc")
-def schedule(module_cluster, postgres_url, request):
+@contextmanager
+def open_sessions(cluster, postgres_url, kind):
     with ExitStack() as stack:
-        sides = [[stack.enter_context(module_cluster.connect(index))
+        sides = [[stack.enter_context(cluster.connect(index))
                   for index in range(SESSION_COUNT)],
                  [stack.enter_context(psycopg.connect(postgres_url, autocommit=True))
                   for _ in range(SESSION_COUNT)]]
         for sessions in sides:
             sessions[0].execute(SCHEMA)
         for table in TABLES:
-            distribute_table(sides[0][0], table, request.param, "tenant")
+            distribute_table(sides[0][0], table, kind, "tenant")
         for sessions in sides:
             for statement in CONTENT.split(";"):
                 sessions[0].execute(statement)
             for session in sessions:
                 session.execute("SET lock_timeout = 2")
-                session.execute("BEGIN")
+        yield sides
+
+
+@pytest.fixture(params="pc")
+def schedule(module_cluster, postgres_url, request):
+    with open_sessions(module_cluster, postgres_url, request.param) as sides:
+        for session in sides[0] + sides[1]:
+            session.execute("BEGIN")
         yield Schedule(sides)
 
 
@@ -107,6 +114,37 @@ def test_random_schedule_has_the_outcomes_of_postgres(schedule, seed):
         schedule.compare_step(index, "COMMIT")
     for table in TABLES:
         schedule.compare_step(0, f"SELECT * FROM {table}")
+
+
+SUBQUERY = "SELECT id FROM parents WHERE {condition} ORDER BY id {limit} FOR UPDATE"
+LOCKING_QUERIES = [
+    "{subquery}",
+    "SELECT id FROM ({subquery}) s ORDER BY id DESC LIMIT 1",
+    "SELECT id FROM ({subquery}) s ORDER BY -id OFFSET 2",
+    "SELECT id FROM ({subquery}) s WHERE id = 2",
+    "SELECT id FROM ({subquery}) s WHERE EXISTS (SELECT FROM notes WHERE id = s.id + 1) OR id < 0",
+    "SELECT id FROM ({subquery}) s WHERE id NOT IN (SELECT id FROM notes WHERE tenant = 1)",
+    "SELECT s.id FROM ({subquery}) s JOIN notes n ON n.id = s.id % 5 WHERE n.tenant = 1",
+    "SELECT n.id FROM notes n LEFT JOIN ({subquery}) s ON n.id = s.id % 5 WHERE n.tenant = 1",
+    "SELECT max(id) FROM ({subquery}) s",
+    "SELECT DISTINCT id % 2 FROM ({subquery}) s ORDER BY 1 LIMIT 1",
+    "WITH s AS ({subquery}) SELECT id FROM s WHERE id = 2",
+    "WITH s AS ({subquery}) SELECT id FROM s ORDER BY id DESC LIMIT 1",
+    "UPDATE children SET amount = 1 WHERE tenant = 1 AND id = (SELECT id FROM ({subquery}) s "
+    "ORDER BY id % 3, id LIMIT 1)"]
+
+
+def test_query_locks_the_rows_that_postgres_locks(schedule):
+    variants = [("true", ""), ("tenant = 1", ""), ("tenant = 1", "LIMIT 3"),
+                ("tenant = 1", "LIMIT 2 OFFSET 1"), ("tenant = 1", "OFFSET 4")]
+    for query in LOCKING_QUERIES:
+        for condition, limit in variants:
+            subquery = SUBQUERY.format(condition=condition, limit=limit)
+            schedule.compare_step(0, query.format(subquery=subquery))
+            schedule.compare_step(
+                1, "SELECT id FROM parents WHERE tenant = 1 ORDER BY id FOR SHARE SKIP LOCKED")
+            for index in range(2):
+                schedule.compare_step(index, f"{ROLLBACK}; BEGIN")
 
 
 def render_insert(values, suffix=""):
@@ -151,3 +189,22 @@ def test_pair_of_statements_conflicts_as_in_postgres(schedule, is_in_block):
         assert (schedule.compare_step(1, second) == b"55P03") == must_wait, (first, second)
         for index in range(2):
             schedule.compare_step(index, ROLLBACK)
+
+
+def test_an_evicted_transaction_sees_its_own_writes(schedule):
+    """Each read of the other session evicts it, so the leader tries to omit its earlier writes."""
+    generator = random.Random(5)
+    templates = [text for text in STATEMENTS if "#" in text] + [
+        "SELECT * FROM {table} WHERE tenant = 1 AND id = #",
+        "SELECT count(*) FROM notes WHERE tenant = 1", "INSERT INTO parents VALUES (1, 1#, #, 0)",
+        "INSERT INTO children VALUES (1, 1#, 1#, 0)",
+        "DELETE FROM parents WHERE tenant = 1 AND id = 1#"]
+    for _ in range(300):
+        statement = generator.choice(templates).format(table=generator.choice(TABLES[:2]),
+                                                       mode=generator.choice(LOCK_MODES))
+        statement = re.sub("#", lambda _: str(generator.randint(1, 8)), statement)
+        schedule.compare_step(1, "SELECT count(*) FROM parents WHERE tenant = 1")
+        schedule.compare_step(0, statement)
+    schedule.compare_step(0, "COMMIT")
+    for table in TABLES:
+        schedule.compare_step(0, f"SELECT * FROM {table}")

@@ -8,7 +8,6 @@ import pytest
 
 from accounts import add_to_balance, create_accounts
 from harness import wait_until
-from open_bugs import expect_fixed, mark_open_bug
 from routed_cluster import run_routed_cluster
 from routed_network import LinkConditions, can_create_network, list_links
 from single_shard import Repeater
@@ -53,7 +52,6 @@ def test_packet_loss_on_all_links_removes_no_worker_and_no_primary(cluster):
         assert_never_holds(has_acted_on_loss, 10)
 
 
-@mark_open_bug("slow-worker-gets-a-copy")
 @pytest.mark.parametrize("cluster", [{"repair_grace_ms": 60000}], indirect=True)
 def test_a_slow_worker_follows_the_log_and_rejoins_without_a_copy(cluster):
     links = list_links(["worker-1"], cluster.get_node_names(), is_one_way=True)
@@ -73,7 +71,7 @@ def test_a_slow_worker_follows_the_log_and_rejoins_without_a_copy(cluster):
         writer.wait_for_successes()
     assert count_active_placements(cluster, "worker-1") > 0
     cluster.assert_placements_match()
-    expect_fixed(copies == [], f"needless copies: {copies}")
+    assert copies == []
 
 
 def test_small_shards_do_not_wait_for_a_worker_that_stays_slow(cluster):
@@ -82,3 +80,22 @@ def test_small_shards_do_not_wait_for_a_worker_that_stays_slow(cluster):
         wait_until(lambda: count_active_placements(cluster, "worker-1") == 0)
         cluster.wait_for_redundancy()
         assert not any("stays slow" in Path(node["log_file"]).read_text() for node in cluster.nodes)
+
+
+@pytest.mark.parametrize("cluster", [{"workers": 8, "racks": 8, "repair_grace_ms": 600000}],
+                         indirect=True)
+def test_a_slow_former_placement_replaces_a_silent_sole_one(cluster):
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    links = list_links(["worker-1"], cluster.get_node_names(), is_one_way=True)
+    with cluster.network.apply_conditions(links, LinkConditions(delay_ms=120)):
+        wait_until(lambda: any('"suspicion is confirmed" worker=worker-1' in
+                               Path(node["log_file"]).read_text() for node in cluster.nodes))
+        wait_until(lambda: count_active_placements(cluster, "worker-1") == 0)
+        cluster.query("UPDATE accounts SET balance = 7")
+        sole_name = cluster.query_value(
+            "SELECT min(node_name) FROM kintsugi.placements WHERE state = 'active' AND shard_id IN "
+            "(SELECT shard_id FROM kintsugi.placements WHERE node_name = 'worker-1')")
+        cluster.pause(sole_name)
+        wait_until(lambda: count_active_placements(cluster, sole_name) == 0, timeout=20,
+                   description="the takeovers")
+        assert cluster.query_value("SELECT sum(balance) FROM accounts") == 7 * ACCOUNT_COUNT

@@ -274,13 +274,16 @@ def test_repeatable_read_keeps_the_snapshot_of_its_first_query(module_cluster, b
 
 @pytest.mark.parametrize("sql", ["UPDATE accounts SET balance = 0", "TRUNCATE audits",
                                  "SELECT * FROM accounts FOR UPDATE"])
-def test_repeatable_read_refuses_writes(bank, sql):
-    for begin, error in [(BEGIN_REPEATABLE_READ, errors.ReadOnlySqlTransaction),
-                         ("BEGIN ISOLATION LEVEL REPEATABLE READ", errors.FeatureNotSupported)]:
-        with bank.connect() as connection:
-            connection.execute(begin)
-            with pytest.raises(error):
-                connection.execute(sql)
+def test_read_only_transaction_refuses_writes(bank, sql):
+    with bank.connect() as connection:
+        connection.execute(BEGIN_REPEATABLE_READ)
+        with pytest.raises(errors.ReadOnlySqlTransaction):
+            connection.execute(sql)
+
+
+def test_repeatable_read_refuses_schema_changes(bank):
+    with bank.connect() as connection, pytest.raises(errors.FeatureNotSupported):
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE audits")
 
 
 def test_repeatable_read_locks_the_tables_that_it_has_read_and_no_others(module_cluster):

@@ -4,13 +4,12 @@ A statement must give PostgreSQL's outcome in every layout, and may be refused o
 comment says so.
 """
 
-import re
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from sql_outcomes import distribute_table, get_outcome
+from sql_outcomes import distribute_table, get_outcome, has_defined_order
 
 CORPUS_DIRECTORY = Path(__file__).parent / "sql_corpus"
 TABLES = ["a", "b", "c", "empty", "u"]
@@ -26,14 +25,6 @@ def read_statements(file_name):
     for line in (CORPUS_DIRECTORY / file_name).read_text().splitlines():
         statement, _, tables = line.partition(" -- refused for reference ")
         yield statement, tables.split()
-
-
-def has_defined_order(statement):
-    previous = None
-    while previous != statement:
-        previous, statement = statement, re.sub(r"\([^()]*\)", "", statement)
-    is_row_list = statement.startswith("INSERT") and "VALUES" in statement
-    return is_row_list or "ORDER BY" in statement
 
 
 def create_tables(connection, layout):

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from counter_load import CounterLoad, create_counters
 from harness import run_command, run_kintsugi, wait_until
 
 LEAF = ["-addext", "basicConstraints=CA:FALSE", "-addext", "subjectAltName=IP:127.0.0.1"]
@@ -106,6 +107,53 @@ def test_nodes_reload_a_renewed_certificate(start_cluster, certificates, tmp_pat
     cluster.connect(sslmode="verify-ca", sslrootcert=str(tmp_path / "root.crt")).close()
     cluster.restart("worker-1")
     wait_until(lambda: cluster.get_metrics("worker-1")["kintsugi_ready"])
+
+
+def test_the_authority_is_replaced_under_load(start_cluster, certificates, tmp_path):
+    """Follows docs/operations.md. A worker restarts in each step, so that new connections are made
+    between nodes that have taken the step and nodes that have not."""
+    def copy_files(directory, certificate_name=None, authority_names=()):
+        contents = {}
+        if certificate_name:
+            for suffix in ("crt", "key"):
+                source = certificates / f"{certificate_name}.{suffix}"
+                contents[f"node.{suffix}"] = source.read_text()
+        if authority_names:
+            contents["ca.crt"] = "".join((certificates / f"{name}.crt").read_text()
+                                         for name in authority_names)
+        for file_name, content in contents.items():
+            (directory / file_name).write_text(content)
+
+    def update_node(name, **files):
+        log_file = Path(cluster.get_node(name)["log_file"])
+        reload_count = log_file.read_text().count("reloaded the TLS files")
+        copy_files(tmp_path / name, **files)
+        wait_until(lambda: log_file.read_text().count("reloaded the TLS files") > reload_count)
+
+    copy_files(tmp_path, "other", ["intermediate"])
+    cluster = start_cluster(workers=3, **get_settings(tmp_path, "node", "ca"))
+    create_counters(cluster)
+    names = cluster.get_node_names()
+    for name in names:
+        (tmp_path / name).mkdir()
+        copy_files(tmp_path / name, "other", ["intermediate"])
+        cluster.terminate(name)
+        cluster.start_node(name, **get_settings(tmp_path / name, "node", "ca"))
+        cluster.wait_for_redundancy()
+
+    with CounterLoad(cluster):
+        for files in [{"authority_names": ["intermediate", "ed25519"]},
+                      {"certificate_name": "ed25519"}, {"authority_names": ["ed25519"]}]:
+            for node_names in (names[::2], names[1::2]):
+                for name in node_names:
+                    update_node(name, **files)
+                cluster.terminate("worker-1")
+                cluster.start_node("worker-1")
+                cluster.wait_for_redundancy()
+    for coordinator in range(3):
+        cluster.connect(coordinator, sslmode="verify-ca",
+                        sslrootcert=str(certificates / "ed25519.crt")).close()
+    assert cluster.query_value("SELECT count(*) FROM kintsugi.nodes WHERE is_up") == len(names)
 
 
 def test_libpq_logs_in_with_an_ed25519_certificate(start_cluster, certificates):

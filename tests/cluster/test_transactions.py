@@ -201,8 +201,7 @@ def test_a_disconnect_releases_locks(sessions):
     assert get_balance(sessions[1], 1) == INITIAL_BALANCE + 10
 
 
-def test_an_idle_holder_loses_to_a_waiter_for_its_key_but_a_busy_one_does_not(
-        sessions, account_ids, pool):
+def test_an_idle_holder_keeps_its_row_from_a_waiter_for_its_key(sessions, account_ids, pool):
     holder, waiter, reader = sessions
     holder.execute("BEGIN")
     add_to_balance(holder, account_ids[0], 1)
@@ -211,15 +210,11 @@ def test_an_idle_holder_loses_to_a_waiter_for_its_key_but_a_busy_one_does_not(
                          "UPDATE accounts SET balance = "
                          f"balance + 10 * (id = {account_ids[0]})::int "
                          f"WHERE id IN ({account_ids[0]}, {account_ids[2]})")
-    busy_until = time.monotonic() + 7
-    while time.monotonic() < busy_until:
-        add_to_balance(holder, account_ids[1], 1)
-        time.sleep(0.2)
+    time.sleep(8)
     assert not update.done()
+    holder.execute("COMMIT")
     update.result(timeout=10)
-    with pytest.raises(errors.SerializationFailure, match="idle for 5 s while another request"):
-        holder.execute("COMMIT")
-    assert get_changes(reader, account_ids) == [10, 0, 0]
+    assert get_changes(reader, account_ids) == [11, 0, 0]
 
 
 def test_copy_locks_no_shard_while_it_waits_for_the_client(sessions):

@@ -154,15 +154,21 @@ class QueryGenerator:
         keys = self._random.sample(scope, min(len(scope), self._random.choice([0, 1, 1, 2])))
         return keys + ([(f"({scope[0][0]} % 2)", "int")] if self._chance(0.15) else [])
 
+    def _generate_group_by(self, keys):
+        return f" GROUP BY {', '.join(keys)}" if keys else ""
+
+    def _list_group_values(self, keys):
+        return keys
+
     def _generate_grouping(self, types, source, scope):
         keys = self._choose_group_keys(scope)
         aggregates = [(self._generate_aggregate(template, scope), type_name)
                       for type_name, template in AGGREGATES
                       if type_name in (*types, "int") and self._chance(0.5)]
-        grouped = keys + aggregates
+        grouped = self._list_group_values(keys) + aggregates
         items = ", ".join(f"{self.expressions.generate(type_name, grouped, 1)} AS x{index}"
                           for index, type_name in enumerate(types))
-        group_by = f" GROUP BY {', '.join(sql for sql, _ in keys)}" if keys else ""
+        group_by = self._generate_group_by([sql for sql, _ in keys])
         having = f" HAVING {self.expressions.generate('bool', grouped, 1)}"
         return f"SELECT {items} {source}{group_by}{having if self._chance(0.25) else ''}"
 
@@ -179,7 +185,7 @@ class QueryGenerator:
             f"json_agg({value} {order})", f"mode() WITHIN GROUP ({order})",
             f"percentile_disc(0.4) WITHIN GROUP ({order})",
             f"percentile_cont(0.75) WITHIN GROUP (ORDER BY {scope[0][0]} DESC)"]))
-        group_by = f" GROUP BY {', '.join(keys)}" if keys else ""
+        group_by = self._generate_group_by(keys)
         return Statement("query", f"SELECT {', '.join(keys + items)} {source}{group_by}")
 
     def _generate_window_query(self):

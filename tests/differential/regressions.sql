@@ -208,6 +208,29 @@ SELECT id, (SELECT count(*) FROM b WHERE b.k = a.k AND b.x = a.x) FROM a WHERE k
 SELECT * FROM a JOIN b USING (id, x)
 DELETE FROM a USING b WHERE b.k = 1 AND a.k = b.k AND a.x = b.x RETURNING a.id
 
+-- hash_aggregation
+CREATE TABLE t (k int PRIMARY KEY, g int, s text, n numeric, f float8, u bytea)
+CREATE INDEX ON t (g)
+SELECT g, count(*), sum(k) FROM t GROUP BY g, s
+INSERT INTO t SELECT i, nullif(i % 7, 6), nullif(repeat('x', i % 4), 'xx'), nullif(i % 5, 0) / 4.0, CASE WHEN i = 9 THEN 'NaN'::float8 ELSE i % 3 END, (i % 2)::text::bytea FROM generate_series(1, 200) i
+SELECT g, s, count(*), count(n), sum(k), sum(k::bigint), sum(n), avg(k), min(n), max(f), min(f), sum(f), bool_or(n > 0.8), bit_or(k) FROM t GROUP BY g, s
+SELECT u, count(*) FILTER (WHERE g > 9), sum(60 / g) FILTER (WHERE g <> 0), max(k) FILTER (WHERE false), count(s) FILTER (WHERE g = 1) FROM t GROUP BY u
+SELECT g, sum(60 / g + length(s)) FROM t GROUP BY g HAVING g <> 0
+SELECT s, count(*) FROM t GROUP BY s HAVING min(k) > 1 ORDER BY s NULLS FIRST LIMIT 2
+SELECT DISTINCT s, u FROM t
+SELECT * FROM (SELECT s, count(*) FROM t GROUP BY s) a FULL JOIN (SELECT s, sum(g) FROM t GROUP BY s) b USING (s)
+WITH c AS NOT MATERIALIZED (SELECT s, sum(n) FROM t GROUP BY s) SELECT * FROM c a, c b WHERE a.sum <= b.sum
+SELECT c, count(*) FROM (SELECT s, g, count(*) c FROM t GROUP BY s, g) x GROUP BY c
+SELECT a.s, count(b.k) FROM t a LEFT JOIN t b ON a.k = b.k AND b.g = 1 GROUP BY a.s
+SELECT k, (SELECT count(*) FROM t b WHERE b.k <= a.k GROUP BY s ORDER BY 1 DESC LIMIT 1) FROM t a WHERE k < 9
+SELECT count(*), min(c), max(c), sum(m), sum(length(x)) FROM (SELECT repeat(i::text, 2000) x, count(*) c, max(k) m FROM t, generate_series(1, 600) i WHERE k + 0 < 4 GROUP BY 1) x
+
+-- aggregate_sorts_extreme_values
+CREATE TABLE t (k int, i bigint, f float8)
+INSERT INTO t VALUES (1, 9223372036854775807, 'NaN'), (2, NULL, NULL), (3, -9223372036854775808, '-Infinity'), (4, 0, '-0'), (5, -1, 0), (6, 0, '-0'), (7, 1, -1.5), (8, NULL, 'Infinity'), (9, 9223372036854775807, -2)
+SELECT array_agg(k ORDER BY i, k DESC), array_agg(k ORDER BY i DESC, k), array_agg(k ORDER BY i NULLS FIRST, k DESC), array_agg(k ORDER BY i DESC NULLS LAST, k), array_agg(DISTINCT i) FROM t
+SELECT array_agg(k ORDER BY f, k DESC), array_agg(k ORDER BY f DESC, k), array_agg(k ORDER BY f DESC NULLS LAST, k), cardinality(array_agg(DISTINCT f)) FROM t
+
 -- row_membership_is_false_or_null
 CREATE TABLE t (k int, a int, b numeric)
 INSERT INTO t VALUES (1, 1, 1), (2, 2, NULL), (3, NULL, 3), (4, 1, 1.0), (5, 2, 5), (6, 6, 6), (7, NULL, NULL)

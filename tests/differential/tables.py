@@ -30,6 +30,7 @@ class Table:
     name: str
     columns: list  # (name, type). The first two, k and id, are unique together and not NULL.
     indexes: list = field(default_factory=list)  # With those of constraints.
+    has_primary_key: bool = False
 
     def list_columns(self, alias):
         return [(f"{alias}.{name}", type_name) for name, type_name in self.columns]
@@ -48,6 +49,7 @@ def generate_key_constraints(random, table):
     """Returns constraints that make (k, id) unique, with or without a primary key."""
     def add_constraint(keyword, columns):
         columns = random.sample(columns, len(columns))
+        table.has_primary_key |= keyword == "PRIMARY KEY"
         table.indexes.append(Index([(f"@{name}", type_name) for name, type_name in columns]))
         return f"{keyword} ({', '.join(name for name, _ in columns)})"
 
@@ -85,6 +87,9 @@ def create_index(random, table, expressions):
     table.indexes.append(index)
     directions = ["", "", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
     keys = ", ".join(sql + random.choice(directions) for sql, _ in index.keys)
-    sql = (f"CREATE {'UNIQUE ' if is_unique else ''}INDEX ON {table.name} ({keys})"
+    # PostgreSQL ignores the comment.
+    is_global = (is_unique or table.has_primary_key) and len(table.indexes) % 3 == 0
+    method = "/* kintsugi: global */ USING btree " if is_global else ""
+    sql = (f"CREATE {'UNIQUE ' if is_unique else ''}INDEX ON {table.name} {method}({keys})"
            f"{index.predicate and ' WHERE '}{index.predicate}")
     return Statement("schema", sql.replace("@", ""))

@@ -1,13 +1,18 @@
 """Each workload creates its own tables, and yields a sequence of statements on them."""
 
+import re
+
 import edge_values as edge
 from calls import CallGenerator, quote
 from constraint_workload import generate_constraint_workload
 from expressions import COLUMN_TYPES, COMPARISONS
+from grouping_sets import GroupingSetGenerator
 from index_queries import IndexQueryGenerator
 from large_workload import generate_large_workload
 from nested_workload import generate_nested_workload
+from object_workload import generate_object_workload
 from queries import QueryGenerator
+from search_workload import generate_inverted_index_workload, generate_text_search_workload
 from statement import Statement
 from tables import TABLE_KINDS, Table, create_index, distribute_table, generate_key_constraints
 
@@ -77,12 +82,15 @@ def generate_edge_value_workload(random, prefix, signatures):
 class RelationalWorkload:
     """Queries and writes on three tables with random columns, constraints and indexes."""
 
+    query_generator_type = QueryGenerator
+    table_kinds = TABLE_KINDS
+
     def __init__(self, random, prefix, index_query_share):
         self._index_query_share = index_query_share
         self._random = random
         self._prefix = prefix
         self._tables = []
-        self._queries = QueryGenerator(random, self._tables)
+        self._queries = self.query_generator_type(random, self._tables)
         self._index_queries = IndexQueryGenerator(random, self._tables)
         self._expressions = self._queries.expressions
 
@@ -199,10 +207,10 @@ class RelationalWorkload:
 
     def generate(self):
         random = self._random
-        common_kind = random.choice([None, None, *TABLE_KINDS[:3]])
+        common_kind = random.choice([None, None, *self.table_kinds[:3]])
         for index in range(3):
             yield from self._create_table(f"{self._prefix}_{index}",
-                                          common_kind or random.choice(TABLE_KINDS))
+                                          common_kind or random.choice(self.table_kinds))
         for _ in range(45):
             yield from self._generate_write(insert_share=1)
         for index in range(300):
@@ -218,6 +226,57 @@ class RelationalWorkload:
         yield Statement("schema", f"DROP TABLE {', '.join(table.name for table in self._tables)}")
 
 
+class GroupingSetWorkload(RelationalWorkload):
+    query_generator_type = GroupingSetGenerator
+
+
+class MergeWorkload(RelationalWorkload):
+    """Has MERGE in place of UPDATE and DELETE, and of half the queries."""
+
+    table_kinds = [kind for kind in TABLE_KINDS if kind != "reference"]
+
+    def _generate_when_clause(self, table, source, key, is_matched, has_condition):
+        scope = source.list_columns("s") + (table.list_columns("t") if is_matched else [])
+        if is_matched:
+            action = self._random.choice(
+                ["DELETE", *[f"UPDATE SET {self._generate_assignments(table, scope)}"] * 3])
+        else:
+            values = [self._generate_stored_value(type_name, scope)
+                      for _, type_name in table.columns[2:]]
+            action = (f"INSERT ({', '.join(name for name, _ in table.columns)}) "
+                      f"VALUES ({key}, s.id, {', '.join(values)})")
+        condition = f" AND {self._queries.generate_expression('bool', scope, 1)}"
+        return (f" WHEN {'' if is_matched else 'NOT '}MATCHED{condition if has_condition else ''} "
+                f"THEN {action if self._random.random() < 0.9 else 'DO NOTHING'}")
+
+    def _generate_update_or_delete(self, table):
+        random = self._random
+        source = random.choice(self._tables)
+        key = random.choice(["s.k", "s.k", "5 - s.k"])
+        condition = self._queries.generate_filter(source.list_columns("s"), "s.k")
+        sql = (f"MERGE INTO {table.name} t USING (SELECT * FROM {source.name} s{condition}) "
+               f"s ON t.k = {key} AND t.id = s.id")
+        for is_matched in random.choice([[True], [False], [True, False], [False, True]]):
+            for _ in range(random.choice([0, 0, 1, 2])):
+                sql += self._generate_when_clause(table, source, key, is_matched, True)
+            sql += self._generate_when_clause(table, source, key, is_matched, random.random() < 0.4)
+        return sql
+
+    def _generate_query(self):
+        table = self._random.choice(self._tables)
+        if self._random.random() < 0.5:
+            return Statement("table content", f"SELECT * FROM {table.name}")
+        return Statement("write", self._generate_update_or_delete(table), has_unordered_errors=True)
+
+
+def generate_grouping_set_workload(random, prefix, signatures):
+    return GroupingSetWorkload(random, prefix, index_query_share=0).generate()
+
+
+def generate_merge_workload(random, prefix, signatures):
+    return MergeWorkload(random, prefix, index_query_share=0).generate()
+
+
 def generate_relational_workload(random, prefix, signatures):
     return RelationalWorkload(random, prefix, index_query_share=0.1).generate()
 
@@ -226,10 +285,35 @@ def generate_index_workload(random, prefix, signatures):
     return RelationalWorkload(random, prefix, index_query_share=0.9).generate()
 
 
+def add_splits(workload):
+    """Returns a workload that also splits the shards of its tables, outside transactions."""
+    def generate_with_splits(random, prefix, signatures):
+        table_names, is_in_transaction = [], False
+        for statement in workload(random, prefix, signatures):
+            if table_names and not is_in_transaction and random.random() < 0.04:
+                name = random.choice(table_names)
+                # A shard of one key cannot be halved, so the two calls have different keys.
+                yield Statement("schema", random.choice([
+                    f"SELECT isolate_tenant_to_new_shard('{name}', 1, 'CASCADE')",
+                    "SELECT kintsugi.split_shard(get_shard_id_for_distribution_column("
+                    f"'{name}', {random.choice([0, 2, 3])}))"]), is_kintsugi_only=True)
+            yield statement
+            table_names += re.findall(r"create_distributed_table\('(\w+)'", statement.sql)
+            if statement.sql in ("BEGIN", "COMMIT", "ROLLBACK"):
+                is_in_transaction = statement.sql == "BEGIN"
+
+    return generate_with_splits
+
+
 # A seed selects one workload of a suite by its remainder.
 SUITES = {
     "evaluation": [generate_nested_workload, generate_large_workload, generate_nested_workload],
+    "features": [generate_object_workload, generate_text_search_workload,
+                 generate_inverted_index_workload],
+    "grouping": [generate_grouping_set_workload],
+    "merge": [generate_merge_workload],
     "general": [generate_call_workload, generate_edge_value_workload, generate_relational_workload,
                 generate_index_workload, generate_constraint_workload, generate_relational_workload,
                 generate_index_workload],
+    "splits": [add_splits(generate_index_workload), add_splits(generate_constraint_workload)],
 }

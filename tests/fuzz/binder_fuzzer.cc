@@ -2,6 +2,7 @@
 
 #include "catalog/catalog.h"
 #include "coordinator/session/compiled_statement.h"
+#include "coordinator/system/system_catalog.h"
 #include "fuzz/fuzz_input.h"
 #include "types/io.h"
 
@@ -58,6 +59,7 @@ catalog::CatalogData MakeCatalogData() {
 
 void CompileQuery(std::string_view query) {
   static const catalog::Catalog catalog(MakeCatalogData());
+  const sql::Catalogs catalogs{catalog, coordinator::GetSystemCatalog()};
   if (!types::ValidateUtf8(query).ok()) return;
   sql::LiteralScan scan;
   const bool has_template = sql::ScanLiterals(query, &scan);
@@ -66,13 +68,13 @@ void CompileQuery(std::string_view query) {
   for (const sql::ParsedStatement& parsed : *statements) {
     const auto compiled =
         parsed.node->has_copy_stmt()
-            ? coordinator::CompileCopy(parsed, catalog)
-            : coordinator::CompileStatement(parsed, false, {}, catalog, /*work_budget=*/0);
+            ? coordinator::CompileCopy(parsed, catalogs)
+            : coordinator::CompileStatement(parsed, false, {}, catalogs, /*work_budget=*/0);
     KINTSUGI_CHECK(!compiled.status().HasCode(sqlstate::kInternalError));
   }
   if (!has_template || statements->size() != 1) return;
   const auto compiled =
-      coordinator::CompileLiteralTemplate(statements->front(), scan, catalog, /*work_budget=*/0);
+      coordinator::CompileLiteralTemplate(statements->front(), scan, catalogs, /*work_budget=*/0);
   std::vector<types::Value> parameters;
   if (compiled.ok() && sql::BindLiterals((*compiled)->body, scan, {}, &parameters)) {
     KINTSUGI_CHECK(parameters.size() == (*compiled)->plan().parameter_types.size());

@@ -18,7 +18,7 @@ void ParseAs(const types::TypeInfo& type, bool is_binary, std::string_view input
   static_cast<void>(
       types::ParseText(type.oid, types::FormatText(type.oid, *value, context), context));
   std::string binary;
-  types::AppendBinary(type.oid, *value, &binary);
+  types::AppendBinary(type.oid, *value, {}, &binary);
   const Result<types::Value> copy = types::ParseBinary(type.oid, binary, context);
   KINTSUGI_CHECK(copy.ok());
   if (types::IsComparable(type.oid)) {

@@ -4,7 +4,9 @@ target_include_directories(kintsugi_simulated_io PUBLIC ${PROJECT_SOURCE_DIR}/te
 target_link_libraries(kintsugi_simulated_io PUBLIC kintsugi_io)
 target_link_libraries(storage_test PRIVATE kintsugi_simulated_io)
 target_link_libraries(backup_test PRIVATE kintsugi_simulated_io)
+target_link_libraries(shard_test PRIVATE kintsugi_simulated_io)
 target_link_libraries(coordinator_test PRIVATE kintsugi_simulated_io)
+target_link_libraries(worker_test PRIVATE kintsugi_simulated_io)
 
 file(GLOB cluster_sources CONFIGURE_DEPENDS *.cc)
 list(FILTER cluster_sources EXCLUDE REGEX "(_test|/main)\\.cc$")
@@ -12,7 +14,8 @@ add_library(kintsugi_simulated_cluster STATIC ${cluster_sources})
 target_link_libraries(kintsugi_simulated_cluster PUBLIC kintsugi_simulated_io kintsugi_coordinator
                                                         kintsugi_worker)
 
-foreach(test backup_timing_test history_test row_model_test file_audit_test failure_detection_test)
+foreach(test backup_timing_test history_test row_model_test file_audit_test failure_detection_test
+             redundancy_test)
   add_executable(${test} ${test}.cc)
   target_link_libraries(${test} PRIVATE kintsugi_simulated_cluster GTest::gmock GTest::gtest_main)
   add_test(NAME ${test} COMMAND ${test})
@@ -24,14 +27,20 @@ if(NOT KINTSUGI_SANITIZERS)
   target_link_libraries(simulator PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${jemalloc_path}>")
   add_test(NAME simulator_seeds COMMAND simulator run --seeds 300)
   add_test(NAME simulator_determinism COMMAND simulator run --seeds 20 --check-determinism)
+  add_test(NAME simulator_global_indexes
+           COMMAND simulator run --seeds 30 --scenario interrupt_global_indexes)
   foreach(part RANGE 3)
     add_test(NAME simulator_mutations_${part}
-             COMMAND simulator mutate --seeds 300 --jobs 8 --part-count 4 --part-index ${part})
+             COMMAND simulator mutate --seeds 300 --jobs 2 --part-count 4 --part-index ${part})
   endforeach()
   foreach(failure silent_rack slow_worker slow_primary no_failure short_pauses general_slowness
                   stalled_leader isolated_primary)
     add_test(NAME simulator_detect_${failure}
              COMMAND simulator run --seeds 12 --scenario detect_${failure})
+  endforeach()
+  foreach(scenario detect_silent_zone lose_two_of_five_voters destroy_two)
+    add_test(NAME simulator_three_${scenario}
+             COMMAND simulator run --seeds 12 --scenario three_${scenario})
   endforeach()
 elseif(KINTSUGI_SANITIZERS MATCHES address)
   add_test(NAME simulator_seeds COMMAND simulator run --seeds 40)

@@ -27,10 +27,8 @@ NodeConfig DrawCommonConfig(Random& random) {
     config.coordinators.push_back({name, name + ":7440"});
   }
   config.sql_thread_count = random.DrawBetween(1, 2);
-  const std::vector<ReadProof> read_proofs = {ReadProof::kLease, ReadProof::kConfirmation,
-                                              ReadProof::kParallelConfirmation,
-                                              ReadProof::kParallelConfirmation};
-  config.read_proof = read_proofs[random.DrawBetween(0, 99) / 25];
+  config.read_proof =
+      random.DrawPercent(30) ? ReadProof::kConfirmation : ReadProof::kParallelConfirmation;
   config.repair_mode = random.DrawPercent(10) ? RepairMode::kBlockWrites : RepairMode::kOnline;
   config.repair_grace_ms = random.DrawElement<int64_t>({100, 500, 2000});
   config.repair_bytes_per_second = random.DrawElement<int64_t>({0, 0, 1 << 20, 256 << 10});
@@ -41,6 +39,7 @@ NodeConfig DrawCommonConfig(Random& random) {
   if (random.DrawPercent(50)) config.scrub_interval_ms = 1000;
   config.log_retention_bytes = random.DrawElement<int64_t>({16 << 10, 64 << 10, 1 << 30});
   if (random.DrawPercent(50)) config.loop_utilization_percent = 0;
+  config.use_witnesses = random.DrawPercent(85);
   return config;
 }
 
@@ -174,30 +173,44 @@ void Machine::HandleFatalError(const Status& error) {
   LOG_INFO("process exits", "error", error.ToString());
   const bool is_disk_fault =
       error.HasCode(sqlstate::kIoError) || error.HasCode(sqlstate::kDiskFull);
-  if (!is_disk_fault || !has_had_disk_fault_) {
+  // The primary refuses a successor whose predecessor has reached it first.
+  const bool is_refused_successor =
+      GetHost() != name() && error.ToString().find("is running at") != std::string::npos;
+  if (!is_refused_successor && (!is_disk_fault || !has_had_disk_fault_)) {
     verdict_->ReportViolation(fmt::format("node exited: {}: {}", name(), error.ToString()));
   }
   Crash(/*is_power_loss=*/false);
 }
 
-Cluster::Cluster(Scheduler* scheduler, Verdict* verdict, bool tests_detector)
+Cluster::Cluster(Scheduler* scheduler, Verdict* verdict, std::string_view scenario_name)
     : scheduler_(scheduler),
       verdict_(verdict),
       network_(scheduler),
       client_process_(scheduler, &network_, "client", 1) {
   Random& random = scheduler->random();
+  const bool tests_detector = scenario_name.find("detect_") != std::string_view::npos;
+  const bool has_zones = scenario_name.ends_with("_zone");
   DrawShrunkLimits(random);
   // A run must not depend on this machine's tzdata.
   setenv("TZDIR", "/nonexistent", /*replace=*/1);
   // Without heartbeats only the timeouts detect failures, and a run is much cheaper.
   network_.set_has_datagrams(tests_detector || random.DrawPercent(25));
-  const NodeConfig config = DrawCommonConfig(random);
+  NodeConfig config = DrawCommonConfig(random);
+  allows_third_placement =
+      scenario_name.empty() ? random.DrawPercent(40) : scenario_name.starts_with("three_");
+  if (allows_third_placement && random.DrawPercent(75)) config.default_placement_count = 3;
+  const int min_count = allows_third_placement ? 3 : 2;
+  const auto assign_zone = [&](size_t index) {
+    if (has_zones) config.zone = fmt::format("zone-{}", 1 + index % 3);
+  };
   for (const CoordinatorAddress& coordinator : config.coordinators) {
+    assign_zone(coordinators_.size());
     AddMachine(config, NodeRole::kCoordinator, coordinator.name, 1 + coordinators_.size());
   }
-  const int worker_count = tests_detector ? 6 : random.DrawBetween(2, 5);
-  const int rack_count = tests_detector ? 3 : random.DrawBetween(2, 3);
+  const int worker_count = tests_detector ? 6 : random.DrawBetween(min_count, 5);
+  const int rack_count = has_zones ? 6 : tests_detector ? 3 : random.DrawBetween(min_count, 3);
   for (int i = 0; i < worker_count; ++i) {
+    assign_zone(i);
     AddMachine(config, NodeRole::kWorker, fmt::format("worker-{}", i + 1), 1 + i % rack_count);
   }
   Initialize();

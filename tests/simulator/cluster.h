@@ -2,10 +2,12 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "common/config.h"
+#include "common/ids.h"
 #include "simulator/history.h"
 #include "simulator/io/file_system.h"
 #include "simulator/io/network.h"
@@ -69,6 +71,8 @@ class Machine {
   bool may_have_lost_data = false;
   // Damage at rest may stay unnoticed for any time.
   bool has_flipped_bits = false;
+  // The shards of which it has received a copy with a lost page.
+  std::set<ShardId> lost_page_shard_ids;
   // Whether the machine has had such a fault at any time of the run.
   bool has_had_full_disk = false;
   bool has_had_disk_errors = false;  // A full or failing disk.
@@ -107,8 +111,9 @@ class Machine {
 // Three coordinators, a few workers and a client host, with settings drawn from the seed.
 class Cluster {
  public:
-  // With `tests_detector` it has heartbeats, and six workers in three racks.
-  Cluster(Scheduler* scheduler, Verdict* verdict, bool tests_detector = false);
+  // For a `detect_` scenario it has heartbeats, and six workers in three racks. For a `three_`
+  // scenario, and in some runs without a scenario, the default is three placements.
+  Cluster(Scheduler* scheduler, Verdict* verdict, std::string_view scenario_name = "none");
   ~Cluster();
 
   Scheduler& scheduler() { return *scheduler_; }
@@ -128,6 +133,8 @@ class Cluster {
   // Starts the worker on a second host from a copy of its disk. The lists above do not include it.
   Machine& AddSuccessor(Machine& worker);
 
+  // Whether the workers are in three racks, and the run may use three placements.
+  bool allows_third_placement = false;
   // Set from the end of the set-up until the first fault or scenario.
   bool is_fault_free = false;
 

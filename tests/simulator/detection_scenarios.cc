@@ -71,6 +71,22 @@ void Simulation::DetectSilentRack(const Cast& cast) {
                    "a silent rack has an active placement after 200 ms");
 }
 
+// Two racks of three zones. The zone has two of the five voters, usually with the primary.
+void Simulation::DetectSilentZone(const Cast& cast) {
+  const std::string zone = (random_.DrawPercent(70) ? cast.primary : cast.leader).config().zone;
+  if (zone.empty() || RequireVoters([](const Machine&) { return true; }).empty()) return;
+  RunFor(kSettlingTimeUs);
+  const Machine& survivor = cast.primary.config().zone == zone ? cast.secondary : cast.primary;
+  for (Machine* machine : cluster_.machines()) {
+    if (machine->config().zone == zone) Impose("pause", *machine);
+  }
+  RunFor(200 * kMillisecondUs);
+  for (const Machine* worker : cluster_.workers()) {
+    RequireDetection(worker->config().zone != zone || !HasActivePlacement(*worker, survivor),
+                     "a silent zone has an active placement after 200 ms");
+  }
+}
+
 void Simulation::DetectSlowWorker(const Cast& cast) {
   std::string is_follower_or_idle_sql = "NOT is_leader";
   if (!scenario_name_.empty()) {

@@ -15,7 +15,7 @@ constexpr int64_t kStalledDiskSlowdown = 400'000;
 class FailureDetectionTest : public testing::Test {
  protected:
   explicit FailureDetectionTest(bool tests_detector = false)
-      : cluster_(&scheduler_, &verdict_, tests_detector) {}
+      : cluster_(&scheduler_, &verdict_, tests_detector ? "detect_" : "none") {}
 
   void SetUp() override {
     scheduler_.RunFor(5 * kMicrosecondsPerSecond);
@@ -66,6 +66,54 @@ TEST_F(FailureDetectionTest, LeaderKeepsTheFollowerIfItsOwnDiskStallsAfterItsLas
   scheduler_.RunFor(10 * kMicrosecondsPerSecond);
   session_.set_timeout_us(kMicrosecondsPerSecond);
   EXPECT_EQ(session_.QueryBlocking("SELECT count(*) FROM kintsugi.repairs").rows.at(0).at(0), "0");
+}
+
+TEST_F(FailureDetectionTest, SolePlacementStoresItsPositionBeforeItsWitnessAnswers) {
+  session_.QueryBlocking("SELECT kintsugi.pause_repairs()");
+  follower_->HoldDown();
+  follower_->Crash(/*is_power_loss=*/false);
+  ASSERT_TRUE(InsertRow());
+  Machine* witness = cluster_.FindMachine(
+      session_.QueryBlocking("SELECT node_name FROM kintsugi.witnesses").rows.at(0).at(0));
+  witness->AdjustCondition(&Machine::Conditions::pause_count, 1);
+  session_.set_timeout_us(50 * kMicrosecondsPerMillisecond);
+  ASSERT_FALSE(InsertRow());
+  // Raft commits nothing from here on.
+  for (Machine* coordinator : cluster_.coordinators()) {
+    coordinator->process().set_disk_slowdown(kStalledDiskSlowdown);
+  }
+  witness->AdjustCondition(&Machine::Conditions::pause_count, -1);
+  session_.set_timeout_us(kMicrosecondsPerSecond);
+  EXPECT_THAT(session_.QueryBlocking("SELECT count(*) FROM items").rows,
+              testing::ElementsAre(testing::ElementsAre("3")));
+}
+
+TEST_F(FailureDetectionTest, WitnessThatHearsOfItsAppointmentLateRefusesNoAppend) {
+  session_.QueryBlocking("SELECT kintsugi.pause_repairs()");
+  const Probe& refusals = *GetProbes().at("leader.append_refused");
+  const uint64_t initial_count = refusals.hit_count();
+  // The other workers get nothing from the primary for 60 ms.
+  for (const Machine* worker : cluster_.workers()) {
+    if (worker == leader_) continue;
+    for (const Machine* coordinator : cluster_.coordinators()) {
+      cluster_.network().CutLink(coordinator->name(), worker->name());
+    }
+  }
+  follower_->HoldDown();
+  follower_->Crash(/*is_power_loss=*/false);
+  session_.set_timeout_us(60 * kMicrosecondsPerMillisecond);
+  ASSERT_FALSE(InsertRow());
+  session_.set_timeout_us(kMicrosecondsPerSecond);
+  EXPECT_EQ(session_.QueryBlocking("SELECT * FROM kintsugi.witnesses").rows.size(), 1);
+  EXPECT_EQ(refusals.hit_count(), initial_count);
+
+  for (const Machine* worker : cluster_.workers()) {
+    if (worker == leader_) continue;
+    for (const Machine* coordinator : cluster_.coordinators()) {
+      cluster_.network().HealLink(coordinator->name(), worker->name());
+    }
+  }
+  EXPECT_TRUE(InsertRow());
 }
 
 TEST_F(FailureDetectionTest, RestartedWorkerRetriesAPrimaryThatIsNotInItsConfiguration) {

@@ -7,7 +7,8 @@
 
 namespace kintsugi::simulator {
 
-Status AuditShardFiles(Disk& disk, const std::string& directory_path) {
+Status AuditShardFiles(Disk& disk, const std::string& directory_path,
+                       const std::set<ShardId>& skipped_shard_ids) {
   SimulatedFileSystem file_system(&disk, /*seed=*/0);
   ASSIGN_OR_RETURN(const auto directory,
                    storage::ShardDirectory::Open(&file_system, directory_path, {}));
@@ -17,6 +18,7 @@ Status AuditShardFiles(Disk& disk, const std::string& directory_path) {
       "SELECT ifnull(min(integrity_check), 'ok') FROM pragma_integrity_check "
       "WHERE integrity_check NOT GLOB '* index hidden*'");
   for (const ShardId shard_id : directory->initial_shard_ids()) {
+    if (skipped_shard_ids.contains(shard_id)) continue;
     storage::ShardFile file(directory, shard_id);
     RETURN_IF_ERROR(file.Open());
     if (file.has_dropped_trees()) {

@@ -6,8 +6,17 @@
 namespace kintsugi::simulator {
 
 void Simulation::InterruptIndexBuilds(const Cast& /*cast*/) {
+  ImposeFaultsAtProbe("index_build.slice");
+}
+
+void Simulation::InterruptGlobalIndexes(const Cast& /*cast*/) {
+  ImposeFaultsAtProbe(random_.DrawPercent(50) ? "global_index.batch_filled"
+                                              : "transaction.prepared_by_write");
+}
+
+void Simulation::ImposeFaultsAtProbe(const std::string& probe_name) {
   workload_.set_suspended(false);
-  const Probe* probe = GetProbes().at("index_build.slice");
+  const Probe* probe = GetProbes().at(probe_name);
   for (int round = 0; round < 3 && !is_ended(); ++round) {
     RunFor(2 * kSecondUs);
     const uint64_t fault_hit_count = probe->hit_count() + random_.DrawLogarithmic(1, 20);

@@ -1,6 +1,7 @@
 // The command line of the simulator. See docs/simulator.md.
 
 #include <CLI/CLI.hpp>
+#include <chrono>
 #include <thread>
 
 #include "common/log.h"
@@ -21,6 +22,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"cancel_waiting_requests", "cancel_read_before_takeover"},
       {"cascade_needs_snapshot", "hide_cascade_commit"},
       {"catch_up_before_activation", "kill_source_in_catch_up"},
+      {"children_inherit_row_ids", "interrupt_splits"},
       {"clock_follows_metadata", "hide_reference_write"},
       {"commit_at_decision_timestamp", "delay_snapshot_reads"},
       {"commit_removal_first", "isolate_leader"},
@@ -34,6 +36,13 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"deferred_constraints_checked", "interrupt_migrations"},
       {"deliver_committed_decisions", "lose_uncommitted_decision"},
       {"distrust_old_disk", "roll_back_sole_placement"},
+      {"retired_shard_keeps_results", "lose_answers_before_split"},
+      {"retired_shard_refuses", "interrupt_splits"},
+      {"schema_change_abandons_split", "interrupt_splits"},
+      {"snapshot_keeps_shard_map", "interrupt_splits"},
+      {"split_awaits_children", "interrupt_splits"},
+      {"split_awaits_prepared", "interrupt_splits"},
+      {"split_stops_reads", "hide_split"},
       {"stop_rolled_back_shards", "roll_back_behind_absent_coordinator"},
       {"successor_awaits_coordinators", "supersede_running_workers"},
       {"unconfirmed_result_withheld", "time_out_beside_hidden_reference_write"},
@@ -43,6 +52,10 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"final_write_answers", "queue_writes_during_restart"},
       {"functions_check_work", "isolate_leader"},
       {"limit_suspects", "detect_general_slowness"},
+      {"global_index_backfill_locks_rows", "interrupt_global_indexes"},
+      {"global_index_build_blocks_writes", "interrupt_global_indexes"},
+      {"global_index_entries_removed", "interrupt_global_indexes"},
+      {"unique_lookup_rechecked", "interrupt_global_indexes"},
       {"hidden_index_may_lack_entries", "interrupt_index_builds"},
       {"index_expressions_validated_first", "interrupt_index_builds"},
       {"leader_inherits_commit_time", "remove_key_after_clock_jump"},
@@ -66,6 +79,18 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"restart_on_later_changes", "delay_snapshot_reads"},
       {"write_needs_snapshot_rows", ""},
       {"lock_selected_rows", ""},
+      {"writes_conflict_with_later_writes", "delay_validated_commits"},
+      {"reads_conflict_with_later_writes", "delay_validated_commits"},
+      {"inherited_writes_conflict", "fail_over_after_conflicting_write"},
+      {"reads_conflict_with_prepared_writes", "validate_beside_prepared_write"},
+      {"validate_reference_reads", "overwrite_validated_reference_row"},
+      {"prepared_row_locks_restored", "fail_over_while_prepared"},
+      {"lock_validated_reads", "delay_validated_commits"},
+      {"lock_read_values", "delay_validated_commits"},
+      {"lock_scanned_tables", "delay_validated_commits"},
+      {"lock_written_tables", "delay_validated_commits"},
+      {"scans_see_own_writes", "delay_validated_commits"},
+      {"writes_see_own_writes", "delay_validated_commits"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
       {"revert_after_failed_read", "exceed_memory_limits"},
       {"row_hook_reads_disk", "restart_with_cold_caches"},
@@ -92,6 +117,21 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"unique_build_guards_writes", "interrupt_index_builds"},
       {"unique_build_waits_for_transactions", "interrupt_index_builds"},
       {"void_proposals_by_incarnation", "delay_proposal_past_restart"},
+      {"takeover_fetches_entries", "take_over_through_witness"},
+      {"takeover_matches_epochs", "take_over_through_witness"},
+      {"witness_starts_at_commit", "take_over_through_witness"},
+      {"witness_acknowledges", "lose_write_to_witness"},
+      {"takeover_syncs_first", "lose_power_after_takeover"},
+      {"witness_seals", "hide_witness_takeover"},
+      {"witness_confirms", "hide_witness_takeover"},
+      {"witness_request_pauses", "hide_witness_replacement"},
+      {"witness_min_position", "replace_witness_with_empty_one"},
+      {"restarted_witness_refuses", "restart_witness"},
+      {"witness_checks_appointment", "reappoint_lagging_witness"},
+      {"mark_before_answers", "delay_epoch_mark"},
+      {"follower_truncates", "three_take_over_with_shorter_log"},
+      {"mark_with_followers", "three_revive_denied_write"},
+      {"two_logs_compared", "three_restart_without_third"},
       {"written_tables_locked", "interrupt_migrations"},
       {"write_follows_sender_clock", "delay_snapshot_reads"}};
   return scenarios;
@@ -182,10 +222,13 @@ bool ReplaySeed(const Arguments& arguments) {
 bool CatchMissingRule(const Arguments& arguments, const std::string& rule_name) {
   const auto scenario = GetRuleScenarios().find(rule_name);
   const std::string scenario_name = scenario == GetRuleScenarios().end() ? "" : scenario->second;
+  const auto start_time = std::chrono::steady_clock::now();
   bool is_caught = false;
   const auto handle_report = [&](uint64_t seed, const SimulationReport& report) {
     if (report.violation.empty() || report.violation.starts_with("process died")) return true;
-    fmt::print("{}: caught by seed {} {}: {}\n", rule_name, seed, scenario_name, report.violation);
+    fmt::print("{}: caught by seed {} {} after {} ms: {}\n", rule_name, seed, scenario_name,
+               (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1),
+               report.violation);
     is_caught = true;
     return false;
   };

@@ -46,4 +46,37 @@ void Simulation::SuspectBriefly(const Cast& cast) {
   }
 }
 
+// Workers rewind their files, some of them until a power loss, and copies start from old commits.
+// The export may fail, but never change.
+void Simulation::RestartDuringExport(const Cast& cast) {
+  workload_.set_suspended(false);
+  Session session(&cluster_, &verdict_, "export");
+  session.PinCoordinator(&cast.secondary);
+  const std::string query = "SELECT * FROM lists ORDER BY key";
+  const QueryResult begin =
+      session.QueryBlocking("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY DEFERRABLE");
+  const QueryResult expected = session.QueryBlocking(query);
+  if (!begin.ok() || !expected.ok()) return;
+  for (int64_t count = random_.DrawBetween(2, 6); count > 0 && !is_ended(); --count) {
+    RunFor(random_.DrawLogarithmic(kSecondUs / 10, 2 * kSecondUs));
+    const std::vector<Machine*> workers = ListActiveMachines(cast.shard_id, cast.primary);
+    if (workers.size() < 2) continue;
+    Machine& victim = *random_.DrawElement(workers);
+    Impose("shutdown", victim);
+    if (random_.DrawPercent(20) && WaitForProbe("snapshot.file_rewound", victim, kSecondUs)) {
+      Impose("torn_write", victim);
+    }
+    RunUntil([&] { return !victim.is_running(); }, 15 * kSecondUs);
+    RunFor(random_.DrawLogarithmic(kSecondUs / 10, 4 * kSecondUs));
+    Heal();
+    RunFor(2 * kSecondUs);
+    const QueryResult result = session.QueryBlocking(query);
+    ++counters_[result.ok() ? "run/export_reads" : "run/failed_exports"];
+    if (!result.ok()) return;
+    if (result.rows != expected.rows) {
+      verdict_.ReportViolation("read is not repeatable: an export has changed");
+    }
+  }
+}
+
 }  // namespace kintsugi::simulator

@@ -28,7 +28,22 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"hide_takeover", &Simulation::HideTakeover},
       {"hide_activation", &Simulation::HideActivation},
       {"kill_source_in_catch_up", &Simulation::KillSourceInCatchUp},
+      {"take_over_through_witness", &Simulation::TakeOverThroughWitness},
+      {"lose_write_to_witness", &Simulation::LoseWriteToWitness},
+      {"lose_power_after_takeover", &Simulation::LosePowerAfterTakeover},
+      {"hide_witness_takeover", &Simulation::HideWitnessTakeover},
+      {"hide_witness_replacement", &Simulation::HideWitnessReplacement},
+      {"replace_witness_with_empty_one", &Simulation::ReplaceWitnessWithEmptyOne},
+      {"restart_witness", &Simulation::RestartWitness},
+      {"reappoint_lagging_witness", &Simulation::ReappointLaggingWitness},
+      {"delay_epoch_mark", &Simulation::DelayEpochMark},
+      {"three_destroy_two", &Simulation::DestroyTwoPlacements},
+      {"three_take_over_with_shorter_log", &Simulation::TakeOverWithShorterLog},
+      {"three_revive_denied_write", &Simulation::ReviveDeniedWrite},
+      {"three_restart_without_third", &Simulation::RestartWithoutThird},
+      {"three_lose_two_of_five_voters", &Simulation::LoseTwoOfFiveVoters},
       {"interrupt_copy", &Simulation::InterruptCopy},
+      {"restart_during_export", &Simulation::RestartDuringExport},
       {"suspect_briefly", &Simulation::SuspectBriefly},
       {"restart_all_with_old_disk", &Simulation::RestartAllWithOldDisk},
       {"roll_back_sole_placement", &Simulation::RollBackSolePlacement},
@@ -46,6 +61,12 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"lose_unsynced_commit", &Simulation::LoseUnsyncedCommit},
       {"read_after_long_writes", &Simulation::ReadAfterLongWrites},
       {"delay_snapshot_reads", &Simulation::DelaySnapshotReads},
+      {"delay_validated_commits", &Simulation::DelaySnapshotReads},
+      {"fail_over_during_validation", &Simulation::FailOverDuringSnapshots},
+      {"fail_over_after_conflicting_write", &Simulation::FailOverAfterConflictingWrite},
+      {"validate_beside_prepared_write", &Simulation::ValidateBesidePreparedWrite},
+      {"overwrite_validated_reference_row", &Simulation::OverwriteValidatedReferenceRow},
+      {"fail_over_while_prepared", &Simulation::FailOverWhilePrepared},
       {"delay_metadata", &Simulation::DelayMetadata},
       {"fail_over_during_snapshots", &Simulation::FailOverDuringSnapshots},
       {"hide_reference_write", &Simulation::HideReferenceWrite},
@@ -61,6 +82,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"fail_during_voter_change", &Simulation::FailDuringVoterChange},
       {"add_and_remove_coordinators", &Simulation::AddAndRemoveCoordinators},
       {"detect_silent_rack", &Simulation::DetectSilentRack},
+      {"three_detect_silent_zone", &Simulation::DetectSilentZone},
       {"detect_slow_worker", &Simulation::DetectSlowWorker},
       {"detect_slow_primary", &Simulation::DetectSlowPrimary},
       {"detect_no_failure", &Simulation::DetectNoFailure},
@@ -69,7 +91,11 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"detect_stalled_leader", &Simulation::DetectStalledLeader},
       {"detect_isolated_primary", &Simulation::DetectIsolatedPrimary},
       {"interrupt_migrations", &Simulation::InterruptMigrations},
+      {"interrupt_global_indexes", &Simulation::InterruptGlobalIndexes},
       {"interrupt_index_builds", &Simulation::InterruptIndexBuilds},
+      {"interrupt_splits", &Simulation::InterruptSplits},
+      {"hide_split", &Simulation::HideSplit},
+      {"lose_answers_before_split", &Simulation::LoseAnswersBeforeSplit},
       {"stall_commits_during_backup", &Simulation::StallCommitsDuringBackup},
       {"write_with_stale_metadata", &Simulation::WriteWithStaleMetadata},
       {"remove_key_after_clock_jump", &Simulation::RemoveKeyAfterClockJump},
@@ -345,11 +371,19 @@ void Simulation::RunScenario(const Scenario& scenario) {
                   [](const Machine* machine) { return machine->has_flipped_bits; })) {
     return;
   }
+  const bool needs_third = scenario.name.starts_with("three_");
+  // The scripts that name voters expect three, which requires two placements in every group.
+  const bool names_voters = scenario.name.find("voter") != std::string_view::npos ||
+                            scenario.name.find("coordinators") != std::string_view::npos;
+  if (cluster_.allows_third_placement) {
+    SetPlacementCount(needs_third ? 3 : 2, needs_third || names_voters);
+  }
   // Other clients' requests tend to queue in front of the script's.
   workload_.set_suspended(random_.DrawPercent(70));
   RunFor(2 * kSecondUs);
   RequireHealth();
-  if (const std::optional<Cast> cast = FindCast(); cast && !is_ended()) {
+  if (const std::optional<Cast> cast = FindCast();
+      cast && needs_third == (cast->third != nullptr) && !is_ended()) {
     LOG_INFO("scenario begins", "name", scenario.name, "shard_id", cast->shard_id, "leader",
              cast->leader.name(), "follower", cast->follower.name(), "primary",
              cast->primary.name(), "secondary", cast->secondary.name());
@@ -370,9 +404,13 @@ std::optional<Simulation::Cast> Simulation::FindCast() {
   if (!shard.ok() || !coordinators.ok()) return std::nullopt;
   Machine& primary = *cluster_.FindMachine(coordinators.rows[0][0]);
   const std::vector<Machine*> workers = ListActiveMachines(shard.rows[0][0], primary);
-  if (workers.size() != 2) return std::nullopt;
-  return Cast{shard.rows[0][0], *workers[0], *workers[1], primary,
-              *cluster_.FindMachine(coordinators.rows[1][0])};
+  if (workers.size() < 2) return std::nullopt;
+  return Cast{shard.rows[0][0],
+              *workers[0],
+              *workers[1],
+              primary,
+              *cluster_.FindMachine(coordinators.rows[1][0]),
+              workers.size() > 2 ? workers[2] : nullptr};
 }
 
 std::vector<Machine*> Simulation::ListActiveMachines(const std::string& shard_id,

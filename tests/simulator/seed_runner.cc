@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <sstream>
@@ -85,7 +86,9 @@ void RunSeeds(uint64_t first_seed, uint64_t seed_count, int job_count,
     int wait_status = 0;
     const Child child = children.extract(wait(&wait_status)).mapped();
     const SimulationReport report = CollectReport(child, wait_status);
-    is_stopping = is_stopping || !handle_report(child.seed, report);
+    if (is_stopping || handle_report(child.seed, report)) continue;
+    is_stopping = true;
+    for (const auto& [pid, other] : children) kill(pid, SIGKILL);
   }
 }
 

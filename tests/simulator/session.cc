@@ -48,6 +48,8 @@ bool Session::IsExpectedError(const QueryResult& result, std::string_view sql) c
     return has_faults || has_statement_timeout_ || has_lock_timeout_;
   if (code == sqlstate::kSerializationFailure) return has_faults || IsConflict(result.message);
   if (code == sqlstate::kDeadlockDetected) return true;
+  // A migration may drop a table after the statement has listed it.
+  if (code == sqlstate::kUndefinedTable && mentions("FROM kintsugi.tables")) return true;
   if (code == sqlstate::kAdminShutdown) return has_faults;
   if (code == sqlstate::kQueryCanceled) return has_statement_timeout_;
   if (code == sqlstate::kLockNotAvailable)

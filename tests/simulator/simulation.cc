@@ -31,6 +31,20 @@ Task<> SendRepairRequest(Session* session, std::string shard_id, std::string nod
   co_await repair;
 }
 
+Task<> SendCountChange(Session* session, std::string sql) {
+  co_await session->EnsureConnected();
+  auto change = session->Query(sql);
+  co_await change;
+}
+
+std::string FormatCountChange(std::string_view table_name, int64_t placement_count) {
+  return fmt::format("SELECT kintsugi.set_placement_count('{}', {})", table_name, placement_count);
+}
+
+bool MayHaveDamagedPages(const Machine& machine, const std::string& shard_id) {
+  return machine.has_flipped_bits || machine.lost_page_shard_ids.contains(std::stoul(shard_id));
+}
+
 }  // namespace
 
 Simulation::Simulation(uint64_t seed, std::string_view scenario_name)
@@ -118,8 +132,11 @@ void Simulation::RunEpisode() {
     InjectSingleDiskLoss();
   } else if (percentile <= 12) {
     InjectCoordinatorDeath();
-  } else if (percentile <= 27 && cluster_.workers().size() > 2) {
+  } else if (percentile <= 27 &&
+             cluster_.workers().size() > (cluster_.allows_third_placement ? 3 : 2)) {
     InjectFaultsDuringDrain();
+  } else if (percentile <= 39 && cluster_.allows_third_placement) {
+    InjectFaultsDuringCountChange();
   } else {
     InjectOverlappingFaults();
   }
@@ -163,6 +180,25 @@ void Simulation::InjectFaultsDuringDrain() {
   InjectOverlappingFaults();
   RunUntil([this] { return active_fault_count_ == 0; }, kRecoveryTimeoutUs);
   RequireSuccess(fmt::format("SELECT kintsugi.undrain_worker('{}')", name));
+}
+
+// The group of `lists` gains or loses its third placement, so the run has groups of both kinds.
+void Simulation::InjectFaultsDuringCountChange() {
+  const int placement_count = random_.DrawPercent(50) ? 2 : 3;
+  SetPlacementCount(placement_count == 2 ? 3 : 2, /*includes_all_groups=*/false);
+  ++counters_["run/placement_count_changes"];
+  repair_requests_.Spawn(
+      SendCountChange(&repair_session_, FormatCountChange("lists", placement_count)));
+  InjectOverlappingFaults();
+}
+
+void Simulation::SetPlacementCount(int placement_count, bool includes_all_groups) {
+  RequireSuccess(FormatCountChange("lists", placement_count));
+  if (!includes_all_groups) return;
+  RequireSuccess(
+      fmt::format("SELECT kintsugi.set_placement_count(table_name, {}) FROM kintsugi.tables "
+                  "WHERE kind <> 'reference'",
+                  placement_count));
 }
 
 void Simulation::RequireSuccess(const std::string& sql) {
@@ -320,13 +356,15 @@ std::string Simulation::DiagnoseCluster() {
   // Each statement must succeed, and only verify_placements may return rows.
   const std::string statements[] = {
       "SELECT node_name FROM kintsugi.nodes WHERE NOT is_up",
-      "SELECT shard_id FROM kintsugi.shards WHERE active_placement_count < 2",
+      "SELECT shard_id FROM kintsugi.shards WHERE active_placement_count <> placement_count",
       workload_.GetProbeStatement(),
       kVerifyStatement,
-      "SELECT shard_id FROM kintsugi.shards WHERE active_placement_count < 2",
+      "SELECT shard_id FROM kintsugi.shards WHERE active_placement_count <> placement_count",
       "SELECT shard_id FROM kintsugi.repairs WHERE phase NOT IN ('done', 'abandoned')"};
   for (const std::string& sql : statements) {
     const QueryResult result = operator_session_.QueryBlocking(sql);
+    // Only an operator's restore makes those rows readable again.
+    if (has_lost_pages_ && result.message.find(" is lost") != std::string::npos) continue;
     if (!result.ok()) return fmt::format("{}: {} {}", sql, result.sqlstate, result.message);
     if (sql == kVerifyStatement) {
       CheckPlacementsMatch(result, &verdict_);
@@ -352,7 +390,8 @@ void Simulation::AcceptExplainedLosses() {
       "SELECT shard_id, node_name FROM kintsugi.placements WHERE is_distrusted ORDER BY 1");
   for (const std::vector<std::string>& row : distrusted.rows) {
     Machine& machine = *cluster_.FindMachine(row[1]);
-    AcceptLoss(row[0], machine, machine.may_have_lost_data, machine);
+    AcceptLoss(row[0], machine, machine.may_have_lost_data || MayHaveDamagedPages(machine, row[0]),
+               machine);
   }
   const QueryResult damaged = operator_session_.QueryBlocking(
       "SELECT p.shard_id, p.node_name FROM kintsugi.placements p "
@@ -362,6 +401,14 @@ void Simulation::AcceptExplainedLosses() {
       "AND r.end_reason LIKE '%: the source is %XX001%') >= 3 ORDER BY 1");
   for (const std::vector<std::string>& row : damaged.rows) {
     ReplaceDamagedPlacement(row[0], *cluster_.FindMachine(row[1]));
+  }
+  const QueryResult marked = operator_session_.QueryBlocking(
+      "SELECT p.shard_id, p.node_name FROM kintsugi.placements p "
+      "JOIN kintsugi.shards s USING (shard_id) WHERE s.is_damaged AND p.is_leader ORDER BY 1");
+  for (const std::vector<std::string>& row : marked.rows) {
+    const Machine& machine = *cluster_.FindMachine(row[1]);
+    RecordLoss(row[0], machine, MayHaveDamagedPages(machine, row[0]));
+    has_lost_pages_ = true;
   }
 }
 
@@ -376,7 +423,7 @@ void Simulation::AcceptFailedRecoveries(bool replaces_placement) {
     if (replaces_placement) {
       ReplaceDamagedPlacement(row[0], machine);
     } else {
-      AcceptLoss(row[0], machine, machine.has_flipped_bits, machine);
+      AcceptLoss(row[0], machine, MayHaveDamagedPages(machine, row[0]), machine);
     }
   }
 }
@@ -387,12 +434,13 @@ void Simulation::ReplaceDamagedPlacement(const std::string& shard_id, Machine& m
   Callback restart = FindFault("shutdown").inject(cluster_, machine);
   RunUntil([&] { return !machine.is_running(); }, kRecoveryTimeoutUs);
   RunFor(kQuietPeriodUs);
-  AcceptLoss(shard_id, machine, machine.has_flipped_bits, *workers[workers[0] == &machine ? 1 : 0]);
+  AcceptLoss(shard_id, machine, MayHaveDamagedPages(machine, shard_id),
+             *workers[workers[0] == &machine ? 1 : 0]);
   restart();
 }
 
-void Simulation::AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
-                            const Machine& successor) {
+void Simulation::RecordLoss(const std::string& shard_id, const Machine& machine,
+                            bool is_explained) {
   if (!may_lose_data_ || !is_explained) {
     verdict_.ReportViolation(
         fmt::format("needless data loss: shard {} on {}", shard_id, machine.name()));
@@ -401,6 +449,11 @@ void Simulation::AcceptLoss(const std::string& shard_id, const Machine& machine,
   workload_.Stop();
   RunUntil([this] { return workload_.is_stopped(); }, kRecoveryTimeoutUs);
   workload_.NoteAcceptedLoss(shard_id);
+}
+
+void Simulation::AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
+                            const Machine& successor) {
+  RecordLoss(shard_id, machine, is_explained);
   operator_session_.QueryBlocking(
       fmt::format("SELECT kintsugi.accept_data_loss({}, '{}', true)", shard_id, successor.name()));
 }
@@ -443,7 +496,8 @@ void Simulation::AuditWorkerFiles() {
   for (Machine* worker : cluster_.workers()) {
     if (worker->has_flipped_bits) continue;
     Disk backup = worker->disk().CreateBackup(random_);
-    const Status status = AuditShardFiles(backup, worker->config().data_directory + "/shards");
+    const Status status = AuditShardFiles(backup, worker->config().data_directory + "/shards",
+                                          worker->lost_page_shard_ids);
     if (!status.ok()) {
       verdict_.ReportViolation(
           fmt::format("malformed shard file: {}: {}", worker->name(), status.ToString()));

@@ -25,7 +25,8 @@ class Simulation {
     Machine& leader;
     Machine& follower;
     Machine& primary;
-    Machine& secondary;  // Another coordinator.
+    Machine& secondary;        // Another coordinator.
+    Machine* third = nullptr;  // The second follower, in scenarios whose names start with `three_`.
   };
 
   // With a `scenario_name`, the run has that one episode.
@@ -44,9 +45,12 @@ class Simulation {
   void RunEpisode();
   void InjectOverlappingFaults();
   void InjectFaultsDuringDrain();
+  void InjectFaultsDuringCountChange();
   void InjectSingleDiskLoss();
   void InjectCoordinatorDeath();
   void RequestRepair();
+  // Gives the groups of all distributed and plain tables, or only that of `lists`, that count.
+  void SetPlacementCount(int placement_count, bool includes_all_groups);
   // Runs until one of a few probes is hit, and returns its name, or "" after a timeout.
   std::string WaitForTrigger(bool is_repair_phase);
   const Fault& DrawFault(const Machine& victim);
@@ -102,6 +106,16 @@ class Simulation {
 
   // In index_scenarios.cc.
   void InterruptIndexBuilds(const Cast& cast);
+  void InterruptGlobalIndexes(const Cast& cast);
+  void ImposeFaultsAtProbe(const std::string& probe_name);
+
+  // In split_scenarios.cc.
+  void RequestRandomSplit();
+  void InterruptSplits(const Cast& cast);
+  void HideSplit(const Cast& cast);
+  void LoseAnswersBeforeSplit(const Cast& cast);
+  // Starts to split the cast's shard. Returns whether its leader hits the probe in time.
+  bool SplitUntilProbe(const Cast& cast, std::string_view probe_name);
 
   // In migration_scenarios.cc.
   void InterruptMigrations(const Cast& cast);
@@ -109,6 +123,37 @@ class Simulation {
   // In repair_scenarios.cc.
   void InterruptCopy(const Cast& cast);
   void SuspectBriefly(const Cast& cast);
+  void RestartDuringExport(const Cast& cast);
+
+  // In witness_scenarios.cc.
+  void TakeOverThroughWitness(const Cast& cast);
+  void LoseWriteToWitness(const Cast& cast);
+  void LosePowerAfterTakeover(const Cast& cast);
+  void HideWitnessTakeover(const Cast& cast);
+  void HideWitnessReplacement(const Cast& cast);
+  void ReplaceWitnessWithEmptyOne(const Cast& cast);
+  void RestartWitness(const Cast& cast);
+  void ReappointLaggingWitness(const Cast& cast);
+  void DelayEpochMark(const Cast& cast);
+  struct WitnessCast {
+    Machine& sole;  // Has the only active placement.
+    Machine& former;
+    Machine& witness;
+  };
+  // Calls `script` with repairs paused, if the cast's shard gets a witness. Then heals. With
+  // `keeps_logs_equal`, the former placement has every entry when the script starts.
+  void RunWithWitness(const Cast& cast, Function<void(const WitnessCast&)> script,
+                      bool keeps_logs_equal = false);
+  Machine* FindWitness(const Cast& cast);
+  void ReadAfterTakeover(const Cast& cast, const WitnessCast& workers);
+  void RequireFencedLeader(const Cast& cast, Machine& successor);
+
+  // In third_placement_scenarios.cc.
+  void DestroyTwoPlacements(const Cast& cast);
+  void TakeOverWithShorterLog(const Cast& cast);
+  void ReviveDeniedWrite(const Cast& cast);
+  void RestartWithoutThird(const Cast& cast);
+  void LoseTwoOfFiveVoters(const Cast& cast);
 
   // In commit_scenarios.cc.
   void ReadAfterLongWrites(const Cast& cast);
@@ -116,6 +161,12 @@ class Simulation {
   void StallCommitsDuringBackup(const Cast& cast);
   void ContendForRowLock(const Cast& cast);
   void DropDecidingShard(const Cast& cast);
+
+  // In isolation_scenarios.cc.
+  void FailOverAfterConflictingWrite(const Cast& cast);
+  void ValidateBesidePreparedWrite(const Cast& cast);
+  void OverwriteValidatedReferenceRow(const Cast& cast);
+  void FailOverWhilePrepared(const Cast& cast);
 
   // In restore_scenarios.cc.
   void WriteWithStaleMetadata(const Cast& cast);
@@ -148,6 +199,7 @@ class Simulation {
 
   // In detection_scenarios.cc.
   void DetectSilentRack(const Cast& cast);
+  void DetectSilentZone(const Cast& cast);
   void DetectSlowWorker(const Cast& cast);
   void DetectSlowPrimary(const Cast& cast);
   void DetectNoFailure(const Cast& cast);
@@ -166,7 +218,8 @@ class Simulation {
   void RecoverFromReplacedVoter(const Cast& cast);
   void FailDuringVoterChange(const Cast& cast);
   void AddAndRemoveCoordinators(const Cast& cast);
-  // Waits until there are three voters, all expected. Returns them, or none if the run has ended.
+  // Waits until there are as many voters as the placement counts need, all expected. Returns them,
+  // or none if the run has ended.
   std::vector<Machine*> RequireVoters(Function<bool(const Machine&)> is_expected);
   void RequireWriteThrough(const Machine& coordinator);
 
@@ -178,6 +231,8 @@ class Simulation {
   void AcceptExplainedLosses();
   void AcceptFailedRecoveries(bool replaces_placement);
   void ReplaceDamagedPlacement(const std::string& shard_id, Machine& machine);
+  // Stops the clients, whose history cannot be checked any more.
+  void RecordLoss(const std::string& shard_id, const Machine& machine, bool is_explained);
   void AcceptLoss(const std::string& shard_id, const Machine& machine, bool is_explained,
                   const Machine& successor);
   void RequireAudit();
@@ -192,7 +247,7 @@ class Simulation {
   Scheduler scheduler_;
   Random& random_ = scheduler_.random();
   Verdict verdict_;
-  Cluster cluster_{&scheduler_, &verdict_, scenario_name_.starts_with("detect_")};
+  Cluster cluster_{&scheduler_, &verdict_, scenario_name_};
   Workload workload_{&cluster_, &verdict_, scenario_name_};
   Session operator_session_{&cluster_, &verdict_, "operator"};
   Session repair_session_{&cluster_, &verdict_, "repair"};
@@ -201,6 +256,7 @@ class Simulation {
   // Whether the episode may have destroyed a shard's only active placement.
   bool may_lose_data_ = false;
   bool has_lost_data_ = false;
+  bool has_lost_pages_ = false;  // A copy has marked them.
   std::vector<Callback> remedies_;
   TaskScope repair_requests_;
 };

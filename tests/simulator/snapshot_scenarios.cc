@@ -323,7 +323,7 @@ void Simulation::ForgetDecisionDuringRead(const Cast& cast) {
   IsolateMachine(workers->leader, {&cast.secondary, &workers->decider});
   Cut(cast.primary, cast.secondary);
   RunUntil([&] { return writer.is_finished(); }, 2 * kSecondUs);
-  RunFor(60 * kMillisecondUs);
+  RunFor(150 * kMillisecondUs);  // The coordinator delays FORGET by up to 100 ms.
   cluster_.network().HealLink(workers->leader.name(), workers->decider.name());
   RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
 }

@@ -241,7 +241,8 @@ Task<> SnapshotWorkload::CheckWriteOrder(Session& session) {
 
 // Reads the accounts one statement at a time, and then all at once.
 Task<> SnapshotWorkload::CheckRepeatableRead(Session& session) {
-  auto begin = session.Query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+  auto begin = session.Query(fmt::format("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY{}",
+                                         random_.DrawPercent(50) ? " DEFERRABLE" : ""));
   QueryResult result = co_await begin;
   std::vector<std::vector<std::string>> rows;
   for (int64_t key = kFirstKey; key <= kPlainKey && result.ok(); ++key) {

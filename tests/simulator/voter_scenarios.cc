@@ -24,7 +24,12 @@ std::vector<Machine*> Simulation::RequireVoters(Function<bool(const Machine&)> i
       Machine* machine = cluster_.FindMachine(row[0]);
       if (is_expected(*machine)) voters.push_back(machine);
     }
-    if (voters.size() == 3 && result.rows.size() == 3) return voters;
+    const QueryResult expected =
+        operator_session_.QueryBlocking("SELECT 2 * max(placement_count) - 1 FROM kintsugi.shards");
+    if (expected.ok() && std::to_string(voters.size()) == expected.rows[0][0] &&
+        result.rows.size() == voters.size()) {
+      return voters;
+    }
     if (result.ok() && result.rows.size() < 3) verdict_.ReportViolation("fewer than three voters");
     if (scheduler_.now_us() > deadline_us)
       verdict_.ReportViolation("no progress: voters unchanged");

@@ -28,6 +28,7 @@ class Workload {
   bool is_stopped() const { return clients_.empty(); }
 
   // While suspended, the clients start no operation.
+  bool is_suspended() const { return is_suspended_; }
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   // Checked operations on the row of `lists` with key 0. They return whether they succeeded.

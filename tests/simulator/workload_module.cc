@@ -6,7 +6,9 @@
 #include "simulator/constraint_race_workload.h"
 #include "simulator/costly_workload.h"
 #include "simulator/generated_workload.h"
+#include "simulator/global_index_workload.h"
 #include "simulator/index_workload.h"
+#include "simulator/isolation_workload.h"
 #include "simulator/migration_workload.h"
 #include "simulator/row_lock_workload.h"
 #include "simulator/snapshot_workload.h"
@@ -44,6 +46,10 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
       {CreateModule<CostlyWorkload>, 30, {}},
       {CreateModule<RowLockWorkload>, 30, {"contend_for_row_lock"}},
       {CreateModule<ConstraintRaceWorkload>, 25, {}},
+      {CreateModule<GlobalIndexWorkload>, 0, {"interrupt_global_indexes"}},
+      {CreateModule<IsolationWorkload>,
+       15,
+       {"delay_validated_commits", "fail_over_during_validation"}},
   };
   return definitions;
 }
@@ -55,7 +61,7 @@ std::vector<std::unique_ptr<WorkloadModule>> DrawWorkloadModules(const WorkloadC
   std::vector<std::unique_ptr<WorkloadModule>> modules;
   for (const ModuleDefinition& definition : GetModuleDefinitions()) {
     const auto& names = definition.scenario_names;
-    if (context.random->DrawPercent(definition.percent) ||
+    if ((definition.percent > 0 && context.random->DrawPercent(definition.percent)) ||
         std::count(names.begin(), names.end(), scenario_name) != 0) {
       modules.push_back(definition.create(context));
     }

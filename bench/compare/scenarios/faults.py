@@ -48,12 +48,12 @@ def measure_disk_share(title: str, system: Kintsugi, since: str) -> Figures:
             f"{title}, repair's share of that, %": 100 * copy_rate / disk_rate}
 
 
-def measure_fault(run: Run, option: str, name: str) -> Figures:
+def measure_fault(run: Run, option: str, name: str, *arguments: str) -> Figures:
     if not isinstance(run.system, Kintsugi):
         return {}
     start_time = run_sql(run.system.urls[0], "SELECT now()")
     title = f"{option} {name}"
-    figures = summarize_incident(title, run.run_open_loop(option, f"--{option}", name))
+    figures = summarize_incident(title, run.run_open_loop(option, f"--{option}", name, *arguments))
     return figures | measure_disk_share(title, run.system, start_time)
 
 
@@ -79,6 +79,7 @@ def measure_primary_loss(run: Run) -> Figures:
 
 SCENARIOS: Scenarios = {
     "kill-rack": lambda run: measure_fault(run, "kill", "rack-1"),
+    "kill-rack-with-scans": lambda run: measure_fault(run, "kill", "rack-1", "--transactions"),
     "pause-rack": lambda run: measure_fault(run, "pause", "rack-1"),
     "kill-primary": measure_primary_loss,
 }

@@ -50,7 +50,8 @@ Result<Generators> ConnectGenerators(const BenchOptions& options,
         .pipeline_depth = static_cast<size_t>(options.pipeline_depth),
         .request_timeout_us = options.request_timeout_seconds * kMicrosecondsPerSecond,
         .server_timeout_us = options.server_timeout_ms * kMicrosecondsPerMillisecond,
-        .drift_period_us = options.drift_period_seconds * kMicrosecondsPerSecond};
+        .drift_period_us = options.drift_period_seconds * kMicrosecondsPerSecond,
+        .uses_transactions = options.uses_transactions};
     generators.push_back(std::make_unique<TrafficGenerator>(traffic, checker, shard_map));
     RETURN_IF_ERROR(generators.back()->Connect());
     first_index = end_index;

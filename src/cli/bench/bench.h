@@ -23,6 +23,7 @@ struct BenchOptions {
   int warmup_seconds = 2;
   int duration_seconds = 20;
   int drift_period_seconds = 0;
+  bool uses_transactions = false;
   int reference_writes_per_second = 0;
   int schema_change_interval_seconds = 0;  // 0 means no schema changes.
 

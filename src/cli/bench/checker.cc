@@ -49,7 +49,8 @@ Result<std::unique_ptr<Checker>> Checker::Create(SqlClient& client, Partition pa
     if (!checker->IsParcelId(updated.GetInteger(row, 0))) continue;
     Parcel& parcel = checker->parcels_[updated.GetInteger(row, 0)];
     parcel.acknowledged_scan_count = updated.GetInteger(row, 1);
-    parcel.min_scan_count = parcel.max_scan_count = parcel.acknowledged_scan_count;
+    parcel.initial_scan_count = parcel.min_scan_count = parcel.max_scan_count =
+        parcel.acknowledged_scan_count;
     parcel.depot_mask = GetDepotBit(updated.GetInteger(row, 2));
   }
   return checker;
@@ -71,7 +72,9 @@ void Checker::Begin(Request& request) {
     case Operation::kInsertEvent:
       request.event_id = first_event_id_ + parcel.events.size();
       parcel.events.push_back({.depot_id = static_cast<uint16_t>(request.depot_id)});
-      break;
+      if (!request.is_scan) break;
+      has_scans_ = true;
+      [[fallthrough]];
     case Operation::kUpdateParcel:
       ++parcel.max_scan_count;
       parcel.depot_mask |= GetDepotBit(request.depot_id);
@@ -88,7 +91,9 @@ void Checker::EndWrite(const Request& request, Outcome outcome) {
     Event& event = parcel.events[request.event_id - first_event_id_];
     event.is_refused = outcome == Outcome::kRefused;
     if (!event.is_refused && event.visible_since == 0) event.visible_since = ++parcel.clock;
-  } else if (outcome == Outcome::kApplied) {
+    if (!request.is_scan) return;
+  }
+  if (outcome == Outcome::kApplied) {
     parcel.min_scan_count = std::max(parcel.min_scan_count, ++parcel.acknowledged_scan_count);
   } else {
     --parcel.max_scan_count;
@@ -210,6 +215,7 @@ void Checker::VerifyParcels(const Response& rows) {
     }
   }
   for (int64_t id = 1; id <= parcel_count(); ++id) {
+    parcels_[id].final_scan_count = scan_counts[id];
     const int64_t expected = parcels_[id].min_scan_count;
     if (scan_counts[id] >= expected) continue;
     Report(&CheckResult::lost_write_count, expected - scan_counts[id],
@@ -233,6 +239,14 @@ void Checker::VerifyEvents(const Response& rows) {
   }
   for (int64_t id = 1; id <= parcel_count(); ++id) {
     const std::vector<Event>& events = parcels_[id].events;
+    const int64_t update_count =
+        int64_t{parcels_[id].final_scan_count} - parcels_[id].initial_scan_count;
+    if (const int64_t event_count = std::ranges::count_if(events, &Event::is_verified);
+        has_scans_ && event_count != update_count) {
+      ReportWrongAnswer(
+          fmt::format("a scan of parcel {} is partial: it has {} new events and {} updates", id,
+                      event_count, update_count));
+    }
     for (size_t index = 0; index < events.size(); ++index) {
       if (events[index].visible_since == 0 || events[index].is_verified) continue;
       Report(&CheckResult::lost_write_count, 1,

@@ -60,6 +60,8 @@ class Checker {
   };
 
   struct Parcel {
+    uint32_t initial_scan_count = 0;
+    uint32_t final_scan_count = 0;  // Set by VerifyParcels().
     uint32_t acknowledged_scan_count = 0;
     uint32_t min_scan_count = 0;  // Also raised by what reads return.
     uint32_t max_scan_count = 0;
@@ -81,6 +83,7 @@ class Checker {
   int64_t initial_event_count_ = 0;
   std::array<std::mutex, 4096> mutexes_;
   std::atomic<int64_t> acknowledged_write_count_ = 0;
+  std::atomic<bool> has_scans_ = false;  // Every write is then one.
   std::mutex result_mutex_;
   CheckResult result_;
 };

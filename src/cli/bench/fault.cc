@@ -23,13 +23,14 @@ Result<std::unique_ptr<Fault>> Fault::Create(const BenchOptions& options) {
   for (const std::string& name : names) {
     const size_t old_count = fault->victims_.size();
     for (const ManifestNode& node : manifest) {
-      if ((node.name == name || node.rack == name) && node.IsRunning()) {
+      if ((node.name == name || node.rack == name || node.zone == name) && !name.empty() &&
+          node.IsRunning()) {
         fault->victims_.push_back(node);
       }
     }
     if (fault->victims_.size() == old_count) {
-      return MakeError(sqlstate::kInvalidParameterValue, "no running node has name or rack \"{}\"",
-                       name);
+      return MakeError(sqlstate::kInvalidParameterValue,
+                       "no running node has name, rack or zone \"{}\"", name);
     }
   }
   return fault;

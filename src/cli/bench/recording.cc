@@ -48,11 +48,21 @@ template <>
 struct nlohmann::adl_serializer<kintsugi::cli::ShardMap> {
   // NOLINTNEXTLINE(readability-identifier-naming)
   static void to_json(json& output, const kintsugi::cli::ShardMap& map) {
-    output = {map.first_shard_id(), map.shard_count()};
+    output = json::array();
+    for (uint32_t index = 0; index < map.shard_count(); ++index) {
+      output.push_back(
+          {map.ranges().GetRange(index).first, uint32_t{map.ranges().GetShardId(index)}});
+    }
   }
   // NOLINTNEXTLINE(readability-identifier-naming)
   static void from_json(const json& input, kintsugi::cli::ShardMap& map) {
-    map = {kintsugi::ShardId(input.at(0).get<uint32_t>()), input.at(1).get<uint32_t>()};
+    std::vector<uint64_t> first_hashes;
+    std::vector<kintsugi::ShardId> shard_ids;
+    for (const json& range : input) {
+      first_hashes.push_back(range.at(0).get<uint64_t>());
+      shard_ids.emplace_back(range.at(1).get<uint32_t>());
+    }
+    map = kintsugi::cli::ShardMap({std::move(first_hashes), std::move(shard_ids)});
   }
 };
 

@@ -47,9 +47,9 @@ class Analysis {
  public:
   explicit Analysis(const Measurement& measurement)
       : measurement_(measurement), is_affected_(measurement.shard_map.shard_count()) {
-    for (const ShardId id : measurement.redundancy.affected_shard_ids) {
-      const size_t index = id - measurement.shard_map.first_shard_id();
-      if (index < is_affected_.size()) is_affected_[index] = true;
+    for (uint32_t index = 0; index < is_affected_.size(); ++index) {
+      is_affected_[index] = measurement.redundancy.affected_shard_ids.contains(
+          measurement.shard_map.ranges().GetShardId(index));
     }
   }
 

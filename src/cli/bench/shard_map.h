@@ -2,6 +2,7 @@
 
 #include "cli/client/sql_client.h"
 #include "common/ids.h"
+#include "metadata/shard_map.h"
 
 namespace kintsugi::cli {
 
@@ -10,18 +11,16 @@ class ShardMap {
  public:
   static Result<ShardMap> Fetch(SqlClient& client);
   ShardMap() = default;
-  ShardMap(ShardId first_shard_id, uint32_t shard_count)
-      : first_shard_id_(first_shard_id), shard_count_(shard_count) {}
+  explicit ShardMap(metadata::ShardMap ranges) : ranges_(std::move(ranges)) {}
 
-  bool is_kintsugi() const { return first_shard_id_ != 0; }
-  uint32_t shard_count() const { return shard_count_; }
-  // Shard ids are first_shard_id() + index.
-  ShardId first_shard_id() const { return first_shard_id_; }
+  bool is_kintsugi() const { return ranges_.GetShardId(0) != 0; }
+  const metadata::ShardMap& ranges() const { return ranges_; }
+  uint32_t shard_count() const { return ranges_.shard_count(); }
+  // Returns an index of ranges().
   uint32_t GetShardIndex(int64_t parcel_id) const;
 
  private:
-  ShardId first_shard_id_ = 0;
-  uint32_t shard_count_ = 1;
+  metadata::ShardMap ranges_{/*first_shard_id=*/0, /*shard_count=*/1};
 };
 
 }  // namespace kintsugi::cli

@@ -19,9 +19,16 @@ constexpr int64_t kMaxUnfinishedCount = 2000000;
 constexpr size_t kMaxConcurrentLogins = 256;
 constexpr std::string_view kUniqueViolation = "23505";
 
-size_t GetParameterCount(Operation operation) {
-  if (operation == Operation::kInsertEvent) return 3;
-  return operation == Operation::kUpdateParcel ? 2 : 1;
+std::string_view GetStatementName(const Request& request) {
+  return request.is_scan ? kScanStatementNames.at(request.statement_index)
+                         : kParcelStatements.at(static_cast<size_t>(request.operation)).name;
+}
+
+size_t GetParameterCount(const Request& request) {
+  constexpr std::array<size_t, 4> kCounts = {1, 1, 3, 2};
+  constexpr std::array<size_t, 4> kScanCounts = {0, 3, 2, 0};
+  return request.is_scan ? kScanCounts.at(request.statement_index)
+                         : kCounts.at(static_cast<size_t>(request.operation));
 }
 
 }  // namespace
@@ -62,7 +69,11 @@ void TrafficGenerator::OpenConnection(Slot& slot) {
   slot.connection = std::make_unique<PostgresConnection>(*loop_, url);
   slot.is_prepared = false;
   slot.last_progress_time_us = GetTimeUs();
-  for (const PreparedStatement& statement : kParcelStatements) {
+  std::vector<PreparedStatement> statements(kParcelStatements.begin(), kParcelStatements.end());
+  if (options_.uses_transactions)
+    statements.insert(statements.end(), kTransactionStatements.begin(),
+                      kTransactionStatements.end());
+  for (const PreparedStatement& statement : statements) {
     slot.connection->Prepare(statement.name, statement.sql, [this, &slot](Response& response) {
       HandlePrepared(slot, response.status);
     });
@@ -163,6 +174,8 @@ Request TrafficGenerator::CreateRequest(int64_t scheduled_time_us) {
       next_arrival_time_us_ -= std::log(uniform) * kMicrosecondsPerSecond / requests_per_second_;
     }
   } while (!checker_.partition().Contains(request.parcel_id));
+  request.is_scan = options_.uses_transactions && IsWrite(request.operation);
+  if (request.is_scan) request.operation = Operation::kInsertEvent;
   if (IsWrite(request.operation)) checker_.Begin(request);
   ++unfinished_count_;
   return request;
@@ -212,8 +225,8 @@ void TrafficGenerator::Send(Slot& slot, Request request, int64_t now_us) {
   if (slot.in_flight.empty()) slot.last_progress_time_us = now_us;
   slot.in_flight.push_back(request);
   const int64_t parameters[] = {request.parcel_id, request.depot_id, request.event_id};
-  slot.connection->Execute(kParcelStatements[static_cast<size_t>(request.operation)].name,
-                           std::span(parameters, GetParameterCount(request.operation)),
+  slot.connection->Execute(GetStatementName(request),
+                           std::span(parameters, GetParameterCount(request)),
                            [this, &slot](Response& response) { HandleResponse(slot, response); });
 }
 
@@ -223,7 +236,9 @@ void TrafficGenerator::HandleResponse(Slot& slot, const Response& response) {
   slot.in_flight.pop_front();
   slot.last_progress_time_us = now_us;
 
-  if (!response.status.ok()) {
+  if (request.is_scan) {
+    HandleScanResponse(slot, request, response, now_us);
+  } else if (!response.status.ok()) {
     HandleError(request, response.status, now_us);
   } else {
     answer_times_us_[slot.url_index % answer_times_us_.size()] = now_us;
@@ -240,6 +255,25 @@ void TrafficGenerator::HandleResponse(Slot& slot, const Response& response) {
   Dispatch(now_us);
 }
 
+void TrafficGenerator::HandleScanResponse(Slot& slot, Request request, const Response& response,
+                                          int64_t now_us) {
+  constexpr std::array<std::string_view, 4> kExpectedTags = {"BEGIN", "INSERT 0 1", "UPDATE 1",
+                                                             "COMMIT"};
+  const bool is_commit = request.statement_index + 1U == kExpectedTags.size();
+  if (!response.status.ok()) {
+    if (!is_commit && slot.IsUsable())
+      slot.connection->Execute("rollback", {}, [](Response& /*response*/) {});
+    return HandleError(request, response.status, now_us);
+  }
+  answer_times_us_[slot.url_index % answer_times_us_.size()] = now_us;
+  if (response.command_tag != kExpectedTags.at(request.statement_index)) {
+    checker_.ReportWrongAnswer(request, "command tag " + response.command_tag);
+  }
+  if (is_commit) return Finish(request, /*is_failed=*/false, now_us);
+  ++request.statement_index;
+  Send(slot, request, now_us);
+}
+
 void TrafficGenerator::HandleError(Request request, const Status& status, int64_t now_us) {
   if (request.has_unknown_attempt && status.HasCode(kUniqueViolation)) {
     return Finish(request, /*is_failed=*/false, now_us);  // The earlier attempt inserted the row.
@@ -250,7 +284,10 @@ void TrafficGenerator::HandleError(Request request, const Status& status, int64_
     checker_.ReportWrongAnswer(request, status.ToString());  // No request breaks a constraint.
   }
   const bool is_unknown = IsOutcomeUnknown(status);
-  request.has_unknown_attempt |= is_unknown;
+  // A scan that has not reached its COMMIT was not applied.
+  const size_t statement_index = std::exchange(request.statement_index, 0);
+  request.has_unknown_attempt |=
+      is_unknown && (!request.is_scan || statement_index + 1 == kScanStatementNames.size());
   // An update is the only operation that is not idempotent.
   const bool may_retry =
       IsRetryable(status) || (is_unknown && request.operation != Operation::kUpdateParcel);

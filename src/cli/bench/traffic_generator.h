@@ -23,6 +23,7 @@ struct TrafficOptions {
   // does, as a load balancer would. 0 leaves them open until request_timeout_us.
   int64_t server_timeout_us = 0;
   int64_t drift_period_us = 0;
+  bool uses_transactions = false;  // Requires a `pipeline_depth` of 1.
 };
 
 // Failed attempts with one SQLSTATE.
@@ -77,6 +78,7 @@ class TrafficGenerator {
   void FillPipeline(Slot& slot, int64_t now_us);
   void Send(Slot& slot, Request request, int64_t now_us);
   void HandleResponse(Slot& slot, const Response& response);
+  void HandleScanResponse(Slot& slot, Request request, const Response& response, int64_t now_us);
   void HandleError(Request request, const Status& status, int64_t now_us);
   void RecordError(const Status& status);
   void Finish(const Request& request, bool is_failed, int64_t now_us);

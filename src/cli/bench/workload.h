@@ -26,6 +26,12 @@ struct PreparedStatement {
 // Indexed by Operation. The parameters are a prefix of (parcel_id, depot_id, event_id).
 extern const std::array<PreparedStatement, 4> kParcelStatements;
 
+// With --transactions, each write is a scan: these statements, each in its own round trip.
+constexpr std::array<std::string_view, 4> kScanStatementNames = {"begin", "insert_event",
+                                                                 "update_parcel", "commit"};
+constexpr std::array<PreparedStatement, 3> kTransactionStatements = {
+    {{"begin", "BEGIN"}, {"commit", "COMMIT"}, {"rollback", "ROLLBACK"}}};
+
 // One operation, through all its attempts.
 struct Request {
   Operation operation = Operation::kGetStatus;
@@ -34,6 +40,8 @@ struct Request {
   int64_t event_id = 0;
   int64_t scheduled_time_us = 0;
   int retry_count = 0;
+  bool is_scan = false;         // It is both a kInsertEvent, its `operation`, and a kUpdateParcel.
+  uint8_t statement_index = 0;  // Of a scan, into kScanStatementNames.
   bool has_unknown_attempt = false;  // An earlier attempt may have been applied.
   uint32_t read_bound = 0;           // The checker's record of what a read must see.
 };

@@ -200,6 +200,7 @@ class LockedCluster {
     } else {
       node.rack = config.rack;
     }
+    node.zone = config.zone;
     const std::string& metrics_address = config.metrics_listen_address;
     node.metrics_url = metrics_address.empty() ? "" : "http://" + metrics_address;
 
@@ -240,6 +241,14 @@ Result<NodeConfig> BuildSharedConfig(const ClusterOptions& options) {
 }
 
 Status CreateNodes(const ClusterOptions& options, LockedCluster& cluster) {
+  if (options.zone_count > options.rack_count) {
+    return MakeClusterError("--zones is {}, which exceeds --racks ({})", options.zone_count,
+                            options.rack_count);
+  }
+  const auto assign_zone = [&](int index, NodeConfig& config) {
+    if (options.zone_count != 0)
+      config.zone = fmt::format("zone-{}", index % options.zone_count + 1);
+  };
   // Found now, a conflict leaves no cluster behind that is bound to those ports.
   RETURN_IF_ERROR(CheckPortsAreFree(options));
   ASSIGN_OR_RETURN(const NodeConfig shared_config, BuildSharedConfig(options));
@@ -248,6 +257,7 @@ Status CreateNodes(const ClusterOptions& options, LockedCluster& cluster) {
     config.role = NodeRole::kCoordinator;
     config.sql_listen_address = fmt::format("127.0.0.1:{}", options.base_port + i);
     config.name = config.coordinators.at(i).name;
+    assign_zone(i, config);
     cluster.AssignAddresses(config, options.base_port);
     RETURN_IF_ERROR(cluster.AddNode(config));
   }
@@ -257,6 +267,7 @@ Status CreateNodes(const ClusterOptions& options, LockedCluster& cluster) {
     if (CountAllowedCores() < 2 * options.worker_count) config.busy_poll_us = 0;
     RETURN_IF_ERROR(ApplySettings(config, options.settings));
     config.rack = fmt::format("rack-{}", i % options.rack_count + 1);
+    assign_zone(i % options.rack_count, config);
     config.admin_password.clear();
     config.name = fmt::format("worker-{}", i + 1);
     cluster.AssignAddresses(config, options.base_port);
@@ -342,7 +353,13 @@ Result<std::string> AddWorker(const ClusterOptions& options, const std::string& 
   ASSIGN_OR_RETURN(LockedCluster cluster, LockedCluster::Open(options.directory, false));
   ASSIGN_OR_RETURN(NodeConfig config, cluster.DeriveNextConfig("worker"));
   config.rack = rack;
+  const bool has_zones = !config.zone.empty();
+  const auto rack_peer = std::ranges::find(cluster.nodes, rack, &ManifestNode::rack);
+  config.zone = rack_peer != cluster.nodes.end() ? rack_peer->zone : "";
   RETURN_IF_ERROR(ApplySettings(config, options.settings));
+  if (has_zones && config.zone.empty()) {
+    return MakeClusterError("rack \"{}\" is new, so it needs --set zone=NAME", rack);
+  }
   RETURN_IF_ERROR(cluster.AddNode(config));
   RETURN_IF_ERROR(cluster.Spawn({cluster.nodes.size() - 1}, {}));
   cluster.Unlock();

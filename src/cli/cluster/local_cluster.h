@@ -15,10 +15,11 @@ namespace kintsugi::cli {
 
 struct ClusterOptions {
   std::string directory;
-  // These four apply only when the cluster is created.
+  // These five apply only when the cluster is created.
   int coordinator_count = 3;
   int worker_count = 6;
   int rack_count = 3;
+  int zone_count = 0;  // 0 leaves the setting empty.
   int base_port = 5440;
   // "key=value" pairs, saved in the configuration of the nodes that the command starts.
   std::vector<std::string> settings;

@@ -15,6 +15,7 @@ constexpr std::pair<const char*, std::string ManifestNode::*> kTextFields[] = {
     {"name", &ManifestNode::name},
     {"role", &ManifestNode::role},
     {"rack", &ManifestNode::rack},
+    {"zone", &ManifestNode::zone},
     {"url", &ManifestNode::url},
     {"data_directory", &ManifestNode::data_directory},
     {"config_file", &ManifestNode::config_file},

@@ -21,7 +21,8 @@ struct ManifestNode {
   std::string name;
   std::string role;
   std::string rack;  // Workers only.
-  std::string url;   // Coordinators only.
+  std::string zone;
+  std::string url;  // Coordinators only.
   pid_t pid = 0;
   uint64_t process_start_time = 0;
   std::string data_directory;

@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include "cli/node/status_page.h"
+
 namespace kintsugi::cli {
 namespace {
 
@@ -50,11 +52,12 @@ std::string FormatMetrics(const MetricRegistry& registry) {
   return text;
 }
 
-std::string FormatHttpResponse(std::string_view status, std::string_view body) {
+std::string FormatHttpResponse(std::string_view status, std::string_view body,
+                               std::string_view type = "text/plain; version=0.0.4") {
   return fmt::format(
-      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
+      "HTTP/1.1 {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n"
       "Connection: close\r\n\r\n{}",
-      status, body.size(), body);
+      status, type, body.size(), body);
 }
 
 }  // namespace
@@ -91,7 +94,12 @@ size_t MetricsServer::HandleInput(uint64_t client_id, std::string_view input) {
 std::string MetricsServer::BuildResponse(std::string_view request) const {
   const MetricRegistry& registry = loop_.metrics();
   if (request.starts_with("GET /metrics ")) {
-    return FormatHttpResponse("200 OK", FormatMetrics(registry));
+    return FormatHttpResponse(
+        "200 OK",
+        FormatMetrics(registry) + (format_cluster_metrics_ ? format_cluster_metrics_() : ""));
+  }
+  if (request.starts_with("GET / ") && format_cluster_metrics_) {
+    return FormatHttpResponse("200 OK", kStatusPage, "text/html; charset=utf-8");
   }
   if (request.starts_with("GET /health ")) {
     if (const char* step = registry.awaited_step(); step != nullptr && !registry.is_ready()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -15,6 +16,10 @@ class MetricsServer {
   explicit MetricsServer(EventLoop& loop) : loop_(loop) {}
 
   Status Listen(const std::string& address);
+  // Adds a coordinator's text to /metrics, and serves the status page, which shows that, at /.
+  void AddClusterMetrics(std::function<std::string()> format) {
+    format_cluster_metrics_ = std::move(format);
+  }
   std::string GetAddress() const { return listener_->GetAddress(); }
 
  private:
@@ -28,6 +33,7 @@ class MetricsServer {
   std::string BuildResponse(std::string_view request) const;
 
   EventLoop& loop_;
+  std::function<std::string()> format_cluster_metrics_;
   std::map<uint64_t, Client> clients_;  // In accept order.
   uint64_t accept_count_ = 0;
   std::unique_ptr<Listener> listener_;

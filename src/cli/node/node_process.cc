@@ -4,6 +4,7 @@
 #include <absl/debugging/failure_signal_handler.h>
 #include <absl/debugging/stacktrace.h>
 #include <absl/debugging/symbolize.h>
+#include <absl/strings/numbers.h>
 #include <execinfo.h>
 #include <pthread.h>
 #include <sys/resource.h>
@@ -21,6 +22,7 @@
 #include "cli/polling.h"
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/version.h"
 #include "common/work_meter.h"
 #include "coordinator/coordinator.h"
 #include "io/background_pool.h"
@@ -74,6 +76,21 @@ Status ArmFaultFromEnvironment() {
   }
   probe->second->set_on_first_hit(is_kill ? +[] { raise(SIGKILL); } : +[] { raise(SIGSTOP); });
   LOG_WARNING("fault injection is armed", "fault", fault);
+  return {};
+}
+
+// Process tests set KINTSUGI_SIMULATED_RELEASE to a minor version, to act as another release.
+Status SimulateReleaseFromEnvironment() {
+  const char* variable = std::getenv("KINTSUGI_SIMULATED_RELEASE");
+  if (variable == nullptr) return {};
+  uint32_t version = 0;
+  if (!absl::SimpleAtoi(variable, &version) || version < kFirstClusterVersion) {
+    return MakeError(
+        sqlstate::kConfigFileError,
+        "invalid KINTSUGI_SIMULATED_RELEASE \"{}\": expected an integer of at least {}", variable,
+        kFirstClusterVersion);
+  }
+  SimulateRelease(version);
   return {};
 }
 
@@ -144,7 +161,7 @@ void StartProbeThread(SystemEventLoop& loop) {
       loop.Run();
     }).detach();
   }
-  LOG_INFO("node started", "version", KINTSUGI_VERSION, "pid", getpid(), "listen_address",
+  LOG_INFO("node started", "version", GetReleaseName(), "pid", getpid(), "listen_address",
            config.listen_address);
 
   const sigset_t signals = GetShutdownSignals();
@@ -203,6 +220,7 @@ void FitSettingsToDescriptorLimit(NodeConfig& config) {
 
 Status RunNode(NodeConfig config) {
   RETURN_IF_ERROR(ValidateConfig(config));
+  RETURN_IF_ERROR(SimulateReleaseFromEnvironment());
   LogLevel log_level{};
   ParseLogLevel(config.log_level, log_level);
   SetLogLevel(log_level);
@@ -243,6 +261,7 @@ Status RunNode(NodeConfig config) {
   std::vector<EventLoop*> sql_loops;
   for (size_t i = 1; i < loops.size(); ++i) sql_loops.push_back(loops[i].get());
   coordinator::Coordinator node(config, *loops[0], sql_loops, *probe_loop, file_system);
+  metrics_server.AddClusterMetrics([&node] { return node.FormatMetrics(); });
   StartAndServe(config, loops, *probe_loop, node);
 }
 

@@ -15,6 +15,9 @@ std::vector<AdminFunction> DeclareFunctions() {
   admin::AddBackupFunctions(functions);
   admin::AddRestoreFunctions(functions);
   admin::AddExpiryFunctions(functions);
+  admin::AddUpgradeFunctions(functions);
+  admin::AddSplitFunctions(functions);
+  admin::AddSizeFunctions(functions);
   return functions;
 }
 

@@ -21,6 +21,7 @@ struct AdminCall {
   Cancellation* cancellation = nullptr;
   // The statement has read a system relation, so its author may not know the arguments.
   bool has_read_system_relation = false;
+  bool has_transaction_writes = false;           // See Executor::HasWrites().
   std::vector<std::string>* warnings = nullptr;  // For the client, also if the call fails.
 };
 

@@ -1,10 +1,14 @@
-// The functions that drain, remove and rebalance workers, and that remove coordinators.
+// The functions that drain, remove and rebalance workers, change placement counts, and remove
+// coordinators.
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
 
 #include "common/log.h"
 #include "coordinator/admin/support.h"
+#include "metadata/placement.h"
+#include "metadata/voter_choice.h"
+#include "sql/ddl/statement.h"
 
 namespace kintsugi::coordinator::admin {
 namespace {
@@ -57,7 +61,8 @@ Task<Status> WaitUntilLastWritesArchived(AdminCall& call, NodeId id) {
 Task<Result<RowBatch>> DrainWorker(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kWorker));
   metadata::Command command = MakeMembershipChange(node.id, metadata::DRAINING);
-  command.mutable_membership_change()->set_min_remaining_worker_count(2);
+  command.mutable_membership_change()->set_min_remaining_worker_count(
+      metadata::GetMaxPlacementCount(*call.context.snapshot()));
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
   const bool waits = call.arguments[1].integer() != 0;
   while (waits && CountActivePlacements(*call.context.snapshot(), node.id) > 0) {
@@ -105,6 +110,67 @@ Task<Result<RowBatch>> StopRebalance(AdminCall call) {
   metadata::Command command;
   command.set_is_rebalancing(false);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  co_return MakeVoidResult();
+}
+
+// Fails with 53000 unless enough workers on different machines can receive placements.
+Status CheckWorkerCount(const AdminCall& call, int64_t placement_count) {
+  const metadata::Snapshot& snapshot = *call.context.snapshot();
+  const metadata::PlacementPolicy policy(snapshot, call.context.config());
+  Members workers;
+  for (const NodeId id : policy.worker_ids()) {
+    if (policy.CanReceive(snapshot, id, 0) && policy.CanShareShard(id, workers)) {
+      workers.AddPlacement({id});
+    }
+    if (std::ssize(workers.placements()) == placement_count) return {};
+  }
+  return MakeError(sqlstate::kInsufficientResources,
+                   "placement_count {} needs as many machines with a worker that is up, undrained "
+                   "and has free space, but there are {}",
+                   placement_count, workers.placements().size());
+}
+
+bool HasReachedPlacementCount(const metadata::Snapshot& snapshot, ColocationId group_id) {
+  bool has_reached = !metadata::IsShortOfVoters(snapshot);
+  snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    has_reached &=
+        shard.colocation_id != group_id || shard.GetActiveCount() == shard.placement_count;
+  });
+  return has_reached;
+}
+
+Task<Result<RowBatch>> SetPlacementCount(AdminCall call) {
+  const catalog::CatalogPtr catalog = call.context.snapshot()->catalog;
+  const auto table_id = static_cast<TableId>(call.arguments[0].integer());
+  const catalog::Table* table = catalog->FindTableOrView(table_id);
+  if (table == nullptr) {
+    co_return MakeError(sqlstate::kUndefinedTable, "no committed table has OID {}", table_id);
+  }
+  if (catalog->FindGroup(table->colocation_id()) == nullptr) {
+    co_return MakeError(sqlstate::kWrongObjectType, "the relation is not a table with shards");
+  }
+  const ColocationId group_id = table->colocation_id();
+  const int64_t count = call.arguments[1].integer();
+  CO_RETURN_IF_ERROR(sql::CheckPlacementCountArgument(count));
+  if (count > catalog::GetPlacementCount(*catalog->FindGroup(group_id))) {
+    CO_RETURN_IF_ERROR(CheckWorkerCount(call, count));
+  }
+  metadata::Command command;
+  command.mutable_placement_count_change()->set_colocation_id(group_id);
+  command.mutable_placement_count_change()->set_placement_count(count);
+  CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  while (call.arguments[2].integer() != 0) {
+    const metadata::SnapshotPtr snapshot = call.context.snapshot();
+    const catalog::ColocationGroup* group = snapshot->catalog->FindGroup(group_id);
+    if (group == nullptr || catalog::GetPlacementCount(*group) != count) {
+      co_return MakeError(sqlstate::kQueryCanceled,
+                          "table \"{}\" was dropped or given another placement_count",
+                          table->name());
+    }
+    if (HasReachedPlacementCount(*snapshot, group_id)) break;
+    CO_RETURN_IF_ERROR(co_await WaitForNextPoll(call));
+  }
+  CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
   co_return MakeVoidResult();
 }
 
@@ -181,6 +247,10 @@ void AddNodeFunctions(std::vector<AdminFunction>& functions) {
   functions.push_back(DeclareFunction("remove_worker", {node_name}, oid::kVoid,
                                       SetWorkerMembership<metadata::REMOVED>));
   functions.push_back(DeclareFunction("rebalance", {wait}, oid::kVoid, Rebalance));
+  functions.push_back(
+      DeclareFunction("set_placement_count",
+                      {{"table_name", oid::kRegclass}, {"placement_count", oid::kInt4}, wait},
+                      oid::kVoid, SetPlacementCount));
   functions.push_back(DeclareFunction("stop_rebalance", {}, oid::kVoid, StopRebalance));
   functions.push_back(
       DeclareFunction("remove_coordinator", {node_name}, oid::kVoid, RemoveCoordinator));

@@ -3,12 +3,11 @@
 
 #include "backup/dependent_tables.h"
 #include "common/log.h"
+#include "coordinator/admin/global_indexes.h"
 #include "coordinator/admin/support.h"
 #include "coordinator/execution/dropped_groups.h"
 #include "coordinator/execution/shard_requests.h"
 #include "metadata/placement.h"
-#include "types/hash.h"
-#include "types/io.h"
 
 namespace kintsugi::coordinator::admin {
 namespace {
@@ -75,10 +74,16 @@ Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& 
                      "{} is down, draining or short of disk space",
                      snapshot.GetNodeName(target_id));
   }
-  if (target_id != 0 && !policy.CanShareShard(snapshot, target_id, source.id)) {
+  const NodeId replaced_id =
+      shard.HasAllPlacements()
+          ? policy.ChooseReplacedPlacement(shard, shard.members.followers(), target_id)
+          : NodeId();
+  const Members peers = shard.members.ListPeers(replaced_id);
+  for (const Member& peer : peers.placements()) {
+    if (target_id == 0 || policy.CanShareShard(target_id, peer.node_id)) continue;
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                     "{} is on the same machine as {}, which leads shard {}",
-                     snapshot.GetNodeName(target_id), source.name, shard.id);
+                     "{} is on the same machine as {}, which has a placement of shard {}",
+                     snapshot.GetNodeName(target_id), snapshot.GetNodeName(peer.node_id), shard.id);
   }
   std::vector<NodeId> preferred_ids(shard.former_node_ids.begin(), shard.former_node_ids.end());
   if (const Repair* current = snapshot.repairs.Find(shard.repair_id)) {
@@ -86,13 +91,13 @@ Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& 
   }
   for (NodeId id : preferred_ids) {
     if (target_id == 0 && policy.CanTakeBack(snapshot, id, shard.id) &&
-        policy.CanShareShard(snapshot, id, source.id)) {
+        policy.CanShareShard(id, peers)) {
       target_id = id;
     }
   }
   if (target_id == 0) {
     target_id = policy.ChooseTarget(snapshot, metadata::PlacementPolicy::ComputeLoads(snapshot),
-                                    {.shard = shard, .source_id = source.id});
+                                    {.shard = shard});
   }
   if (target_id == 0) {
     return MakeError(sqlstate::kInsufficientResources, "no worker can receive shard {}", shard.id);
@@ -102,9 +107,7 @@ Result<metadata::Command> MakeRepairRequest(const AdminCall& call, const Shard& 
   request.set_shard_id(shard.id);
   request.set_expected_epoch(shard.epoch);
   request.set_target_node_id(target_id);
-  if (shard.HasAllPlacements()) {
-    request.set_replaced_node_id(shard.members.followers().back().node_id);
-  }
+  request.set_replaced_node_id(replaced_id);
   request.set_blocks_writes(call.context.config().repair_mode == RepairMode::kBlockWrites);
   request.set_is_manual(true);
   return command;
@@ -168,6 +171,12 @@ Task<Result<RowBatch>> VerifyPlacements(AdminCall call) {
   CO_RETURN_IF_ERROR(co_await CallShards(call.context, std::move(shard_ids), std::move(request),
                                          std::move(on_response), call.cancellation));
   std::sort(verdicts.begin(), verdicts.end());
+  // A shard whose placements differ has stopped, and cannot be read.
+  if (std::ranges::all_of(verdicts, &std::pair<ShardId, bool>::second)) {
+    CO_ASSIGN_OR_RETURN(const std::set<ShardId> wrong_ids,
+                        co_await FindShardsWithWrongEntries(call));
+    for (auto& [id, is_consistent] : verdicts) is_consistent = !wrong_ids.contains(id);
+  }
   RowBatch batch{.column_count = 2};
   for (const auto& [id, is_consistent] : verdicts) {
     AppendRow({ValueView::Integer(id), ValueView::Integer(is_consistent ? 1 : 0)}, batch);
@@ -254,9 +263,11 @@ Task<Result<RowBatch>> AcceptDataLoss(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[1], NodeRole::kWorker));
   CO_ASSIGN_OR_RETURN(std::string loss, DescribeLoss(*call.context.snapshot(), shard, node));
   loss += backup::DescribeTablesAtRisk(*call.context.snapshot()->catalog, shard.colocation_id);
+  loss += DescribeInvalidatedIndexes(*call.context.snapshot()->catalog, shard.colocation_id);
   loss += co_await DescribeUndecidedTransactions(call, shard.id);
   if (call.arguments[2].integer() == 0) co_return MakeUnconfirmedResult(loss);
   LOG_WARNING("an operator is accepting a loss of data", "effect", loss);
+  CO_RETURN_IF_ERROR(co_await InvalidateGlobalIndexes(call, shard.colocation_id));
   metadata::Command command;
   metadata::LossAcceptance& acceptance = *command.mutable_loss_acceptance();
   acceptance.set_shard_id(shard.id);
@@ -278,13 +289,11 @@ Task<Result<RowBatch>> GetShardIdForDistributionColumn(AdminCall call) {
     if (call.arguments[1].is_null()) {
       co_return MakeError(sqlstate::kNullValueNotAllowed, "distribution_value must not be null");
     }
-    const catalog::Column& column = *catalog::FindColumn(*table, table->distribution_column_id());
-    CO_ASSIGN_OR_RETURN(types::Value value,
-                        types::ParseText(column.type_oid(), call.arguments[1].bytes(), {}));
-    hash = types::HashValue(column.type_oid(), value);
+    CO_ASSIGN_OR_RETURN(hash, HashDistributionValue(*table, call.arguments[1]));
   }
   RowBatch batch;
-  AppendRow({ValueView::Integer(snapshot.FindGroup(table->colocation_id())->GetShardId(hash))},
+  AppendRow({ValueView::Integer(
+                snapshot.FindGroup(table->colocation_id())->shard_map.GetShardIdForHash(hash))},
             batch);
   co_return batch;
 }

@@ -11,6 +11,7 @@
 #include "common/log.h"
 #include "common/shrinkable_limit.h"
 #include "coordinator/admin/archive_access.h"
+#include "coordinator/admin/global_indexes.h"
 #include "coordinator/execution/shard_requests.h"
 #include "coordinator/schema/schema_service.h"
 #include "metadata/cluster_content.h"
@@ -198,6 +199,11 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
       co_await UploadContent(call, restore.upload_id(), prepared.serialized_content));
   release_delay_us = kHoldHandoverDelayUs;
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, prepared.command));
+  for (const ShardId id : incomplete_shard_ids) {
+    const metadata::Shard* shard = call.context.snapshot()->FindShard(id);
+    if (shard == nullptr) continue;
+    CO_RETURN_IF_ERROR(co_await InvalidateGlobalIndexes(call, shard->colocation_id));
+  }
   if (restore.pauses_expiry()) {
     LOG_WARNING("expiry is paused after the restore");
     call.warnings->emplace_back(
@@ -250,7 +256,7 @@ Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard&
   const metadata::Snapshot& snapshot = *call.context.snapshot();
   for (const Member& placement : shard.members.placements()) {
     const NodeId node_id = placement.node_id;
-    if (snapshot.FindNode(node_id)->is_up && !shard.IsDistrusted() &&
+    if (snapshot.FindNode(node_id)->is_up && shard.state == ServiceState::kServing &&
         snapshot.GetPlacementFault(shard.id, node_id).empty()) {
       return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                        "shard {} needs no restore: its active placement on {} is intact", shard.id,
@@ -279,6 +285,15 @@ Status CheckShardIsNamed(const AdminCall& call, const metadata::Shard& shard) {
                    "them. If its disks are lost, name it in a statement that reads no system view: "
                    "SELECT kintsugi.restore_shard({0}, confirm => true)",
                    shard.id, call.context.snapshot()->DescribeUnavailability(shard));
+}
+
+std::string DescribeWitness(const metadata::Snapshot& snapshot, const metadata::Shard& shard) {
+  if (!shard.members.HasWitness()) return "";
+  const metadata::Node& node = *snapshot.FindNode(shard.members.witness().node_id);
+  if (node.incarnation != shard.members.witness().incarnation) return "";
+  return fmt::format(" Its witness {} {}.", node.name,
+                     node.is_up ? "adds the later writes, if its log continues the backup's"
+                                : "has later writes, but is down");
 }
 
 // A restored shard applies the later schema changes before its first request.
@@ -318,9 +333,11 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
   const std::string loss = fmt::format(
       "{} rebuilds shard {} from the backup, which has every write acknowledged before {}. Later "
       "writes to this shard may be lost, also those of transactions that stay committed on other "
-      "shards.{}{}",
+      "shards.{}{}{}{}",
       call.context.snapshot()->GetNodeName(node_id), shard.id, backup::FormatTime(prepared.time_us),
-      tables.Describe(), undecided_text);
+      DescribeWitness(*call.context.snapshot(), shard), tables.Describe(),
+      DescribeInvalidatedIndexes(*call.context.snapshot()->catalog, shard.colocation_id),
+      undecided_text);
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
   CO_RETURN_IF_ERROR(CheckShardIsNamed(call, shard));
   if (call.arguments[3].integer() == 0 && tables.NeedsConfirmation()) {
@@ -328,15 +345,18 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
                         "the restore needs confirm_tables => true as well. {}", loss);
   }
   LOG_WARNING("an operator is restoring a shard", "effect", loss);
+  CO_RETURN_IF_ERROR(co_await InvalidateGlobalIndexes(call, shard.colocation_id));
   metadata::LossAcceptance& target = *prepared.command.mutable_shard_restore()->mutable_target();
   target.set_shard_id(shard.id);
   target.set_expected_epoch(shard.epoch);
   target.set_node_id(node_id);
+  prepared.command.mutable_shard_restore()->set_keeps_witness(true);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(prepared.command)));
   CO_RETURN_IF_ERROR(co_await WaitUntilRestored(call));
-  for (const std::string& name : tables.rebuilt_names) {
-    const catalog::Table* table = call.context.snapshot()->catalog->FindTable(name);
+  for (const TableId table_id : tables.rebuilt_table_ids) {
+    const catalog::Table* table = call.context.snapshot()->catalog->FindTable(table_id);
     if (table == nullptr) continue;
+    const std::string name = table->name();
     const Status status = co_await WaitUntilServing(call, shard.id, table->id());
     if (!status.ok()) {
       co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,

@@ -5,7 +5,10 @@
 #include <algorithm>
 
 #include "coordinator/execution/shard_requests.h"
+#include "types/hash.h"
+#include "types/io.h"
 #include "types/row.h"
+#include "types/user_types.h"
 
 namespace kintsugi::coordinator::admin {
 
@@ -39,6 +42,13 @@ Result<metadata::Shard> FindShard(const AdminCall& call, const types::Value& sha
   const metadata::Shard* shard = call.context.snapshot()->shards.Find(shard_id.integer());
   if (shard != nullptr && shard->epoch != 0) return *shard;
   return MakeError(sqlstate::kUndefinedObject, "shard {} does not exist", shard_id.integer());
+}
+
+Result<uint64_t> HashDistributionValue(const catalog::Table& table, const types::Value& text) {
+  const catalog::Column& column = *catalog::FindColumn(table, table.distribution_column_id());
+  const types::EnumLabelScope scope(column.enum_labels());
+  ASSIGN_OR_RETURN(const types::Value value, types::ParseText(column.type_oid(), text.bytes(), {}));
+  return types::HashValue(column.type_oid(), value);
 }
 
 Result<metadata::Node> FindNode(const AdminCall& call, const types::Value& name, NodeRole role) {

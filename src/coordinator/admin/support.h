@@ -17,8 +17,11 @@ void AddPlacementFunctions(std::vector<AdminFunction>& functions);
 void AddBackupFunctions(std::vector<AdminFunction>& functions);
 void AddRestoreFunctions(std::vector<AdminFunction>& functions);
 void AddExpiryFunctions(std::vector<AdminFunction>& functions);
+void AddUpgradeFunctions(std::vector<AdminFunction>& functions);
 void AddNodeFunctions(std::vector<AdminFunction>& functions);
 void AddRepairControlFunctions(std::vector<AdminFunction>& functions);
+void AddSplitFunctions(std::vector<AdminFunction>& functions);
+void AddSizeFunctions(std::vector<AdminFunction>& functions);
 
 // A function of the schema kintsugi that returns one value.
 AdminFunction DeclareFunction(std::string name, std::vector<sql::SystemArgument> arguments,
@@ -34,6 +37,9 @@ RowBatch MakeUnconfirmedResult(std::string_view effect);
 // These fail with 42704. They return copies, because the snapshot changes at each suspension.
 Result<metadata::Shard> FindShard(const AdminCall& call, const types::Value& shard_id);
 Result<metadata::Node> FindNode(const AdminCall& call, const types::Value& name, NodeRole role);
+
+// `text` is a value of the distribution column of `table`, in its text form.
+Result<uint64_t> HashDistributionValue(const catalog::Table& table, const types::Value& text);
 
 // For the report of a loss on `shard_id`: a sentence about the transactions that other shards have
 // prepared and that it decides, with a leading space, or "" if there are none.

@@ -8,6 +8,7 @@
 #include "common/memory_account.h"
 #include "common/probe.h"
 #include "coordinator/execution/call_group.h"
+#include "coordinator/execution/metadata_barrier.h"
 #include "coordinator/execution/shard_client.h"
 #include "coordinator/schema/schema_service.h"
 
@@ -18,6 +19,8 @@ constexpr int64_t kRenewalIntervalUs = kMicrosecondsPerSecond;
 // How long after the leaders' answers a snapshot waits for workers that are only followers.
 constexpr int64_t kFollowerTimeoutUs = 20 * kMicrosecondsPerMillisecond;
 constexpr int64_t kLockHolderTimeoutMs = 2000;
+// A cutover takes milliseconds. After this, a read of its shard may lose the snapshot instead.
+constexpr int64_t kCutoverTimeoutUs = 500 * kMicrosecondsPerMillisecond;
 constexpr uint64_t kMinCheckedReferenceBytes = 1 << 20;
 
 struct LeaderTarget {
@@ -124,18 +127,27 @@ ClusterSnapshot::ClusterSnapshot(LoopContext& context)
 
 Task<Status> ClusterSnapshot::Open(const OpenOptions& options) {
   KINTSUGI_CHECK(metadata_ == nullptr);
+  tracks_writes_ = options.tracks_writes;
   // It will retain this version of the metadata, whichever coordinator writes the next one.
   if (options.tables.empty() ||
       context_.snapshot()->references->GetSizeBytes() >= kMinCheckedReferenceBytes) {
     CO_RETURN_IF_ERROR(CheckProcessMemory(0));
   }
   LogicalTime timestamp;
+  if (options.is_export) {
+    CO_RETURN_IF_ERROR(co_await PassBarrier(context_.metadata(), options.cancellation));
+    message_.set_is_export(true);
+  }
   // A statement that reads only the coordinator's reference tables needs no timestamp.
   if (!options.shard_ids.empty() || options.holds_shard_locks) {
     ScheduleRenewal();
     CO_ASSIGN_OR_RETURN(timestamp, co_await OpenOnAllPlacements(options));
     timestamp = std::max(timestamp, context_.shard_client().clock());
     CO_RETURN_IF_ERROR(co_await WaitForMetadata(context_, timestamp.metadata_index, options));
+    if (!stopped_shard_ids_.empty()) {
+      CO_RETURN_IF_ERROR(co_await WaitForCutovers(options));
+      CO_RETURN_IF_ERROR(co_await WaitForMetadata(context_, timestamp.metadata_index, options));
+    }
   }
   metadata_ = context_.snapshot();
   std::max(timestamp, LogicalTime{metadata_->index, 0}).CopyTo(message_.mutable_timestamp());
@@ -207,9 +219,10 @@ void ClusterSnapshot::StartOpenCall(CallGroup& group, NodeId node_id, ShardId sh
                                     const CallOptions& options) {
   worker_ids_.insert(node_id);
   ShardCall& call = group.Acquire();
-  call.request().mutable_open_snapshot();
+  call.request().mutable_open_snapshot()->set_tracks_writes(tracks_writes_);
   call.request().set_shard_id(shard_id);
   call.request().mutable_snapshot()->set_id(message_.id());
+  call.request().mutable_snapshot()->set_is_export(message_.is_export());
   call.Start(options);
 }
 
@@ -239,6 +252,9 @@ Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
         called_ids.insert(call->node_id());
         worker_ids_.insert(call->node_id());
         AddPreparedWrites(call->response(), prepared_writes);
+        for (const ShardId id : call->response().stopped_shard_ids()) {
+          if (absl::c_linear_search(options.shard_ids, id)) stopped_shard_ids_.push_back(id);
+        }
       } else {
         KINTSUGI_PROBE("coordinator.snapshot_skips_worker");
         is_complete = false;
@@ -285,8 +301,28 @@ Task<Status> ClusterSnapshot::WaitForMetadata(LoopContext& context, metadata::Lo
   }
 }
 
+Task<Status> ClusterSnapshot::WaitForCutovers(const OpenOptions& options) {
+  const int64_t deadline_us = context_.loop().GetMonotonicTimeUs() + kCutoverTimeoutUs;
+  const auto is_parent = [this](ShardId id) {
+    const metadata::Shard* shard = context_.snapshot()->FindShard(id);
+    return shard != nullptr && shard->split_role == metadata::SplitRole::kParent;
+  };
+  while (absl::c_any_of(stopped_shard_ids_, is_parent) &&
+         context_.loop().GetMonotonicTimeUs() < deadline_us) {
+    KINTSUGI_PROBE("coordinator.snapshot_awaits_cutover");
+    CO_RETURN_IF_ERROR(co_await context_.WaitForMetadataChange(options.cancellation));
+  }
+  co_return Status();
+}
+
 void ClusterSnapshot::ScheduleRenewal() {
   renewal_timer_.Start(kRenewalIntervalUs, [this] {
+    if (message_.is_export()) {
+      // A repair may pass it on to any worker.
+      context_.snapshot()->nodes.Visit([this](const metadata::Node& node) {
+        if (node.role == NodeRole::kWorker && node.is_up) worker_ids_.insert(node.id);
+      });
+    }
     for (const NodeId id : worker_ids_) context_.shard_client().RenewSnapshot(id, message_.id());
     ScheduleRenewal();
   });

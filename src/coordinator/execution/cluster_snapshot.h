@@ -40,6 +40,8 @@ class ClusterSnapshot {
     bool holds_shard_locks = false;
     bool prefers_restart = false;  // See rpc::Snapshot.
     Cancellation* cancellation = nullptr;
+    bool tracks_writes = false;  // See rpc::OpenSnapshot.
+    bool is_export = false;      // See rpc::Snapshot.
   };
 
   explicit ClusterSnapshot(LoopContext& context);
@@ -81,6 +83,8 @@ class ClusterSnapshot {
   Task<Result<LogicalTime>> OpenOnAllPlacements(const OpenOptions& options);
   void StartOpenCall(CallGroup& group, NodeId node_id, ShardId shard_id,
                      const CallOptions& options);
+  // Such a shard would refuse this snapshot once retired, so it is taken with the children instead.
+  Task<Status> WaitForCutovers(const OpenOptions& options);
   void ScheduleRenewal();
 
   LoopContext& context_;
@@ -88,7 +92,9 @@ class ClusterSnapshot {
   metadata::SnapshotPtr metadata_;
   metadata::SnapshotPtr leaders_metadata_;  // See LeaderAnswers.
   std::set<NodeId> worker_ids_;             // Those that may retain the snapshot.
+  std::vector<ShardId> stopped_shard_ids_;  // See rpc::Response.
   Timer renewal_timer_;
+  bool tracks_writes_ = false;
 };
 
 }  // namespace kintsugi::coordinator

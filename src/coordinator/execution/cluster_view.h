@@ -15,6 +15,7 @@ struct ShardLocation {
   Members members;
   uint64_t schema_version = 0;
   ServiceState state = ServiceState::kServing;
+  bool is_retired = false;  // By a split.
 };
 
 struct WorkerEndpoint {

@@ -1,14 +1,17 @@
 #include "coordinator/execution/dropped_groups.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
 #include "backup/progress.h"
 #include "common/log.h"
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "coordinator/execution/shard_requests.h"
 #include "io/future.h"
+#include "metadata/splits.h"
 #include "sql/ddl/editor.h"
 
 namespace kintsugi::coordinator {
@@ -21,6 +24,11 @@ constexpr int64_t kMaxRetryDelayUs = 5 * kMicrosecondsPerSecond;
 // a shard whose disks are lost no longer holds the restore point back.
 constexpr int64_t kArchiveTimeoutUs = 300 * kMicrosecondsPerSecond;
 constexpr int64_t kArchivePollIntervalUs = 250 * kMicrosecondsPerMillisecond;
+// A write whose answer was lost is repeated on the retired shard. After this it gets 08007 instead.
+const ShrinkableLimit<int64_t> kMinRetirementUs("split.min_retirement_us",
+                                                10 * kMicrosecondsPerSecond,
+                                                kMicrosecondsPerSecond);
+constexpr int64_t kRetirementPollIntervalUs = kMicrosecondsPerSecond;
 
 bool IsGroupDropped(const metadata::Snapshot& snapshot, ColocationId group_id) {
   const catalog::ColocationGroup* group = snapshot.catalog->FindGroup(group_id);
@@ -44,14 +52,25 @@ bool IsDiskSpaceNeeded(const metadata::Snapshot& snapshot, const std::vector<Sha
   });
 }
 
+// Whether the shards must be erased after kArchiveTimeoutUs, although the backup lacks their
+// writes.
+bool MustSkipArchive(const metadata::Snapshot& snapshot, const std::vector<ShardId>& shard_ids,
+                     const NodeConfig& config) {
+  const auto is_lost = [&](ShardId id) { return snapshot.FindShard(id)->IsDistrusted(); };
+  return std::ranges::any_of(shard_ids, is_lost) || IsDiskSpaceNeeded(snapshot, shard_ids, config);
+}
+
+bool MayDecide(const rpc::Response& response) { return response.may_decide(); }
+
 }  // namespace
 
 bool IsShardDropped(const metadata::Snapshot& snapshot, const metadata::Shard& shard) {
-  return IsGroupDropped(snapshot, shard.colocation_id);
+  return !shard.IsRouted() || IsGroupDropped(snapshot, shard.colocation_id);
 }
 
 DroppedGroupCollector::DroppedGroupCollector(LoopContext& context) : context_(context) {
   tasks_.Spawn(WatchCatalog());
+  tasks_.Spawn(WatchSplits());
 }
 
 Task<> DroppedGroupCollector::WatchCatalog() {
@@ -71,6 +90,56 @@ Task<> DroppedGroupCollector::WatchCatalog() {
   }
 }
 
+Task<> DroppedGroupCollector::WatchSplits() {
+  std::map<ShardId, int64_t> retirement_times_us;
+  while (true) {
+    co_await Sleep(context_.loop(), kRetirementPollIntervalUs);
+    const metadata::SnapshotPtr snapshot = context_.snapshot();
+    std::erase_if(retirement_times_us,
+                  [&](const auto& entry) { return snapshot->FindShard(entry.first) == nullptr; });
+    if (snapshot->splits.size() == 0 || !context_.is_serving() ||
+        snapshot->primary_node_id != context_.metadata().node_id())
+      continue;
+    const int64_t now_us = context_.loop().GetMonotonicTimeUs();
+    const metadata::LogIndex archived_index = snapshot->backup_settings.directory().empty()
+                                                  ? 0
+                                                  : backup::CombineReports(*snapshot).closed_index;
+    std::vector<ShardId> shard_ids;
+    metadata::LogIndex min_backup_base_index = 0;
+    snapshot->splits.Visit([&](const metadata::Split& split) {
+      if (split.stage != metadata::Split::Stage::kComplete) return;
+      const int64_t age_us =
+          now_us - retirement_times_us.try_emplace(split.shard_id, now_us).first->second;
+      if (age_us < kMinRetirementUs || !AreShardsAvailable(*snapshot, {split.shard_id})) return;
+      if (archived_index < split.end_index) {
+        const bool is_overdue = age_us >= kArchiveTimeoutUs &&
+                                MustSkipArchive(*snapshot, {split.shard_id}, context_.config());
+        if (!snapshot->backup_settings.directory().empty() && !is_overdue) return;
+        min_backup_base_index = std::max(min_backup_base_index, split.end_index);
+      }
+      shard_ids.push_back(split.shard_id);
+    });
+    if (shard_ids.empty()) continue;
+    const Status status = co_await EraseRetiredShards(std::move(shard_ids), min_backup_base_index);
+    if (!status.ok()) LOG_WARNING("retired shards not erased", "reason", status.ToString());
+  }
+}
+
+// A retired shard begins no transaction, so it gets no new decision.
+Task<Status> DroppedGroupCollector::EraseRetiredShards(std::vector<ShardId> shard_ids,
+                                                       metadata::LogIndex min_backup_base_index) {
+  UnresolvedFilter is_unneeded = std::not_fn(MayDecide);
+  CO_ASSIGN_OR_RETURN(shard_ids, co_await FindUnresolvedShards(context_, std::move(shard_ids),
+                                                               std::move(is_unneeded)));
+  if (shard_ids.empty()) co_return Status();
+  metadata::Command command;
+  command.mutable_shard_erasure()->mutable_shard_ids()->Add(shard_ids.begin(), shard_ids.end());
+  command.mutable_shard_erasure()->set_min_backup_base_index(min_backup_base_index);
+  const Result<metadata::CommandResult> result =
+      co_await context_.metadata().Propose(std::move(command));
+  co_return result.status();
+}
+
 Task<> DroppedGroupCollector::CollectGroup(ColocationId group_id) {
   const metadata::LogIndex index = context_.snapshot()->index;
   const bool is_archived = co_await WaitUntilArchived(group_id, index);
@@ -79,6 +148,10 @@ Task<> DroppedGroupCollector::CollectGroup(ColocationId group_id) {
     co_await Sleep(context_.loop(), delay_us);
     if (!IsGroupDropped(*context_.snapshot(), group_id)) continue;
     const metadata::Group group = *context_.snapshot()->FindGroup(group_id);
+    // Its retired shards go first.
+    if (metadata::ListGroupShards(*context_.snapshot(), group).size() !=
+        group.shard_map.shard_count())
+      continue;
     const Result<bool> is_needed = co_await MayDecideCommits(group, earlier);
     Status status = is_needed.status();
     if (status.ok() && !*is_needed) status = co_await EraseGroup(group, is_archived ? 0 : index);
@@ -100,12 +173,8 @@ Task<bool> DroppedGroupCollector::WaitUntilArchived(ColocationId group_id,
         !IsGroupDropped(*snapshot, group_id)) {
       continue;
     }
-    const std::vector<ShardId> shard_ids = snapshot->FindGroup(group_id)->ListShardIds();
-    const auto is_lost = [&](ShardId id) { return snapshot->FindShard(id)->IsDistrusted(); };
-    if (std::ranges::none_of(shard_ids, is_lost) &&
-        !IsDiskSpaceNeeded(*snapshot, shard_ids, context_.config())) {
-      continue;
-    }
+    const std::vector<ShardId> shard_ids = snapshot->FindGroup(group_id)->shard_map.ListShardIds();
+    if (!MustSkipArchive(*snapshot, shard_ids, context_.config())) continue;
     LOG_WARNING("the backup may lack the last writes of dropped tables", "colocation_id", group_id);
     co_return false;
   }
@@ -116,11 +185,11 @@ Task<bool> DroppedGroupCollector::WaitUntilArchived(ColocationId group_id,
 Task<Result<bool>> DroppedGroupCollector::MayDecideCommits(metadata::Group group,
                                                            EarlierTransactions& earlier) {
   if (!KINTSUGI_SAFETY_RULE("dropped_shards_keep_decisions")) co_return false;
-  std::vector<ShardId> shard_ids = group.ListShardIds();
+  std::vector<ShardId> shard_ids = group.shard_map.ListShardIds();
   if (!AreShardsAvailable(*context_.snapshot(), shard_ids)) {
     co_return co_await HasPreparedParticipants(std::move(group), earlier);
   }
-  UnresolvedFilter may_decide = [](const rpc::Response& response) { return response.may_decide(); };
+  UnresolvedFilter may_decide = MayDecide;
   CO_ASSIGN_OR_RETURN(shard_ids, co_await FindUnresolvedShards(context_, std::move(shard_ids),
                                                                std::move(may_decide)));
   co_return !shard_ids.empty();
@@ -146,9 +215,8 @@ Task<Result<bool>> DroppedGroupCollector::HasPreparedParticipants(metadata::Grou
       if (earlier.schema_version != group.schema_version || earlier.keys.contains(key))
         remaining.keys.insert(key);
     }
-    return std::ranges::any_of(response.deciding_shard_ids(), [&group](ShardId id) {
-      return id >= group.first_shard_id && id < group.first_shard_id + group.shard_count;
-    });
+    return std::ranges::any_of(response.deciding_shard_ids(),
+                               [&group](ShardId id) { return group.shard_map.ContainsShard(id); });
   };
   CO_ASSIGN_OR_RETURN(shard_ids, co_await FindUnresolvedShards(context_, std::move(shard_ids),
                                                                std::move(depends_on_group)));

@@ -11,13 +11,15 @@
 
 namespace kintsugi::coordinator {
 
-// Whether the shard has no table left, and only waits for the DroppedGroupCollector.
+// Whether no statement can use the shard: it has no table left, or a split has not added it to its
+// group yet or has retired it.
 bool IsShardDropped(const metadata::Snapshot& snapshot, const metadata::Shard& shard);
 
 // Erases the co-location groups that are marked as dropped, on the primary. A request to an erased
 // shard counts as answered without a commit decision, so a group stays until no other shard can
 // need one of its decisions. It also stays until the backup has its last writes, unless that
 // takes long and a worker needs the disk space, or one of its shards is unavailable.
+// The shards that splits have retired are erased under the same rules.
 class DroppedGroupCollector {
  public:
   explicit DroppedGroupCollector(LoopContext& context);
@@ -30,6 +32,10 @@ class DroppedGroupCollector {
   };
 
   Task<> WatchCatalog();
+  Task<> WatchSplits();
+  // Erases those that no transaction or snapshot needs.
+  Task<Status> EraseRetiredShards(std::vector<ShardId> shard_ids,
+                                  metadata::LogIndex min_backup_base_index);
   Task<> CollectGroup(ColocationId group_id);
   // Returns whether the backup has all writes before `index`.
   Task<bool> WaitUntilArchived(ColocationId group_id, metadata::LogIndex index);

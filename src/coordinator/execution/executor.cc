@@ -1,11 +1,15 @@
 #include "coordinator/execution/executor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "coordinator/execution/index_changes.h"
 #include "coordinator/execution/key_check_visibility.h"
+#include "coordinator/execution/online_index_build.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/reference_visibility.h"
 #include "coordinator/execution/row_spool.h"
@@ -90,6 +94,10 @@ class Executor::Implementation {
   }
 
   // Call it after `run` has succeeded.
+  void CountChanges(const sql::Plan& plan, const PlanRun& run) const {
+    session.context.shard_client().traffic().CountChanges(plan, run.changed_row_count());
+  }
+
   void QueueChecks(const sql::Plan& plan, const PlanRun& run, const catalog::Catalog& catalog) {
     const rpc::TransactionState* modes = session.constraint_modes.get();
     if (run.changed_row_count() > 0) session.queued_checks.RecordWrite(plan, catalog, modes);
@@ -114,6 +122,7 @@ class Executor::Implementation {
       if (status.ok() && control.NeedsCommit()) status = co_await control.CommitTransaction();
       if (NeedsConfirmation(plan, status)) status = co_await ConfirmOutcome(plan, status);
       if (status.ok()) {
+        CountChanges(plan, run);
         if (rows) {
           control.EndTransaction();
           // A cancellation now would say that the committed statement was not applied.
@@ -126,6 +135,35 @@ class Executor::Implementation {
       if (!is_retryable || !control.ShouldRetry(status, retry_count)) co_return status;
       co_await control.PrepareRetry(retry_count);
     }
+  }
+
+  Task<Status> FireBeforeTriggers(const sql::Plan& plan) {
+    const catalog::CatalogPtr catalog = session.statement.published_catalog();
+    session.enclosing_calls.push_back({.plan = &plan});
+    const absl::Cleanup end_call = [&] {
+      session.enclosing_calls.pop_back();
+      session.statement.set_published_catalog(catalog);
+    };
+    co_return co_await session.host.FireStatementTriggers(plan, /*is_before=*/true);
+  }
+
+  bool CommitsAfterEntryWrites(const sql::Plan& plan) const {
+    return &plan == committing_plan && table_plan_count == 1 &&
+           plan.user_code.trigger_events.empty() && plan.user_code.captured_table_ids.empty();
+  }
+
+  // `status` is the outcome of `run`.
+  Task<Status> FireAfterTriggers(const sql::Plan& plan, PlanRun& run, Status status) {
+    std::string rows = run.TakeCapturedRows();
+    if (!status.ok()) co_return ConvertCatalogChange(status);
+    MemoryAccount memory;
+    if (!memory.SetUsage(std::ssize(rows))) co_return memory.failure();
+    if (!plan.index_maintenance.empty()) {
+      status = co_await MaintainGlobalIndexes(session, plan, CommitsAfterEntryWrites(plan), &rows);
+      CO_RETURN_IF_ERROR(TranslateError(ConvertCatalogChange(status), *session.GetCatalog()));
+    }
+    CO_RETURN_IF_ERROR(co_await session.host.FireRowTriggers(plan, rows));
+    co_return co_await session.host.FireStatementTriggers(plan, /*is_before=*/false);
   }
 
   Task<Status> WriteAndCommitCopy() {
@@ -150,7 +188,7 @@ class Executor::Implementation {
     ddl.evaluation.random_state = ddl.statement.random_seed();
     ddl.evaluation.extra_float_digits = session.settings.extra_float_digits;
     ddl.evaluation.interval_style = session.settings.interval_style;
-    ddl.evaluation.is_public_in_search_path = session.settings.is_public_in_search_path;
+    if (session.settings.search_path != nullptr) ddl.search_path = *session.settings.search_path;
     ddl.evaluation.host_functions = session.host.GetHostFunctions();
     ASSIGN_OR_RETURN(ddl.evaluation.time_zone, types::FindTimeZone(session.settings.time_zone));
     return ddl;
@@ -160,6 +198,8 @@ class Executor::Implementation {
   TransactionControl control;
   std::unique_ptr<Copy> copy;
   std::optional<uint64_t> failed_copy_row_index;
+  const sql::Plan* committing_plan = nullptr;  // That of ExecuteAndCommit().
+  int table_plan_count = 0;                    // Running plans that use tables.
 };
 
 Executor::Executor(LoopContext& context, StatementHost& host)
@@ -175,11 +215,7 @@ void Executor::UseWorkingSet(WorkingSet& set) {
 
 ExecutionSettings& Executor::settings() { return implementation_->session.settings; }
 
-catalog::CatalogPtr Executor::GetCatalog() const {
-  const SessionState& session = implementation_->session;
-  catalog::CatalogPtr catalog = session.schema_transaction.GetPrivateCatalog();
-  return catalog != nullptr ? catalog : session.context.snapshot()->catalog;
-}
+catalog::CatalogPtr Executor::GetCatalog() const { return implementation_->session.GetCatalog(); }
 
 const catalog::Catalog* Executor::GetSnapshotCatalog() const {
   const auto& snapshot = implementation_->session.transaction_snapshot;
@@ -201,6 +237,7 @@ void Executor::ExpireSnapshot(const Status& reason) {
   SessionState& session = implementation_->session;
   if (session.statement.is_running() || session.transaction_snapshot == nullptr) return;
   session.transaction_snapshot.reset();
+  session.read_set.reset();
   session.snapshot_expiry = reason;
 }
 
@@ -208,15 +245,61 @@ uint64_t Executor::GetCatalogVersion() const {
   return implementation_->control.GetCatalogVersion();
 }
 
+Task<Result<uint64_t>> Executor::ExecuteAndCommit(const sql::Plan& plan, uint64_t catalog_version,
+                                                  std::span<const types::Value> parameters,
+                                                  RowSink& sink) {
+  Implementation& self = *implementation_;
+  const uint64_t effect_count = self.session.host.GetIrreversibleEffectCount();
+  for (int retry_count = 0;; ++retry_count) {
+    RowSpool rows(self.session.context);
+    self.session.is_in_transaction = true;
+    self.committing_plan = &plan;
+    const absl::Cleanup end_transaction = [&self] {
+      self.committing_plan = nullptr;
+      self.control.EndTransaction();
+    };
+    const Result<uint64_t> count = co_await Execute(plan, catalog_version, parameters, rows);
+    const bool is_retryable = !self.session.schema_transaction.is_active() &&
+                              effect_count == self.session.host.GetIrreversibleEffectCount();
+    Status status = count.status();
+    if (status.ok()) status = co_await Commit();
+    if (status.ok()) {
+      self.control.EndTransaction();
+      status = co_await rows.SendTo(sink, nullptr);
+      if (!status.ok()) CO_RETURN_IF_ERROR(MakeErrorAfterCommit(status));
+      co_return count;
+    }
+    if (!is_retryable || !self.control.ShouldRetry(status, retry_count)) co_return status;
+    co_await self.control.PrepareRetry(retry_count);
+  }
+}
+
+bool Executor::HasEnclosingTables() const {
+  return implementation_->table_plan_count > 0 || implementation_->copy != nullptr;
+}
+
 Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog_version,
                                          std::span<const types::Value> parameters, RowSink& sink) {
   Implementation& self = *implementation_;
   const TransactionControl::StatementScope statement(self.control);
+  if (plan.user_code.is_run && !self.session.is_in_transaction) {
+    co_return co_await ExecuteAndCommit(plan, catalog_version, parameters, sink);
+  }
+  self.session.is_validated_statement =
+      self.session.settings.is_serializable && !self.session.is_in_transaction &&
+      std::ranges::any_of(plan.steps, &sql::Step::IsWrite) && !IsTriviallySerializable(plan);
   if (!self.control.TryAdmit(plan, catalog_version)) {
     const Status status = co_await self.control.Admit(plan, catalog_version);
     if (!status.ok()) co_return self.control.FailStatement(status);
   }
-  self.session.host.ClearCatalogRead();
+  if (self.session.enclosing_calls.empty()) {
+    self.session.host.ClearCatalogRead();
+  } else if (!plan.tables.empty()) {
+    CO_RETURN_IF_ERROR(CheckCallOrder(self.session.enclosing_calls, plan, *GetCatalog()));
+    if (!self.session.UsesTransactionSnapshot()) {
+      CO_RETURN_IF_ERROR(RecordStableRead(self.session.enclosing_calls));
+    }
+  }
   if (!plan.index_zones.empty()) {
     const Status status = sql::CheckIndexZones(plan);
     if (!status.ok()) co_return self.control.FailStatement(status);
@@ -226,13 +309,22 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
     co_return count.ok() ? count : self.TranslateError(count.status(), *GetCatalog());
   }
 
+  const int table_plan_count = plan.tables.empty() ? 0 : 1;
+  self.table_plan_count += table_plan_count;
+  const absl::Cleanup end_plan = [&] { self.table_plan_count -= table_plan_count; };
+  if (plan.user_code.is_run) {
+    const Status status = co_await self.FireBeforeTriggers(plan);
+    if (!status.ok()) co_return self.control.FailStatement(status);
+  }
   ClientSink client_sink(self.session, sink);
   RowSink* const rows_sink = plan.returns_rows ? &client_sink : nullptr;
   PlanRun run(self.session, plan, parameters);
+  if (plan.steps.size() == 1 && self.CommitsAfterEntryWrites(plan)) run.set_precedes_entry_writes();
+  if (self.session.UsesTransactionSnapshot()) self.control.RetainTables();
   // This discards earlier key events: the writes of a schema change queue none in PostgreSQL.
   if (self.session.shard_transaction != nullptr) self.session.shard_transaction->BeginStatement();
   Status status = co_await run.RunAllSteps(rows_sink);
-  if (run.has_written() || self.session.UsesTransactionSnapshot()) self.control.RetainTables();
+  if (run.has_written()) self.control.RetainTables();
   if (self.NeedsConfirmation(plan, status)) status = co_await self.ConfirmOutcome(plan, status);
   if (status.ok() && (run.has_written() || run.changed_row_count() > 0)) {
     self.QueueChecks(plan, run, *GetCatalog());
@@ -240,11 +332,26 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   if (status.ok() && run.has_written() && self.session.schema_transaction.is_active()) {
     status = co_await self.session.schema_transaction.CheckRemovals();
   }
+  if (plan.user_code.is_run) status = co_await self.FireAfterTriggers(plan, run, status);
+  if (status.ok()) self.CountChanges(plan, run);
   if (status.ok()) co_return plan.counted_step ? run.changed_row_count() : client_sink.row_count();
   if (run.has_written() || run.has_called_routine() || client_sink.row_count() > 0) {
     status = ConvertCatalogChange(status);
   }
   co_return self.control.FailStatement(self.TranslateError(status, *GetCatalog()));
+}
+
+Task<Status> Executor::LockTables(const sql::Plan& plan, uint64_t catalog_version,
+                                  TableLockMode mode, bool waits) {
+  Implementation& self = *implementation_;
+  const TransactionControl::StatementScope scope(self.control);
+  Status status = co_await self.control.LockExplicitly(plan, catalog_version, mode, waits);
+  // A dump learns here that a table has changed since its snapshot.
+  if (status.ok() && self.session.transaction_snapshot != nullptr) {
+    PlanRun run(self.session, plan, {});
+    status = co_await run.UseTransactionSnapshot();
+  }
+  co_return status.ok() ? status : self.control.FailStatement(status);
 }
 
 Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
@@ -256,7 +363,7 @@ Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
       co_await self.session.context.WaitUntilServing(&self.session.statement.cancellation()));
   CO_ASSIGN_OR_RETURN(DdlContext context, self.MakeDdlContext(role_id, session_role_id));
   Result<DdlResult> result =
-      co_await self.session.schema_transaction.ExecuteDdl(std::move(statement), std::move(context));
+      co_await self.session.schema_transaction.ExecuteDdl(statement, std::move(context));
   if (!result.ok()) co_return self.control.FailStatement(result.status());
   for (const catalog::ObjectId id : result->uncached_sequence_ids) {
     self.session.sequences.DiscardCachedValues(id);
@@ -264,8 +371,9 @@ Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
   if (!result->rewritten_table_name.empty()) {
     self.session.queued_checks.RecordRewrite(result->rewritten_table_name);
   }
-  if (!self.session.is_in_transaction)
-    CO_RETURN_IF_ERROR(co_await self.control.CommitTransaction());
+  if (!self.session.is_in_transaction) {
+    CO_RETURN_IF_ERROR(co_await CommitSchemaStatement(self.session, self.control, *statement.node));
+  }
   co_return result;
 }
 
@@ -281,12 +389,17 @@ Task<Result<DdlResult>> Executor::DistributeTable(sql::DistributionRequest reque
 Task<Status> Executor::BeginCopy(const sql::Plan& plan, uint64_t catalog_version) {
   Implementation& self = *implementation_;
   auto copy = std::make_unique<Implementation::Copy>(self, plan);
-  const Status status = co_await self.control.Admit(plan, catalog_version);
+  Status status = co_await self.control.Admit(plan, catalog_version);
   if (!status.ok()) co_return self.control.FailStatement(status);
   self.control.RetainTables();
-  self.session.SetWaitingForClient(true);
   self.copy = std::move(copy);
-  co_return Status();
+  if (self.session.UsesTransactionSnapshot())
+    status = co_await self.copy->run.UseTransactionSnapshot();
+  if (status.ok() && plan.user_code.is_run) status = co_await self.FireBeforeTriggers(plan);
+  self.session.SetWaitingForClient(true);
+  if (status.ok()) co_return status;
+  self.copy.reset();
+  co_return self.control.FailStatement(status);
 }
 
 void Executor::RecordCopyActivity() { implementation_->session.SetWaitingForClient(true); }
@@ -315,6 +428,10 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   status = self.TranslateError(ConvertCatalogChange(status), *GetCatalog());
   const uint64_t row_count = self.copy->run.changed_row_count();
   if (status.ok()) self.QueueChecks(self.copy->plan, self.copy->run, *GetCatalog());
+  if (self.copy->plan.user_code.is_run) {
+    status = co_await self.FireAfterTriggers(self.copy->plan, self.copy->run, status);
+  }
+  if (status.ok()) self.CountChanges(self.copy->plan, self.copy->run);
   self.copy.reset();
   if (!status.ok()) co_return self.control.FailStatement(status);
   co_return row_count;
@@ -375,6 +492,8 @@ void Executor::EndDeadlock(int64_t start_time_us) {
   if (implementation_->session.statement.start_time_us() != start_time_us) return;
   Cancel(MakeError(sqlstate::kDeadlockDetected, "deadlock detected"));
 }
+
+bool Executor::HasWrites() const { return implementation_->control.NeedsCommit(); }
 
 bool Executor::is_in_transaction() const { return implementation_->session.is_in_transaction; }
 

@@ -8,7 +8,9 @@
 #include <string_view>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "common/status.h"
+#include "common/table_lock_mode.h"
 #include "coordinator/execution/cancellation.h"
 #include "coordinator/execution/loop_context.h"
 #include "coordinator/execution/row_sink.h"
@@ -32,11 +34,14 @@ struct ExecutionSettings {
   std::string time_zone;  // Empty means UTC.
   int extra_float_digits = 1;
   types::IntervalStyle interval_style = types::IntervalStyle::kPostgres;
-  bool is_public_in_search_path = true;
+  catalog::SearchPathPtr search_path;  // Null means the default.
   int64_t statement_timeout_ms = 0;
   int64_t lock_timeout_ms = 0;
-  bool is_repeatable_read = false;  // The session then runs no write.
-  uint64_t zone_database_id = 0;    // Of the current statement.
+  bool is_repeatable_read = false;  // Also true for SERIALIZABLE.
+  bool is_serializable = false;
+  bool is_read_only = false;
+  bool is_long_reader = false;    // The transaction is DEFERRABLE, or the client is pg_dump.
+  uint64_t zone_database_id = 0;  // Of the current statement.
 };
 
 // The values of currval and lastval.
@@ -79,9 +84,15 @@ class Executor {
 
   // Runs `plan`, compiled against the catalog whose version is `catalog_version`, and returns the
   // count for the command tag. Outside a transaction the statement commits by itself, which for a
-  // single-shard write takes one round trip instead of two. May fail with kCatalogChanged.
+  // single-shard write takes one round trip instead of two. May fail with kCatalogChanged. While
+  // the host runs users' code for a plan, it may call this, ExecuteDdl() and the savepoint methods.
   Task<Result<uint64_t>> Execute(const sql::Plan& plan, uint64_t catalog_version,
                                  std::span<const types::Value> parameters, RowSink& sink);
+
+  // LOCK TABLE, for the `tables` of `plan`, from which GetTableLockMode() must derive `mode` if a
+  // statement can have that. Requires is_in_transaction(). May fail with kCatalogChanged.
+  Task<Status> LockTables(const sql::Plan& plan, uint64_t catalog_version, TableLockMode mode,
+                          bool waits);
 
   // Runs a statement for which sql::IsDdlStatement holds. Outside a transaction it commits by
   // itself.
@@ -120,7 +131,11 @@ class Executor {
   void ReleaseSavepoint(size_t index);
   // Keeps the savepoint `index` and destroys later ones. After an error, only Rollback() helps.
   Task<Status> RollbackToSavepoint(size_t index);
+  // Whether a statement that uses tables is running users' code.
+  bool HasEnclosingTables() const;
   bool is_in_transaction() const;
+  // Whether the transaction has written or locked rows, or changed the schema.
+  bool HasWrites() const;
   // Adds the running statement, with its waits for table locks and those for its own.
   void DescribeWaits(rpc::WaitGraph& graph) const;
   // Cancels the running statement with 40P01 if it began at `start_time_us`.
@@ -150,6 +165,10 @@ class Executor {
   void ImportSequenceValues(SequenceValues values);
 
  private:
+  // Gives a statement that runs users' code outside a transaction block a transaction of its own.
+  Task<Result<uint64_t>> ExecuteAndCommit(const sql::Plan& plan, uint64_t catalog_version,
+                                          std::span<const types::Value> parameters, RowSink& sink);
+
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };

@@ -10,6 +10,7 @@
 #include "coordinator/execution/concurrency_limits.h"
 #include "coordinator/schema/request_memory.h"
 #include "rpc/operations.h"
+#include "storage/execution/row_lock_set.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -18,6 +19,7 @@ const ShrinkableLimit<uint64_t> kInputBatchSizeBytes("fan_out.input_batch_size_b
                                                      256);
 // A larger statement does not travel with its lock requests, whose memory is not charged.
 constexpr size_t kMaxSmallWriteBytes = 64 << 10;
+constexpr size_t kMaxSmallWriteTotalBytes = 4 << 20;  // For all its shards.
 // More than kMaxFanOutConcurrency requests are in flight only if their responses should fit in
 // this.
 constexpr size_t kMaxExpectedResponseBytes = 4 << 20;
@@ -38,8 +40,14 @@ bool HasFewKeyedTargets(std::span<const ShardTarget> targets) {
 }
 
 bool ShardStatement::IsSmallWrite() const {
-  return HasFewKeyedTargets(targets) && statement.ByteSizeLong() <= kMaxSmallWriteBytes &&
-         (partitioned_input == nullptr || partitioned_input->size_bytes() <= kInputBatchSizeBytes);
+  if (partitioned_input != nullptr && partitioned_input->size_bytes() > kInputBatchSizeBytes) {
+    return false;
+  }
+  if (HasFewKeyedTargets(targets)) return statement.ByteSizeLong() <= kMaxSmallWriteBytes;
+  // New rows rarely meet a lock, so only the memory of requests and responses limits their shards.
+  return only_adds_rows && !targets[0].key_hashes.empty() &&
+         (column_count == 0 || targets.size() <= kMaxFanOutConcurrency) &&
+         statement.ByteSizeLong() * targets.size() <= kMaxSmallWriteTotalBytes;
 }
 
 bool ShardStatement::IsSingleRequest() const {
@@ -73,6 +81,13 @@ Task<Result<uint64_t>> FanOut::Write() {
   const bool needs_locks = targets.size() > 1 && !statement_.are_targets_locked;
   const bool is_small = needs_locks && statement_.IsSmallWrite();
   if (is_small) held_responses_.resize(targets.size());
+  // The last write of a transaction prepares its shard, if another one can decide.
+  if (statement_.write.is_last_write() && statement_.IsSingleRequest()) {
+    const ShardId shard_id = transaction_->ChooseDecidingShard();
+    if (shard_id != 0 && shard_id != targets[0].shard_id) {
+      transaction_->SetDecidingShard(deciding_shard_id_ = shard_id);
+    }
+  }
   if (needs_locks) CO_RETURN_IF_ERROR(co_await LockTargets(is_small));
   if (!is_small) CO_RETURN_IF_ERROR(co_await RunStatement(rpc::Request::kWrite));
   for (const rpc::Response& response : held_responses_) {
@@ -233,6 +248,7 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
   request.set_shard_id(target.shard_id);
   request.mutable_key_hashes()->Add(target.key_hashes.begin(), target.key_hashes.end());
   if (statement_.snapshot != nullptr) statement_.snapshot->AttachRequest(request);
+  if (target.read_locks) storage::SerializeLocks(*target.read_locks, request.mutable_read_locks());
   if (includes_statement && serialized_read_.empty()) {
     *request.mutable_statement() = statement_.statement;
     // Executions for the batches of one shard must not generate the same random values.
@@ -252,11 +268,12 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
     request.mutable_write()->set_lock_timeout_ms(lock_timeout_ms);
     request.mutable_write()->set_is_lock_attempt(lock_timeout_ms != statement_.lock_timeout_ms);
     if (transaction_ != nullptr) CO_RETURN_IF_ERROR(transaction_->AttachWrite(request));
-    request.mutable_write()->set_is_last_write(statement_.is_whole_transaction &&
-                                               !held_responses_.empty());
+    request.mutable_write()->set_is_last_write(
+        deciding_shard_id_ != 0 || (statement_.is_whole_transaction && !held_responses_.empty()));
     request.mutable_write()->set_deciding_shard_id(deciding_shard_id_);
-  } else if (transaction_ != nullptr) {
-    transaction_->AttachRead(request);
+  } else {
+    request.mutable_read()->set_skips_locked_rows(statement_.skips_locked_rows);
+    if (transaction_ != nullptr) transaction_->AttachRead(request);
   }
   ShardCall& call = group.Acquire();
   call.request().Swap(&request);

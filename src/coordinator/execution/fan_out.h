@@ -10,6 +10,7 @@
 
 #include "common/ids.h"
 #include "common/memory_account.h"
+#include "common/shard_lock.h"
 #include "common/shrinkable_limit.h"
 #include "common/status.h"
 #include "coordinator/execution/call_group.h"
@@ -31,9 +32,10 @@ inline const ShrinkableLimit<size_t> kMaxLockedKeyCount("fan_out.max_locked_key_
 
 struct ShardTarget {
   ShardId shard_id = 0;
-  absl::InlinedVector<uint64_t, 1> key_hashes;  // Empty for the whole shard.
-  size_t partition = 0;                         // Of ShardStatement::partitioned_input.
-  RowBatch keys{.column_count = 1};             // For ShardStatement::key_input_index.
+  absl::InlinedVector<uint64_t, 1> key_hashes;       // Empty for the whole shard.
+  size_t partition = 0;                              // Of ShardStatement::partitioned_input.
+  RowBatch keys{.column_count = 1};                  // For ShardStatement::key_input_index.
+  std::optional<std::vector<ShardLock>> read_locks;  // See rpc::Request.
 };
 
 // Whether a write of `targets`, which is not empty, may send its statement with its lock requests.
@@ -53,6 +55,9 @@ struct ShardStatement {
   const RowSpool* partitioned_input = nullptr;
   // A large partition may be sent in several executions of the statement.
   bool splits_input = false;
+  // It is an INSERT or COPY whose rows do not depend on each other or on existing duplicates.
+  bool only_adds_rows = false;
+  bool skips_locked_rows = false;  // For a read.
   // The input that each target's `keys` replace.
   std::optional<int> key_input_index;
   const ClusterSnapshot* snapshot = nullptr;  // May be null.

@@ -55,9 +55,9 @@ TableLockMode GetTableLockMode(const pg_query::Node& schema_change) {
 }
 
 std::string FormatTableLockMode(TableLockMode mode) {
-  constexpr std::string_view kNames[] = {"AccessShare",          "RowShare", "RowExclusive",
-                                         "ShareUpdateExclusive", "Share",    "ShareRowExclusive",
-                                         "AccessExclusive"};
+  constexpr std::string_view kNames[] = {
+      "AccessShare", "RowShare",          "RowExclusive", "ShareUpdateExclusive",
+      "Share",       "ShareRowExclusive", "Exclusive",    "AccessExclusive"};
   return fmt::format("{}Lock", kNames[static_cast<size_t>(mode)]);
 }
 

@@ -34,7 +34,8 @@ class SnapshotClusterView final : public ClusterView {
                          .leader_epoch = shard->leader_epoch,
                          .members = shard->members,
                          .schema_version = snapshot.FindGroup(shard->colocation_id)->schema_version,
-                         .state = shard->state};
+                         .state = shard->state,
+                         .is_retired = shard->split_role == metadata::SplitRole::kRetired};
   }
 
   std::optional<WorkerEndpoint> FindWorker(NodeId node_id) const override {

@@ -1,5 +1,7 @@
 #include "coordinator/execution/plan_run.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <limits>
 #include <utility>
@@ -68,10 +70,12 @@ Task<Status> SendRows(RowSink* sink, RowBatchView batch, Cancellation* cancellat
 
 Task<Status> PlanRun::RunAllSteps(RowSink* sink) {
   const sql::Step& step = plan_.steps[0];
-  if (plan_.steps.size() == 1 && IsSingleShardStep(step) && step.reference_table_ids.empty() &&
-      !session_.UsesTransactionSnapshot() &&
+  const bool is_one_request =
+      plan_.steps.size() == 1 && IsSingleShardStep(step) && step.reference_table_ids.empty();
+  if ((is_one_request || plan_.is_unique_lookup) && !session_.UsesTransactionSnapshot() &&
+      !NeedsSerializableSnapshot() &&
       session_.context.reference_visibility().FindUnconfirmedIndex(plan_.tables) == 0) {
-    return RunSingleShardStep(step, sink);
+    return is_one_request ? RunSingleShardStep(step, sink) : RunUniqueLookup(sink);
   }
   return RunWithRestarts(sink);
 }
@@ -179,6 +183,7 @@ Task<Status> PlanRun::RunReferenceWrite(const sql::Step& step, RowSink* sink) {
                           step.written_table_id, std::move(statement),
                           GetPublishedReferences(session_, snapshot_)));
   CountChangedRows(step, result.changed_row_count);
+  captured_reference_rows_ += result.captured_rows;
   const RowBatchView rows{result.rows, result.row_count, step.column_count};
   co_return co_await SendRows(sink, rows, &session_.statement.cancellation());
 }
@@ -233,10 +238,12 @@ Task<Status> PlanRun::RunRoutineStep(const sql::Step& step, RowSink* sink) {
       CO_RETURN_IF_ERROR(session_.statement.cancellation().reason());
       const std::optional<std::string_view> input_row = ReadRow(reader, values);
       if (!input_row) co_return MakeMalformedRowsError(batch);
-      has_called_routine_ = true;
+      has_called_routine_ |= !step.RunsUserCode();
       const auto arguments = std::span<const types::ValueView>(values).last(step.argument_count);
-      CO_ASSIGN_OR_RETURN(const RowBatch result,
-                          co_await session_.host.CallRoutine(step.routine_id, arguments));
+      Task<Result<RowBatch>> call = step.RunsUserCode()
+                                        ? CallUserCode(step, arguments)
+                                        : session_.host.CallRoutine(step.routine_id, arguments);
+      CO_ASSIGN_OR_RETURN(const RowBatch result, co_await call);
 
       RowBatch output{.row_count = result.row_count,
                       .column_count = batch.column_count + result.column_count};
@@ -253,6 +260,23 @@ Task<Status> PlanRun::RunRoutineStep(const sql::Step& step, RowSink* sink) {
     }
   }
   co_return Status();
+}
+
+Task<Result<RowBatch>> PlanRun::CallUserCode(const sql::Step& step,
+                                             std::span<const types::ValueView> arguments) {
+  ++call_history_.call_counts[&step];
+  session_.enclosing_calls.push_back({&plan_, &step, &call_history_});
+  const absl::Cleanup end_call = [this, catalog = session_.statement.published_catalog()] {
+    session_.enclosing_calls.pop_back();
+    session_.statement.set_published_catalog(catalog);
+  };
+  co_return co_await session_.host.CallRoutine(step.routine_id, arguments);
+}
+
+std::string PlanRun::TakeCapturedRows() {
+  std::string rows = std::move(captured_reference_rows_);
+  if (session_.shard_transaction == nullptr) return rows;
+  return std::move(rows) + session_.shard_transaction->TakeCapturedRows(outer_capture_count_);
 }
 
 types::ValueView PlanRun::GetValue(const sql::ValueSource& source) const {
@@ -298,6 +322,7 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
       QueuedChecks::TrackRows(change.table_id, catalog, runs_on_all_shards, statement);
     }
   }
+  if (catalog_ != nullptr) RequestCapturedRows(plan_, step, *catalog_, statement);
   session_.FillContext(*statement.mutable_context());
   // A CHECK constraint must not see an earlier clock than the step that computed its row.
   const int64_t clock_offset_us = plan_.steps.size() == 1 ? 0 : session_.statement.GetElapsedUs();
@@ -357,7 +382,10 @@ Task<Result<const RowSpool*>> PlanRun::SpoolInput(const sql::RowSource& source, 
 }
 
 void PlanRun::CountChangedRows(const sql::Step& step, uint64_t row_count) {
-  if (plan_.counted_step && &step == &plan_.steps[*plan_.counted_step]) {
+  if (!plan_.counted_step) return;
+  const sql::Step& counted = plan_.steps[*plan_.counted_step];
+  if (&step == &counted || (plan_.command == sql::Command::kMerge &&
+                            step.written_table_id == counted.written_table_id)) {
     changed_row_count_ += row_count;
   }
 }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -25,6 +27,10 @@ namespace kintsugi::coordinator {
 // Any other error would say that the write was not applied.
 Status MakeErrorAfterCommit(const Status& status);
 
+// Whether the plan reads at most one row, and writes no other if it does. As a transaction of its
+// own, it is then serializable without a snapshot.
+bool IsTriviallySerializable(const sql::Plan& plan);
+
 // One execution of an admitted plan whose table locks are held. Writes join the session's shard
 // transaction, which the caller commits. Outside a transaction block, a last step that is one
 // request and the statement's only write commits by itself instead.
@@ -37,6 +43,15 @@ class PlanRun final : private SchemaGuard {
   // `sink` may be null.
   Task<Status> RunAllSteps(RowSink* sink);
 
+  // Opens it if necessary. RunAllSteps() calls this itself.
+  Task<Status> UseTransactionSnapshot();
+  // Supplies RowSource::Kind::kCopyRows to RunAllSteps. The rows outlive the run.
+  void set_input_rows(RowBatchView rows) { copy_batch_ = rows; }
+  // Declares that only the commit follows the plan's last step.
+  void set_precedes_commit() { precedes_commit_ = true; }
+  // Declares that only its global indexes' writes and the commit follow, before any answer.
+  void set_precedes_entry_writes() { precedes_entry_writes_ = true; }
+
   // plan_run_copy.cc. For COPY: runs all that precedes the shard write, and keeps the rows until
   // WriteCopyRows().
   Task<Status> SpoolCopyRows(RowBatchView batch);
@@ -48,12 +63,20 @@ class PlanRun final : private SchemaGuard {
 
   // The changed rows of Plan::counted_step.
   uint64_t changed_row_count() const { return changed_row_count_; }
+  // The changed rows of UserCode::captured_table_ids. Call it once, even after a failure.
+  std::string TakeCapturedRows();
   bool has_written() const { return has_written_; }
-  // Whether a routine was called, whose effects a rollback may not undo.
+  // Whether a system routine was called, whose effects a rollback may not undo.
   bool has_called_routine() const { return has_called_routine_; }
 
  private:
   using HashedKey = std::pair<uint64_t, types::ValueView>;
+
+  // The SQLSTATE with which a step ends the run that only predicts shards.
+  static constexpr std::string_view kPredictionEnded = "KS029";
+  // The same for a step whose targets the statement's new snapshot does not route to.
+  static constexpr std::string_view kTargetsOutdated = "KS036";
+  enum class Prediction { kUntried, kRunning, kComplete, kAbandoned };
 
   struct StepResult {
     StepResult(LoopContext& context, TemporarySpacePtr account)
@@ -75,6 +98,8 @@ class PlanRun final : private SchemaGuard {
   Task<Status> RunReferenceWrite(const sql::Step& step, RowSink* sink);
   Task<Status> RunSequenceStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunRoutineStep(const sql::Step& step, RowSink* sink);
+  Task<Result<RowBatch>> CallUserCode(const sql::Step& step,
+                                      std::span<const types::ValueView> arguments);
   types::ValueView GetValue(const sql::ValueSource& source) const;
   // Sets everything but the inputs.
   void FillStatement(const sql::Step& step, rpc::Statement& statement) const;
@@ -87,23 +112,60 @@ class PlanRun final : private SchemaGuard {
 
   // plan_run_copy.cc.
   Task<Status> RepeatFailedWrite(RowBatchView rows);
+  Task<Status> WritePartitionedCopyRows(const sql::Step& step);
+  // Partitions the rows again if a split has changed the shards.
+  Task<Status> UpdateCopyPartitions(const sql::Step& step);
+
+  // plan_run_isolation.cc.
+  Status AdmitToTransactionSnapshot();
+  // Sets the targets' `read_locks`. Under a transaction's snapshot, it adds them to its ReadSet.
+  void AddReadLocks(const sql::Step& step, std::span<ShardTarget> targets);
+  // The same for the one request of `step`, if that can save its leader much work.
+  void AddReadLocks(const sql::Step& step, rpc::Request& request);
+  bool NeedsSerializableSnapshot() const {
+    return session_.settings.is_serializable && !IsTriviallySerializable(plan_);
+  }
 
   // plan_run_key_search.cc.
   bool SearchesKeys(const sql::Step& step) const;
   // Narrows the targets of `statement` to the keys that `step` finds, unless they are too many.
   Task<Status> SearchKeys(const sql::Step& step, ShardStatement& statement);
+  // Runs a step with SKIP LOCKED on the keys that the preceding step has returned.
+  Task<Status> LockCandidates(const sql::Step& step, ShardStatement& statement, RowSink* sink);
+  Status RestrictToKeys(const sql::Step& step, const std::set<std::string>& encoded_keys,
+                        ShardStatement& statement);
+
+  // plan_run_unique_lookup.cc.
+  Task<Status> RunUniqueLookup(RowSink* sink);
 
   // plan_run_row_locks.cc.
   // Makes `write` lock only its rows, unless the schema rules that out. Returns whether it has.
   bool RequestRowLocks(const sql::Step& step, rpc::Write& write) const;
+  // Sets the fields of a WRITE that let it share a key or shard, for `steps` and their group.
+  void DescribeTableUse(std::span<const sql::Step> steps, rpc::Write& write) const;
+  // Whether a step that can neither name nor search for its keys locks rows instead of shards.
+  bool LocksRowsWithoutKeys(const sql::Step& step) const;
   // Whether the step takes no lock before it scans, and restarts unless its rows are the
   // snapshot's.
   bool ScansOptimistically(const sql::Step& step, std::span<const ShardTarget> targets) const;
   // Sets the fields of the otherwise complete `statement` that depend on its locks.
   Task<Status> ChooseLocks(const sql::Step& step, ShardStatement& statement);
 
+  // plan_run_prediction.cc.
+  bool HasLaterUnknownTargets(const sql::Step& step) const;
+  // For a step that needs a snapshot. Returns whether this run only predicts shards instead.
+  bool StartPrediction(const sql::Step& step, size_t target_count);
+  void AddPredictedTargets(std::span<const ShardTarget> targets);
+  // Fails with kPredictionEnded unless the prediction needs the step's rows.
+  Status RecordPredictedTargets(const sql::Step& step, std::span<const ShardTarget> targets);
+  // Ends the prediction, and so always fails. No row of this run reaches the client.
+  Task<Status> PredictLastStep();
+  // Fails with kSnapshotLost if the snapshot was narrowed to other shards.
+  Status CheckPredictedTargets(std::span<const ShardTarget> targets);
+
   // plan_run_snapshots.cc.
   bool IsPlanRestartable() const;
+  bool HasRunIrreversibleStep() const;
   Task<Status> RunWithRestarts(RowSink* sink);
   bool ReadsReferenceTables() const;
   // Whether the result may show a reference write that another coordinator does not show yet.
@@ -114,7 +176,6 @@ class PlanRun final : private SchemaGuard {
   Task<Status> ConfirmReferenceReads();
   bool CanRestart() const;
   Task<Status> PrepareRestart();
-  Task<Status> UseTransactionSnapshot();
   // `step` and those after it.
   std::span<const sql::Step> GetRemainingSteps(const sql::Step& step) const;
   // `locks_keys` says that the step keeps all other writers from its keys.
@@ -144,9 +205,12 @@ class PlanRun final : private SchemaGuard {
   Task<Status> RunShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunSingleShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunMultiShardStep(const sql::Step& step, RowSink* sink);
+  Task<Status> RouteMultiShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink);
   bool IsWholeTransaction(const sql::Step& step) const;
   std::vector<ShardTarget> ListTargets(const sql::Step& step, const metadata::Group& group) const;
+  bool UsesLatestShardMap(const sql::Step& step) const;
+  // Returns it with the shards that the step must use.
   Result<const metadata::Group*> FindGroup(const sql::Step& step);
   CallOptions MakeCallOptions(const sql::Step& step);
   uint32_t GetLockTimeoutMs(const sql::Step& step) const;
@@ -154,6 +218,7 @@ class PlanRun final : private SchemaGuard {
   ShardTransaction* ChooseTransaction(const sql::Step& step, bool is_single_request);
   Status CheckSchema() override;
   bool IsRestartCheap() const override;
+  bool HandleSplit() override { return has_met_split_ = true; }
 
   SessionState& session_;
   const sql::Plan& plan_;
@@ -172,7 +237,20 @@ class PlanRun final : private SchemaGuard {
   int restart_count_ = 0;
   int changed_key_restart_count_ = 0;  // Those that LockScannedKeys() has caused.
   const bool had_locks_ = session_.shard_transaction != nullptr;
+  bool precedes_commit_ = false;
+  bool precedes_entry_writes_ = false;
+  bool skips_snapshot_ = false;     // See RunUniqueLookup().
   bool needs_shard_locks_ = false;  // No step searches for its keys any more.
+  bool has_met_split_ = false;      // Since the last restart.
+
+  Prediction prediction_ = Prediction::kUntried;
+  std::vector<ShardId> predicted_shard_ids_;  // Sorted and distinct.
+  // The plan's catalog, if it runs users' code.
+  const catalog::CatalogPtr catalog_ = plan_.user_code.is_run ? session_.GetCatalog() : nullptr;
+  const size_t outer_capture_count_ =
+      had_locks_ ? session_.shard_transaction->GetCaptureCount() : 0;
+  CallHistory call_history_;
+  std::string captured_reference_rows_;
 
   RowBatchView copy_batch_;
   std::unique_ptr<RowPartitioner> copy_rows_;

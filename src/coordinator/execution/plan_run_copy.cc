@@ -69,8 +69,31 @@ Task<Status> PlanRun::WriteCopyRows() {
     co_return co_await RunStep(plan_.steps.back(), nullptr);
   }
   if (copy_rows_ == nullptr) co_return Status();
-  changed_row_count_ = 0;
   const sql::Step& step = plan_.steps.back();
+  if (session_.shard_transaction != nullptr) session_.shard_transaction->BeginStatement();
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await UpdateCopyPartitions(step));
+    const Status status = co_await WritePartitionedCopyRows(step);
+    if (!status.HasCode(kSnapshotLost) && !status.HasCode(kTargetsOutdated)) co_return status;
+    failed_write_.reset();
+    CO_RETURN_IF_ERROR(co_await PrepareRestart());
+  }
+}
+
+Task<Status> PlanRun::UpdateCopyPartitions(const sql::Step& step) {
+  CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
+  if (copy_rows_->HasOnlyShardsOf(group->shard_map)) co_return Status();
+  auto rows = std::make_unique<RowPartitioner>(
+      session_.context, step, *group,
+      session_.context.MakeTemporarySpace(/*has_statement_limit=*/false));
+  CO_RETURN_IF_ERROR(
+      co_await rows->AppendPartitions(*copy_rows_, &session_.statement.cancellation()));
+  copy_rows_ = std::move(rows);
+  co_return Status();
+}
+
+Task<Status> PlanRun::WritePartitionedCopyRows(const sql::Step& step) {
+  changed_row_count_ = 0;
   ShardStatement statement;
   copy_rows_->FillStatement(statement);
   // Only a key to its own table makes a COPY unsplittable. A large one checks that afterwards.

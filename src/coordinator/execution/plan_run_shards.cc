@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "common/memory_account.h"
+#include "common/probe.h"
 #include "coordinator/execution/advisory_lock_guard.h"
 #include "coordinator/execution/plan_run.h"
+#include "coordinator/execution/row_detector.h"
 #include "coordinator/execution/table_locks.h"
 #include "coordinator/schema/request_memory.h"
 #include "types/array.h"
@@ -74,13 +76,16 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
   rpc::Request& request = call.request();
   request.clear_key_hashes();
   request.clear_transaction();
-  request.set_shard_id(group->first_shard_id);
+  request.set_shard_id(group->shard_map.GetShardId(0));
   if (step.route == sql::Route::kKeys) {
     const uint64_t hash = types::HashValue(step.key_type.oid, GetValue(step.keys[0].value));
-    request.set_shard_id(group->GetShardId(hash));
+    request.set_shard_id(group->shard_map.GetShardIdForHash(hash));
     request.add_key_hashes(hash);
+    session_.context.shard_client().traffic().CountKey(request.shard_id(), step.key_type.oid,
+                                                       GetValue(step.keys[0].value));
   }
   FillStatement(step, *request.mutable_statement());
+  AddReadLocks(step, request);
 
   ShardTransaction* transaction = nullptr;
   bool locks_keys = false;
@@ -93,6 +98,11 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     locks_keys = !RequestRowLocks(step, *request.mutable_write());
     transaction = ChooseTransaction(step, /*is_single_request=*/true);
     if (transaction != nullptr) {
+      DescribeTableUse({&step, 1}, *request.mutable_write());
+      // Its entries do not depend on the shard's rows, so the commit can prove the leadership.
+      request.mutable_write()->set_is_last_write(
+          precedes_entry_writes_ && !locks_keys && !step.scans_shard_tables &&
+          step.conflict_action == sql::ConflictAction::kNone);
       request.mutable_statement()->mutable_transaction_state()->set_written_table_id(
           step.written_table_id);
       CO_RETURN_IF_ERROR(transaction->AttachWrite(request));
@@ -114,6 +124,10 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
   Status status = co_await call.Wait();
   if (guard) guard->RecordOutcome(status);
   if (transaction != nullptr) transaction->RecordWrite(call);
+  if (!status.ok() && call.has_met_split()) {
+    guard.reset();
+    co_return co_await RunSingleShardStep(step, sink);
+  }
   rpc::Response& response = call.response();
   while (status.ok()) {
     if (transaction != nullptr) has_written_ = true;
@@ -129,6 +143,8 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     call.Continue();
     status = co_await call.Wait();
   }
+  if (call.has_met_split())
+    status = MakeError(sqlstate::kSerializationFailure, "{}", status.error().message);
   call.Abandon();
   if (response.rows().capacity() > kMaxRetainedMessageBytes) rpc::Response().Swap(&response);
   if (request.statement().sql().size() + request.statement().parameters().size() >
@@ -139,14 +155,44 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
 }
 
 Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
+  // A unique lookup's step has one target, so a refusal leaves no write to undo.
+  const bool may_repeat_step = skips_snapshot_ || HasRunIrreversibleStep();
+  ShardTransaction::Savepoint savepoint;
+  if (may_repeat_step && !skips_snapshot_ && session_.shard_transaction != nullptr) {
+    savepoint = session_.shard_transaction->CreateSavepoint();
+  }
+  RowDetector detector(sink);
+  while (true) {
+    const Status status = co_await RouteMultiShardStep(step, sink != nullptr ? &detector : nullptr);
+    if (status.HasCode(kTargetsOutdated)) continue;
+    // If the statement cannot restart as a whole, a step that has met a split runs again alone.
+    if (!may_repeat_step || !status.HasCode(kSnapshotLost) || detector.has_rows() ||
+        !UsesLatestShardMap(step) || !std::exchange(has_met_split_, false)) {
+      co_return status;
+    }
+    if (skips_snapshot_ || session_.shard_transaction == nullptr) continue;
+    if (snapshot_ == nullptr) scan_locks_ = {};
+    CO_RETURN_IF_ERROR(co_await session_.shard_transaction->RollBackTo(
+        savepoint, &session_.statement.cancellation()));
+  }
+}
+
+Task<Status> PlanRun::RouteMultiShardStep(const sql::Step& step, RowSink* sink) {
   CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
   ShardStatement statement;
   if (step.route != sql::Route::kPartitionedInput) {
     CO_RETURN_IF_ERROR(CheckRequestMemory(SumResultBytes(step.inputs, results_)));
     statement.targets = ListTargets(step, *group);
     statement.key_input_index = FindKeyInput(step);
+    if (step.key_search && step.skips_locked_rows)
+      co_return co_await LockCandidates(step, statement, sink);
     if (SearchesKeys(step)) CO_RETURN_IF_ERROR(co_await SearchKeys(step, statement));
-    co_return co_await RunFanOut(step, statement, sink);
+    if (sink == nullptr || !LocksRowsWithoutKeys(step))
+      co_return co_await RunFanOut(step, statement, sink);
+    // The last shard may still make the statement restart.
+    RowSpool rows(session_.context);
+    CO_RETURN_IF_ERROR(co_await RunFanOut(step, statement, &rows));
+    co_return co_await rows.SendTo(*sink, &session_.statement.cancellation());
   }
   RowPartitioner partitioner(session_.context, step, *group, temporary_space_);
   RowSpool buffer(session_.context);
@@ -161,15 +207,31 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
 }
 
 Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink) {
+  if (snapshot_ != nullptr) CO_RETURN_IF_ERROR(CheckPredictedTargets(statement.targets));
   if (statement.targets.empty()) co_return Status();
+  // Two bulk writes that had locked different shards would each need the other's for their entries.
+  if (!plan_.index_maintenance.empty() && step.route == sql::Route::kPartitionedInput &&
+      statement.targets[0].key_hashes.empty()) {
+    CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
+    const std::vector<ShardTarget> all_targets = ListAllTargets(*group);
+    if (all_targets.size() > statement.targets.size()) {
+      CO_RETURN_IF_ERROR((co_await AcquireLocks(all_targets)).status());
+    }
+  }
   // Outside a block, key locks end with the statement, and save the round trip of a snapshot.
   const bool prefers_key_locks = snapshot_ == nullptr && !session_.is_in_transaction &&
-                                 step.route != sql::Route::kPlainShard && !step.skips_locked_rows;
+                                 restart_count_ == 0 && step.route != sql::Route::kPlainShard &&
+                                 !step.skips_locked_rows;
   const bool is_optimistic = !prefers_key_locks && ScansOptimistically(step, statement.targets);
   if (NeedsNewSnapshot(step, statement.IsSingleRequest(), step.TakesLocks() && !is_optimistic)) {
     CO_RETURN_IF_ERROR(co_await OpenStatementSnapshot(step, statement.targets));
   } else if (snapshot_ != nullptr && !is_optimistic) {
     CO_RETURN_IF_ERROR(co_await LockScannedKeys(step, statement.targets));
+  }
+  // Without scans, they cost nothing and may save the leader from repeating earlier writes.
+  if (session_.UsesTransactionSnapshot() ||
+      (had_locks_ && snapshot_ == nullptr && !step.scans_shard_tables)) {
+    AddReadLocks(step, statement.targets);
   }
   FillStatement(step, statement.statement);
   if (statement.splits_input && !step.is_splittable) {
@@ -185,10 +247,12 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
     CO_RETURN_IF_ERROR(charge.Resize(input_bytes));
     CO_RETURN_IF_ERROR(co_await AddInputs(step, first_shared_input, statement.statement));
   }
-  if (step.key_search && statement.key_input_index) {
+  if (step.key_search && statement.key_input_index == std::ssize(step.inputs)) {
     statement.statement.set_sql(step.key_search->restricted_sql);
     statement.statement.add_inputs();
   }
+  statement.only_adds_rows = step.route == sql::Route::kPartitionedInput && step.is_splittable &&
+                             step.conflict_action == sql::ConflictAction::kNone;
   statement.column_count = step.column_count;
   statement.lock_timeout_ms = GetLockTimeoutMs(step);
   statement.call_options = MakeCallOptions(step);
@@ -197,6 +261,7 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
 
   ShardClient& client = session_.context.shard_client();
   if (!step.TakesLocks()) {
+    statement.skips_locked_rows = step.skips_locked_rows;
     FanOut fan_out(client, statement, session_.shard_transaction.get(), sink);
     co_return co_await fan_out.Read();
   }
@@ -210,6 +275,10 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   } else {
     guard.emplace(session_, statement.targets[0].shard_id);
   }
+  // A prepared transaction may not wait for a lock, as its deferred checks and validation could.
+  statement.write.set_is_last_write(
+      precedes_commit_ && transaction != nullptr && transaction->pending_checks().empty() &&
+      !session_.UsesTransactionSnapshot() && !session_.schema_transaction.is_active());
   FanOut fan_out(client, statement, transaction, sink);
   const Result<uint64_t> changed_row_count = co_await fan_out.Write();
   if (guard) guard->RecordOutcome(changed_row_count.status());
@@ -219,8 +288,9 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
 }
 
 std::vector<ShardTarget> PlanRun::ListAllTargets(const metadata::Group& group) {
-  std::vector<ShardTarget> targets(group.shard_count);
-  for (uint32_t i = 0; i < group.shard_count; ++i) targets[i].shard_id = group.first_shard_id + i;
+  std::vector<ShardTarget> targets(group.shard_map.shard_count());
+  for (uint32_t i = 0; i < targets.size(); ++i)
+    targets[i].shard_id = group.shard_map.GetSortedShardId(i);
   return targets;
 }
 
@@ -237,18 +307,20 @@ std::vector<ShardTarget> PlanRun::ListTargets(const sql::Step& step,
       keys.emplace_back(types::HashValue(step.key_type.oid, element), element);
     }
   }
-  const bool locks_keys = step.touches_only_keys && keys.size() <= kMaxLockedKeyCount;
+  const bool locks_keys = (step.touches_only_keys || session_.UsesTransactionSnapshot()) &&
+                          keys.size() <= kMaxLockedKeyCount;
   return GroupKeys(std::move(keys), group, locks_keys, FindKeyInput(step).has_value());
 }
 
 std::vector<ShardTarget> PlanRun::GroupKeys(std::vector<HashedKey> keys,
                                             const metadata::Group& group, bool locks_keys,
                                             bool sends_keys) {
-  // Shard ids rise with the hash.
-  std::ranges::sort(keys, {}, &HashedKey::first);
+  std::ranges::sort(keys, {}, [&group](const HashedKey& key) {
+    return std::pair(group.shard_map.GetShardIdForHash(key.first), key.first);
+  });
   std::vector<ShardTarget> targets;
   for (const auto& [hash, value] : keys) {
-    const ShardId shard_id = group.GetShardId(hash);
+    const ShardId shard_id = group.shard_map.GetShardIdForHash(hash);
     if (targets.empty() || targets.back().shard_id != shard_id) targets.push_back({shard_id});
     ShardTarget& target = targets.back();
     if (locks_keys && (target.key_hashes.empty() || target.key_hashes.back() != hash)) {
@@ -261,12 +333,28 @@ std::vector<ShardTarget> PlanRun::GroupKeys(std::vector<HashedKey> keys,
   return targets;
 }
 
+// Only a split's parent has the rows of an earlier snapshot. A long statement's inserts need not
+// meet it, unless a later statement must see them there.
+bool PlanRun::UsesLatestShardMap(const sql::Step& step) const {
+  return snapshot_ == nullptr ||
+         (step.TakesLocks() && !step.scans_shard_tables && !session_.UsesTransactionSnapshot()) ||
+         !KINTSUGI_SAFETY_RULE("snapshot_keeps_shard_map");
+}
+
 Result<const metadata::Group*> PlanRun::FindGroup(const sql::Step& step) {
   const metadata::Group* group = session_.context.snapshot()->FindGroup(step.colocation_id);
-  if (group != nullptr) return group;
-  RETURN_IF_ERROR(CheckSchema());
-  return MakeError(sqlstate::kInternalError, "co-location group {} has no shards",
-                   step.colocation_id);
+  if (group == nullptr) {
+    RETURN_IF_ERROR(CheckSchema());
+    return MakeError(sqlstate::kInternalError, "co-location group {} has no shards",
+                     step.colocation_id);
+  }
+  if (!group->shard_map.has_explicit_ranges()) return group;
+  if (session_.shard_transaction != nullptr) {
+    RETURN_IF_ERROR(session_.shard_transaction->CheckShardsAreRouted(*session_.context.snapshot()));
+  }
+  if (UsesLatestShardMap(step)) return group;
+  const metadata::Group* earlier_group = snapshot_->metadata().FindGroup(step.colocation_id);
+  return earlier_group != nullptr ? earlier_group : group;
 }
 
 CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
@@ -289,8 +377,8 @@ uint32_t PlanRun::GetLockTimeoutMs(const sql::Step& step) const {
 }
 
 bool PlanRun::IsWholeTransaction(const sql::Step& step) const {
-  return !session_.is_in_transaction && session_.shard_transaction == nullptr &&
-         &step == &plan_.steps.back();
+  return !session_.is_in_transaction && !session_.UsesTransactionSnapshot() &&
+         session_.shard_transaction == nullptr && &step == &plan_.steps.back();
 }
 
 ShardTransaction* PlanRun::ChooseTransaction(const sql::Step& step, bool is_single_request) {

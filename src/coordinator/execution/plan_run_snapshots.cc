@@ -31,6 +31,11 @@ bool ReadsTables(const sql::Step& step) {
   return step.scans_shard_tables || !step.reference_table_ids.empty();
 }
 
+bool IsUnavailabilityOrCancellation(const Status& status) {
+  const std::string& code = status.error().sqlstate;
+  return code.starts_with("40") || code.starts_with("55") || code.starts_with("57");
+}
+
 // For the steps of a plan that cannot restart.
 bool HasIrreversibleEffects(const sql::Step& step) {
   return step.route == sql::Route::kRoutine || step.route == sql::Route::kReferenceWrite;
@@ -94,6 +99,9 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
     RowSink* const last_sink = sink == nullptr ? nullptr : &output_;
     Status status;
     if (plan_.steps.size() > 1) status = co_await RunLeadingSteps(plan_.steps.size() - 1);
+    if (status.ok() && prediction_ == Prediction::kRunning) {
+      status = co_await PredictLastStep();
+    }
     if (statement_snapshot_ != nullptr && !plan_.steps.back().RunsOnShards()) {
       statement_snapshot_->ReleaseWorkers();
     }
@@ -106,6 +114,12 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
       const bool has_committed =
           last_step.RunsOnShards() && last_step.IsWrite() && IsWholeTransaction(last_step);
       co_return has_committed ? MakeErrorAfterCommit(status) : status;
+    }
+    if (status.HasCode(kPredictionEnded)) continue;
+    // Without a snapshot, other errors may come from rows that never existed together.
+    if (prediction_ == Prediction::kRunning && !IsUnavailabilityOrCancellation(status)) {
+      prediction_ = Prediction::kAbandoned;
+      continue;
     }
     if (MayRevealRows(status) && MayShowUnconfirmedWrite()) {
       CO_RETURN_IF_ERROR(co_await ConfirmReferenceReads());
@@ -166,11 +180,14 @@ bool PlanRun::IsPlanRestartable() const {
   return std::ranges::none_of(plan_.steps, HasIrreversibleEffects);
 }
 
+bool PlanRun::HasRunIrreversibleStep() const {
+  return std::ranges::any_of(std::span(plan_.steps).first(results_.size()), HasIrreversibleEffects);
+}
+
 bool PlanRun::CanRestart() const {
   const int64_t elapsed_us = session_.statement.GetElapsedUs();
   return !session_.UsesTransactionSnapshot() && !output_.has_forwarded_rows() &&
-         std::ranges::none_of(std::span(plan_.steps).first(results_.size()),
-                              HasIrreversibleEffects) &&
+         !HasRunIrreversibleStep() &&
          (restart_count_ < kMaxRestartCount ||
           elapsed_us < session_.context.config().request_timeout_ms * kMicrosecondsPerMillisecond);
 }
@@ -186,6 +203,7 @@ Task<Status> PlanRun::PrepareRestart() {
   snapshot_ = nullptr;
   statement_snapshot_.reset();
   changed_row_count_ = 0;
+  if (std::exchange(has_met_split_, false)) scan_locks_ = {};
   session_.TakeKeyEvents();  // Their writes are undone.
   if (session_.shard_transaction != nullptr) {
     CO_RETURN_IF_ERROR(
@@ -202,8 +220,11 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
   if (plan_.tables.empty() && !session_.context.is_serving()) co_return Status();
   if (session_.transaction_snapshot == nullptr) {
     ClusterSnapshot::OpenOptions options{.cancellation = &session_.statement.cancellation()};
-    session_.context.snapshot()->shards.Visit(
-        [&options](const metadata::Shard& shard) { options.shard_ids.push_back(shard.id); });
+    options.tracks_writes = !session_.settings.is_read_only;
+    options.is_export = session_.settings.is_read_only && session_.settings.is_long_reader;
+    session_.context.snapshot()->shards.Visit([&options](const metadata::Shard& shard) {
+      if (shard.IsRouted()) options.shard_ids.push_back(shard.id);
+    });
     auto snapshot = std::make_unique<ClusterSnapshot>(session_.context);
     CO_RETURN_IF_ERROR(co_await snapshot->Open(options));
     CO_RETURN_IF_ERROR(co_await snapshot->ExcludeLaterWrites(options));
@@ -236,7 +257,7 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
                         (old_table != nullptr ? old_table : new_table)->name(),
                         old_table != nullptr ? "altered" : "created or rewritten");
   }
-  co_return Status();
+  co_return AdmitToTransactionSnapshot();
 }
 
 std::span<const sql::Step> PlanRun::GetRemainingSteps(const sql::Step& step) const {
@@ -245,9 +266,12 @@ std::span<const sql::Step> PlanRun::GetRemainingSteps(const sql::Step& step) con
 
 bool PlanRun::NeedsNewSnapshot(const sql::Step& step, bool is_single_request,
                                bool locks_keys) const {
-  if (snapshot_ != nullptr || !ReadsTables(step)) return false;
+  if (snapshot_ != nullptr || skips_snapshot_ || !ReadsTables(step)) return false;
+  // Such rows are only candidates, which a later step reads again.
+  if (step.skips_locked_rows && !step.TakesLocks()) return false;
   if (locks_keys && step.reference_table_ids.empty()) return false;
-  return (!is_single_request || MayReadPartialCascade(step) ||
+  return (!is_single_request || prediction_ == Prediction::kRunning ||
+          MayReadPartialCascade(step) || NeedsSerializableSnapshot() ||
           std::ranges::any_of(GetRemainingSteps(step).subspan(1), ReadsTables)) &&
          KINTSUGI_SAFETY_RULE("statement_snapshot");
 }
@@ -262,7 +286,10 @@ bool PlanRun::MayReadPartialCascade(const sql::Step& step) const {
 }
 
 Task<Status> PlanRun::LockScannedKeys(const sql::Step& step, std::span<const ShardTarget> targets) {
-  if (!step.ScansLockedRows() || scan_locks_.ContainsTargets(targets)) co_return Status();
+  if (!step.ScansLockedRows() || scan_locks_.ContainsTargets(targets) ||
+      session_.UsesTransactionSnapshot()) {
+    co_return Status();
+  }
   CO_ASSIGN_OR_RETURN(const bool has_later_changes, co_await AcquireLocks(targets));
   scan_locks_.AddTargets(targets);
   if (!has_later_changes || !KINTSUGI_SAFETY_RULE("restart_on_later_changes")) co_return Status();
@@ -277,12 +304,20 @@ Task<Status> PlanRun::LockScannedKeys(const sql::Step& step, std::span<const Sha
 
 Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
                                             std::span<const ShardTarget> first_targets) {
+  if (StartPrediction(first_step, first_targets.size())) {
+    co_return RecordPredictedTargets(first_step, first_targets);
+  }
   const bool can_restart = IsPlanRestartable();
   ClusterSnapshot::OpenOptions options{.tables = plan_.tables,
                                        .cancellation = &session_.statement.cancellation()};
   std::set<ColocationId> whole_group_ids;
+  const bool is_narrowed = prediction_ == Prediction::kComplete;
+  if (is_narrowed) {
+    AddPredictedTargets(first_targets);  // A volatile key differs in each attempt.
+    options.shard_ids = predicted_shard_ids_;
+  }
   for (const sql::Step& step : GetRemainingSteps(first_step)) {
-    if (!step.RunsOnShards() || !ReadsTables(step)) continue;
+    if (is_narrowed || !step.RunsOnShards() || !ReadsTables(step)) continue;
     CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
     const bool are_targets_known = &step == &first_step || AreTargetsKnown(step);
     const bool locks_first =
@@ -296,7 +331,7 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
         &step == &first_step ? first_targets : listed_targets;
     if (locks_first && !ScansOptimistically(step, targets)) scan_locks_.AddTargets(targets);
     if (whole_group_ids.contains(group->id)) continue;
-    if (targets.size() == group->shard_count) whole_group_ids.insert(group->id);
+    if (targets.size() == group->shard_map.shard_count()) whole_group_ids.insert(group->id);
     for (const ShardTarget& target : targets) options.shard_ids.push_back(target.shard_id);
   }
   if (const std::vector<ShardTarget> targets = scan_locks_.ListTargets(); !targets.empty()) {
@@ -310,7 +345,14 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
   CO_RETURN_IF_ERROR(co_await statement_snapshot_->Open(options));
   snapshot_ = statement_snapshot_.get();
   output_.StartBuffering();
-  co_return Status();
+  if (first_targets.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(first_step));
+  const auto is_routed = [&](const ShardTarget& target) {
+    return group->shard_map.ContainsShard(target.shard_id);
+  };
+  if (!group->shard_map.has_explicit_ranges() || std::ranges::all_of(first_targets, is_routed))
+    co_return Status();
+  co_return MakeError(kTargetsOutdated, "a shard was split while the snapshot was being opened");
 }
 
 bool PlanRun::AreTargetsKnown(const sql::Step& step) const {
@@ -330,6 +372,7 @@ Task<Result<bool>> PlanRun::AcquireLocks(std::span<const ShardTarget> targets) {
   statement.call_options = MakeCallOptions(step);
   statement.call_options.reads_reference_tables = false;
   statement.snapshot = snapshot_;
+  DescribeTableUse(plan_.steps, statement.write);
   has_written_ = true;
   FanOut fan_out(session_.context.shard_client(), statement, &session_.GetShardTransaction(),
                  nullptr);

@@ -8,10 +8,21 @@
 namespace kintsugi::coordinator {
 namespace {
 
+// Returns "" if there is no such table.
+std::string FindFullName(const catalog::Catalog& catalog, const catalog::SearchPath& path,
+                         const pg_query::RangeVar& name) {
+  const catalog::NameResolver names(catalog.definitions(), path);
+  const catalog::Table* table =
+      name.relname().empty()
+          ? nullptr
+          : catalog.FindTable(names.FindRelationId(catalog, name.schemaname(), name.relname()));
+  return table != nullptr ? catalog::GetFullName(*table) : "";
+}
+
 void AddTruncatedChildren(const catalog::Table& table, const catalog::Catalog& catalog,
                           std::map<std::string, std::string_view>* tables) {
   for (const catalog::TableConstraint& key : catalog.GetReferencingConstraints(table.id())) {
-    if (tables->emplace(key.table->name(), "TRUNCATE").second) {
+    if (tables->emplace(catalog::GetFullName(*key.table), "TRUNCATE").second) {
       AddTruncatedChildren(*key.table, catalog, tables);
     }
   }
@@ -20,22 +31,38 @@ void AddTruncatedChildren(const catalog::Table& table, const catalog::Catalog& c
 }  // namespace
 
 std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& statement,
-                                                          const catalog::Catalog& catalog) {
+                                                          const catalog::Catalog& catalog,
+                                                          const catalog::SearchPath& path) {
   std::map<std::string, std::string_view> tables;
-  tables[statement.alter_table_stmt().relation().relname()] = "ALTER TABLE";
-  tables[statement.index_stmt().relation().relname()] = "CREATE INDEX";
+  const auto find_name = [&](const pg_query::RangeVar& name) {
+    return FindFullName(catalog, path, name);
+  };
+  tables[find_name(statement.alter_table_stmt().relation())] = "ALTER TABLE";
+  tables[find_name(statement.index_stmt().relation())] = "CREATE INDEX";
   for (const pg_query::Node& table : statement.truncate_stmt().relations()) {
-    tables[table.range_var().relname()] = "TRUNCATE";
-    const catalog::Table* parent = catalog.FindTable(table.range_var().relname());
+    tables[find_name(table.range_var())] = "TRUNCATE";
+    const catalog::Table* parent = catalog.FindTable(find_name(table.range_var()));
     if (parent != nullptr && statement.truncate_stmt().behavior() == pg_query::DROP_CASCADE) {
       AddTruncatedChildren(*parent, catalog, &tables);
     }
   }
-  tables.erase("");
-  if (statement.drop_stmt().remove_type() != pg_query::OBJECT_TABLE) return tables;
-  for (const pg_query::Node& name : statement.drop_stmt().objects()) {
-    tables[sql::GetNames(name.list().items()).back()] = "DROP TABLE";
+  const catalog::NameResolver names(catalog.definitions(), path);
+  for (const pg_query::Node& object : statement.drop_stmt().objects()) {
+    if (statement.drop_stmt().remove_type() == pg_query::OBJECT_TABLE) {
+      const std::vector<std::string> parts = sql::GetNames(object.list().items());
+      pg_query::RangeVar name;
+      name.set_relname(parts.back());
+      if (parts.size() > 1) name.set_schemaname(parts[parts.size() - 2]);
+      tables[find_name(name)] = "DROP TABLE";
+    } else if (statement.drop_stmt().remove_type() == pg_query::OBJECT_SCHEMA) {
+      const catalog::Schema* schema = names.FindSchema(object.string().sval());
+      for (const catalog::Table& table : catalog.data().tables()) {
+        if (schema != nullptr && table.schema_id() == schema->id())
+          tables[catalog::GetFullName(table)] = "DROP TABLE";
+      }
+    }
   }
+  tables.erase("");
   return tables;
 }
 
@@ -44,7 +71,8 @@ void QueuedChecks::Record(const catalog::Table& table, catalog::TableConstraint 
   if (key.constraint->is_deferrable() &&
       rpc::IsDeferred(modes != nullptr ? *modes : rpc::TransactionState::default_instance(),
                       key.constraint->id(), key.constraint->is_initially_deferred())) {
-    checks_.insert({table.name(), key.table->name(), key.constraint->name(), is_certain});
+    checks_.insert({catalog::GetFullName(table), catalog::GetFullName(*key.table),
+                    key.constraint->name(), is_certain});
   }
 }
 
@@ -88,7 +116,7 @@ void QueuedChecks::DiscardUndoneRows() {
 
 void QueuedChecks::RecordUpdates(const catalog::Table& table, catalog::TableConstraint key,
                                  const rpc::KeyEvent& event, const rpc::TransactionState* modes) {
-  const auto written = written_tables_.find(table.name());
+  const auto written = written_tables_.find(catalog::GetFullName(table));
   if (written == written_tables_.end() ||
       (event.old_row_hashes().empty() && !event.has_more_old_rows()))
     return;
@@ -105,7 +133,7 @@ void QueuedChecks::AddWrittenRows(const catalog::Table& table, const rpc::KeyEve
   const bool is_complete =
       KeepRows({event.new_row_hashes().data(), static_cast<size_t>(event.new_row_hashes_size())}) &&
       !event.has_more_new_rows();
-  Extent& extent = written_tables_[table.name()];
+  Extent& extent = written_tables_[catalog::GetFullName(table)];
   if (!is_complete) extent = std::max(extent, Extent::kKeptAndUnknownRows);
 }
 
@@ -155,23 +183,34 @@ void QueuedChecks::Remove(std::span<const catalog::ObjectId> constraint_ids,
   for (const catalog::ObjectId id : constraint_ids) {
     const catalog::TableConstraint key = catalog.FindConstraint(id);
     std::erase_if(checks_, [&](const Check& check) {
-      return key.table != nullptr && check.child_table_name == key.table->name() &&
+      return key.table != nullptr && check.child_table_name == catalog::GetFullName(*key.table) &&
              check.constraint_name == key.constraint->name();
     });
   }
 }
 
 Status QueuedChecks::AdmitStatement(const pg_query::Node& statement,
-                                    const catalog::Catalog& catalog) {
-  if (statement.has_rename_stmt()) ApplyRename(statement.rename_stmt());
-  for (const auto& [name, command] : ListAlteredTables(statement, catalog)) {
+                                    const catalog::Catalog& catalog,
+                                    const catalog::SearchPath& path) {
+  if (checks_.empty() && written_tables_.empty()) return {};
+  if (statement.has_rename_stmt())
+    ApplyRename(statement.rename_stmt(),
+                FindFullName(catalog, path, statement.rename_stmt().relation()));
+  const pg_query::AlterObjectSchemaStmt& move = statement.alter_object_schema_stmt();
+  if (const auto* schema =
+          catalog::NameResolver(catalog.definitions(), path).FindSchema(move.newschema())) {
+    RenameTable(FindFullName(catalog, path, move.relation()),
+                catalog::MakeFullName(schema->id(), move.relation().relname()));
+  }
+  for (const auto& [name, command] : ListAlteredTables(statement, catalog, path)) {
     RETURN_IF_ERROR(CheckTable(name, command));
   }
   // Dropping a foreign key also alters the table that it references.
   for (const pg_query::Node& node : statement.alter_table_stmt().cmds()) {
     if (node.alter_table_cmd().subtype() != pg_query::AT_DropConstraint) continue;
     for (const Check& check : checks_) {
-      if (check.child_table_name == statement.alter_table_stmt().relation().relname() &&
+      if (check.child_table_name ==
+              FindFullName(catalog, path, statement.alter_table_stmt().relation()) &&
           check.constraint_name == node.alter_table_cmd().name()) {
         return CheckTable(check.written_table_name, "ALTER TABLE");
       }
@@ -180,21 +219,28 @@ Status QueuedChecks::AdmitStatement(const pg_query::Node& statement,
   return {};
 }
 
-void QueuedChecks::ApplyRename(const pg_query::RenameStmt& statement) {
-  const std::string& table_name = statement.relation().relname();
+void QueuedChecks::RenameTable(const std::string& old_name, const std::string& new_name) {
+  if (old_name.empty() || old_name == new_name) return;
+  written_tables_.erase(new_name);
+  if (const auto table = written_tables_.extract(old_name))
+    written_tables_[new_name] = table.mapped();
+  for (Check check : std::exchange(checks_, {})) {
+    if (check.written_table_name == old_name) check.written_table_name = new_name;
+    if (check.child_table_name == old_name) check.child_table_name = new_name;
+    checks_.insert(std::move(check));
+  }
+}
+
+void QueuedChecks::ApplyRename(const pg_query::RenameStmt& statement,
+                               const std::string& table_name) {
   if (statement.subname().empty()) {
-    written_tables_.erase(statement.newname());
-    if (const auto table = written_tables_.extract(table_name)) {
-      written_tables_[statement.newname()] = table.mapped();
-    }
+    return RenameTable(
+        table_name,
+        catalog::MakeFullName(catalog::SplitFullName(table_name).schema_id, statement.newname()));
   }
   for (Check check : std::exchange(checks_, {})) {
-    if (statement.subname().empty()) {
-      if (check.written_table_name == table_name) check.written_table_name = statement.newname();
-      if (check.child_table_name == table_name) check.child_table_name = statement.newname();
-    } else if (statement.rename_type() == pg_query::OBJECT_TABCONSTRAINT &&
-               check.child_table_name == table_name &&
-               check.constraint_name == statement.subname()) {
+    if (statement.rename_type() == pg_query::OBJECT_TABCONSTRAINT &&
+        check.child_table_name == table_name && check.constraint_name == statement.subname()) {
       check.constraint_name = statement.newname();
     }
     checks_.insert(std::move(check));
@@ -213,7 +259,8 @@ Status QueuedChecks::CheckTable(const std::string& table_name, std::string_view 
   return Error{.sqlstate = std::string(is_certain ? sqlstate::kObjectInUse
                                                   : sqlstate::kProgramLimitExceeded),
                .message = fmt::format("cannot {} \"{}\" because it {} pending trigger events",
-                                      command, table_name, is_certain ? "has" : "may have"),
+                                      command, catalog::SplitFullName(table_name).name,
+                                      is_certain ? "has" : "may have"),
                .detail = is_certain ? ""
                                     : "The transaction has written too many rows to determine "
                                       "whether it has updated one of them again.",

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "common/memory_account.h"
 #include "rpc/data.pb.h"
 #include "sql/parser.h"
@@ -18,13 +19,15 @@
 
 namespace kintsugi::coordinator {
 
-// Returns the tables that PostgreSQL requires to be unused for the schema change `statement`, each
-// with the name of the command.
+// Returns the full names of the tables that PostgreSQL requires to be unused for the schema change
+// `statement`, each with the name of the command.
 std::map<std::string, std::string_view> ListAlteredTables(const pg_query::Node& statement,
-                                                          const catalog::Catalog& catalog);
+                                                          const catalog::Catalog& catalog,
+                                                          const catalog::SearchPath& path);
 
 // The tables on which PostgreSQL would have pending trigger events for deferred foreign
-// keys. It refuses to alter those. They are known by name, since a migration may renumber them.
+// keys. It refuses to alter those. They are known by full name, since a migration may renumber
+// them.
 class QueuedChecks {
  public:
   // Call it if the counted step of `plan` has changed rows. `modes` may be null.
@@ -47,7 +50,8 @@ class QueuedChecks {
   void Remove(std::span<const catalog::ObjectId> constraint_ids, const catalog::Catalog& catalog);
   // Fails with 55006 if the schema change `statement` needs a table to have no pending events,
   // and with 54000 if that depends on rows that were not kept.
-  Status AdmitStatement(const pg_query::Node& statement, const catalog::Catalog& catalog);
+  Status AdmitStatement(const pg_query::Node& statement, const catalog::Catalog& catalog,
+                        const catalog::SearchPath& path);
 
  private:
   // Which rows of a table the transaction has written, in rising order.
@@ -78,7 +82,8 @@ class QueuedChecks {
   bool KeepRows(std::span<const uint64_t> row_hashes);
   void Record(const catalog::Table& table, catalog::TableConstraint key,
               const rpc::TransactionState* modes, bool is_certain = true);
-  void ApplyRename(const pg_query::RenameStmt& statement);
+  void RenameTable(const std::string& old_name, const std::string& new_name);
+  void ApplyRename(const pg_query::RenameStmt& statement, const std::string& table_name);
   Status CheckTable(const std::string& table_name, std::string_view command) const;
 
   std::set<Check> checks_;

@@ -26,7 +26,7 @@ RowPartitioner::RowPartitioner(LoopContext& context, const sql::Step& step, meta
 Status RowPartitioner::AppendRows(RowBatchView batch) {
   if (batch.row_count == 0) return {};
   if (step_.route == sql::Route::kPlainShard) {
-    const ShardTarget& target = GetPartition(group_.first_shard_id).target;
+    const ShardTarget& target = GetPartition(group_.shard_map.GetShardId(0)).target;
     spool_.AppendToPartition(target.partition, batch);
     return CheckInputSize(target);
   }
@@ -42,7 +42,7 @@ Status RowPartitioner::AppendRows(RowBatchView batch) {
     }
     const std::string_view row = row_start.substr(0, row_start.size() - reader.remaining().size());
     const uint64_t hash = types::HashValue(step_.key_type.oid, key);
-    Partition& partition = GetPartition(group_.GetShardId(hash));
+    Partition& partition = GetPartition(group_.shard_map.GetShardIdForHash(hash));
     ShardTarget& target = partition.target;
     if (const uint64_t index = spool_.row_count(); index < kMaxTrackedRowCount) {
       const uint64_t gap = index - std::exchange(partition.last_input_index, index);
@@ -54,6 +54,24 @@ Status RowPartitioner::AppendRows(RowBatchView batch) {
     if (spool_.size_bytes() > kMaxUnsplitInputBytes) RETURN_IF_ERROR(CheckInputSize(target));
   }
   return {};
+}
+
+Task<Status> RowPartitioner::AppendPartitions(const RowPartitioner& source,
+                                              Cancellation* cancellation) {
+  has_input_order_ = false;
+  for (size_t partition = 0; partition < source.spool_.GetPartitionCount(); ++partition) {
+    for (size_t index = 0; index < source.spool_.GetBatchCount(partition); ++index) {
+      CO_ASSIGN_OR_RETURN(const RowBatch batch, co_await source.spool_.ReadBatch(index, partition));
+      if (IsFull()) CO_RETURN_IF_ERROR(co_await WaitUntilWritable(cancellation));
+      CO_RETURN_IF_ERROR(AppendRows(batch.view()));
+    }
+  }
+  co_return Status();
+}
+
+bool RowPartitioner::HasOnlyShardsOf(const metadata::ShardMap& shard_map) const {
+  return std::ranges::all_of(
+      partitions_, [&](const auto& entry) { return shard_map.ContainsShard(entry.first); });
 }
 
 Status RowPartitioner::CheckInputSize(const ShardTarget& target) const {
@@ -75,14 +93,12 @@ void RowPartitioner::FillStatement(ShardStatement& statement) const {
     std::sort(hashes.begin(), hashes.end());
     hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
   }
-  std::sort(statement.targets.begin(), statement.targets.end(),
-            [](const ShardTarget& left, const ShardTarget& right) {
-              return left.shard_id < right.shard_id;
-            });
+  std::ranges::sort(statement.targets, {}, &ShardTarget::shard_id);
 }
 
 std::optional<uint64_t> RowPartitioner::FindInputIndex(ShardId shard_id, uint64_t row_index) const {
   if (step_.route == sql::Route::kPlainShard) return row_index;
+  if (!has_input_order_) return std::nullopt;
   types::RowReader reader(partitions_.at(shard_id).input_gaps);
   uint64_t input_index = 0;
   for (uint64_t i = 0; i <= row_index; ++i) {

@@ -28,6 +28,10 @@ class RowPartitioner final : public RowSink {
     return spool_.WaitUntilWritable(cancellation);
   }
 
+  // Appends the rows of `source`. FindInputIndex() then finds nothing.
+  Task<Status> AppendPartitions(const RowPartitioner& source, Cancellation* cancellation);
+  bool HasOnlyShardsOf(const metadata::ShardMap& shard_map) const;
+
   // Sets the targets and the partitioned input, which lives as long as this object.
   void FillStatement(ShardStatement& statement) const;
 
@@ -52,6 +56,7 @@ class RowPartitioner final : public RowSink {
   RowSpool spool_;
   absl::flat_hash_map<ShardId, Partition> partitions_;
   bool lists_keys_;
+  bool has_input_order_ = true;
 };
 
 }  // namespace kintsugi::coordinator

@@ -43,6 +43,7 @@ class RowSpool final : public RowSink {
 
   // Partition 0 exists from the start.
   size_t AddPartition();
+  size_t GetPartitionCount() const { return partitions_.size(); }
 
   // Appends to partition 0.
   Status AppendRows(RowBatchView batch) override;

@@ -12,6 +12,11 @@ SessionState::SessionState(LoopContext& loop_context, StatementHost& statement_h
                 [this](Status reason) { schema_transaction.Interrupt(std::move(reason)); }),
       schema_transaction(loop_context.schema_service()) {}
 
+catalog::CatalogPtr SessionState::GetCatalog() const {
+  catalog::CatalogPtr catalog = schema_transaction.GetPrivateCatalog();
+  return catalog != nullptr ? catalog : context.snapshot()->catalog;
+}
+
 ShardTransaction& SessionState::GetShardTransaction() {
   if (shard_transaction == nullptr) {
     shard_transaction = std::make_unique<ShardTransaction>(

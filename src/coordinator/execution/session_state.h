@@ -9,6 +9,7 @@
 #include "coordinator/execution/executor.h"
 #include "coordinator/execution/lock_modes.h"
 #include "coordinator/execution/loop_context.h"
+#include "coordinator/execution/nested_statements.h"
 #include "coordinator/execution/queued_checks.h"
 #include "coordinator/execution/session_sequences.h"
 #include "coordinator/execution/shard_transaction.h"
@@ -19,11 +20,17 @@
 
 namespace kintsugi::coordinator {
 
+class ReadSet;
+
 // The part of an Executor that its plans use.
 struct SessionState {
   SessionState(LoopContext& loop_context, StatementHost& statement_host);
 
-  bool UsesTransactionSnapshot() const { return settings.is_repeatable_read && is_in_transaction; }
+  bool UsesTransactionSnapshot() const {
+    return (settings.is_repeatable_read && is_in_transaction) || is_validated_statement;
+  }
+  // See Executor.
+  catalog::CatalogPtr GetCatalog() const;
   // Begins the transaction on shards if necessary.
   ShardTransaction& GetShardTransaction();
   // See ShardTransaction::TakeKeyEvents.
@@ -51,11 +58,16 @@ struct SessionState {
   // The strongest mode of the transaction's schema changes, or that of a reference write.
   TableLockMode schema_lock_mode = TableLockMode::kRowExclusive;
   // Of a REPEATABLE READ transaction, from its first query on.
-  std::unique_ptr<ClusterSnapshot> transaction_snapshot;
+  std::shared_ptr<ClusterSnapshot> transaction_snapshot;
+  std::shared_ptr<ReadSet> read_set;    // Null unless the transaction is serializable.
+  bool is_validated_statement = false;  // A serializable write outside a block, which has both too.
   // Why that snapshot was released before the transaction's end, if it was.
   Status snapshot_expiry;
   // The metadata session under which the transaction took its table locks.
   metadata::SessionId lock_session_id = 0;
+
+  // The steps that are running users' code, outermost first.
+  std::vector<EnclosingCall> enclosing_calls;
 
   SessionSequences sequences{context, schema_transaction};
 };

@@ -32,6 +32,9 @@ class SchemaGuard {
   virtual Status CheckSchema() = 0;
   // Whether rpc::Snapshot::prefers_restart still holds for the statement.
   virtual bool IsRestartCheap() const { return false; }
+  // A request has met a retired shard. Returns whether the statement can be routed again, which the
+  // call then asks for with kSnapshotLost instead of 40001.
+  virtual bool HandleSplit() { return false; }
 
  protected:
   ~SchemaGuard() = default;
@@ -58,6 +61,9 @@ struct CallOptions {
   // For work that is costly to repeat, such as a schema change: an unavailable shard gives 40001
   // after request_timeout_ms instead of an early 55000. So it does without a `cancellation`.
   bool waits_through_outage = false;
+  // For ShardClient::ListShardWaits(), if a commit has a `cancellation` of its own: that of the
+  // statement which waits for it. It is only compared, and so need not outlive the call.
+  const Cancellation* statement_cancellation = nullptr;
 };
 
 // Is told when a call has a response or has failed.
@@ -118,6 +124,8 @@ class ShardCall final : private Cancellation::Observer {
   bool was_sent() const { return node_id_ != 0; }
   // After a failure: whether the request may have been applied, or may still be.
   bool may_be_applied() const { return may_be_applied_; }
+  // After a failure: whether a split has retired the shard, which then has no open transaction.
+  bool has_met_split() const { return has_met_split_; }
 
  private:
   friend class ShardClient;
@@ -179,6 +187,7 @@ class ShardCall final : private Cancellation::Observer {
   std::array<NodeId, kMaxMemberCount - 1> unconfirmed_follower_ids_{};  // Or zeros.
   // An earlier attempt may have been applied. Its schema version must then be kept.
   bool may_be_applied_ = false;
+  bool has_met_split_ = false;
   uint64_t min_schema_version_ = 0;
   // The start and the latest observation of the shard's current unavailability, or zeros.
   int64_t unavailable_since_us_ = 0;

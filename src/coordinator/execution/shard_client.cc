@@ -5,6 +5,7 @@
 
 #include "common/memory_account.h"
 #include "common/probe.h"
+#include "rpc/operations.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -116,6 +117,10 @@ void ShardClient::RecordAbandonedWrite(const ShardCall& call) {
 void ShardClient::StartCall(ShardCall& call) {
   KINTSUGI_CHECK(next_sequence_ != 0);
   request_count_.Add();
+  polling_policy_.CountCall();
+  if (rpc::IsReadOrWrite(call.request_)) {
+    traffic_.CountRequest(call.request_.shard_id(), call.request_.has_write());
+  }
   if (call.listener_ == nullptr) batch_interval_policy_.CountCall(call.batch_window_time_us_);
   call.lock_timeout_ms_ = call.request_.write().lock_timeout_ms();
   if (call.listener_ == nullptr || call.lock_timeout_ms_ != 0) {
@@ -124,6 +129,7 @@ void ShardClient::StartCall(ShardCall& call) {
   call.state_ = ShardCall::State::kUnsent;
   call.request_.set_sequence(call.first_sequence_ = next_sequence_++);
   call.request_.clear_first_sequence();
+  call.has_met_split_ = false;
   if (call.request_.has_write()) {
     call.request_.mutable_write()->set_process_id(call.options_.process_id);
   }
@@ -190,6 +196,11 @@ void ShardClient::DispatchCall(ShardCall& call) {
     return InterruptCall(call, status.ok() ? MakeError(sqlstate::kSerializationFailure,
                                                        "shard {} was dropped", request.shard_id())
                                            : status);
+  }
+  // The retired shard still has the rows of earlier snapshots, and the results of earlier attempts.
+  if (location->is_retired && call.HasStatement() && !call.may_be_applied_ &&
+      !(request.has_read() && request.has_snapshot())) {
+    return FinishAfterSplit(call);
   }
   if (location->state == ServiceState::kRestoring) {
     return InterruptCall(call,
@@ -282,13 +293,17 @@ void ShardClient::ParkCall(ShardCall& call) {
   parked_calls_.emplace(call.request_.sequence(), &call);
 }
 
-bool ShardClient::ExpireCall(ShardCall& call, bool applies_lock_timeout) {
+int64_t ShardClient::MeasureWaitUs(ShardCall& call) {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
   const int64_t last_time_us = std::exchange(call.last_unavailable_time_us_, now_us);
   if (last_time_us == 0 || now_us - last_time_us > kMaxOutageGapUs) {
     call.unavailable_since_us_ = now_us;
   }
-  const int64_t elapsed_us = now_us - call.unavailable_since_us_;
+  return now_us - call.unavailable_since_us_;
+}
+
+bool ShardClient::ExpireCall(ShardCall& call, bool applies_lock_timeout) {
+  const int64_t elapsed_us = MeasureWaitUs(call);
   const int64_t lock_timeout_us = call.options_.lock_timeout_ms * kMicrosecondsPerMillisecond;
   const ShardId shard_id = call.request_.shard_id();
   const auto outage = FindOutage(call, shard_id);
@@ -352,6 +367,10 @@ void ShardClient::ResendCall(ShardCall& call, bool is_delayed) {
 }
 
 void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
+  // A stale request is refused before it undoes its unconfirmed attempt: see
+  // rpc::Write::write_count.
+  const bool has_unconfirmed_write =
+      call.proof_ == ShardCall::Proof::kFailed && call.IsTransactionalWrite();
   switch (response.outcome()) {
     case rpc::OK:
       if (call.IsReadOnly()) {
@@ -374,15 +393,15 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
     }
     case rpc::STALE_SCHEMA:
       KINTSUGI_PROBE("coordinator.stale_schema");
-      call.may_be_applied_ = false;
+      call.may_be_applied_ = has_unconfirmed_write;
       call.min_schema_version_ = call.request_.schema_version() + 1;
       return ResendCall(call, /*is_delayed=*/false);
     case rpc::STALE_REFERENCES:
-      call.may_be_applied_ = false;
+      call.may_be_applied_ = has_unconfirmed_write;
       return ResendCall(call, /*is_delayed=*/call.request_.sender_reference_version() ==
                                   cluster_.GetReferenceVersion(nullptr));
     case rpc::STALE_FENCING_TOKEN:
-      call.may_be_applied_ = false;
+      call.may_be_applied_ = has_unconfirmed_write;
       return ResendCall(
           call, /*is_delayed=*/!fencing_tokens_.IsStale(origin_, call.request_.fencing_token()));
     case rpc::SNAPSHOT_LOST:
@@ -393,6 +412,13 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
         return ResendCall(call, /*is_delayed=*/false);
       }
       return FinishCall(call, MakeError(kSnapshotLost, "{}", response.error().message()));
+    case rpc::SHARD_SPLIT: {
+      call.may_be_applied_ = false;
+      // The statement needs the metadata that has the children.
+      const std::optional<ShardLocation> location = cluster_.LocateShard(call.request_.shard_id());
+      return location && !location->is_retired ? ResendCall(call, /*is_delayed=*/true)
+                                               : FinishAfterSplit(call);
+    }
     case rpc::BUSY:
       return ResendCall(call, /*is_delayed=*/true);
     default: {
@@ -441,6 +467,15 @@ void ShardClient::InterruptCall(ShardCall& call, const Status& reason) {
                          .message = fmt::format("the outcome of a write to shard {} is unknown",
                                                 call.request_.shard_id()),
                          .detail = reason.error().message});
+}
+
+void ShardClient::FinishAfterSplit(ShardCall& call) {
+  KINTSUGI_PROBE("coordinator.call_met_split");
+  call.has_met_split_ = true;
+  SchemaGuard* guard = call.options_.schema_guard;
+  const bool is_restartable = guard != nullptr && guard->HandleSplit();
+  FinishCall(call, MakeError(is_restartable ? kSnapshotLost : sqlstate::kSerializationFailure,
+                             "shard {} was split", call.request_.shard_id()));
 }
 
 void ShardClient::FinishCall(ShardCall& call, Status status) {

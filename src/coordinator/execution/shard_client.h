@@ -19,8 +19,10 @@
 #include "coordinator/execution/batch_interval.h"
 #include "coordinator/execution/cluster_view.h"
 #include "coordinator/execution/outage_tracker.h"
+#include "coordinator/execution/polling_policy.h"
 #include "coordinator/execution/send_interval.h"
 #include "coordinator/execution/shard_call.h"
+#include "coordinator/execution/traffic_counters.h"
 #include "coordinator/execution/worker_connection.h"
 #include "coordinator/schema/wait_graph.h"
 #include "io/event_loop.h"
@@ -68,10 +70,14 @@ class ShardClient {
   void set_lease_expiry_us(int64_t time_us) { lease_expiry_us_ = time_us; }
   // Adds an edge from the process of each waiting WRITE to those of its blockers.
   void DescribeWaits(rpc::WaitGraph& graph) const;
+  // The oldest unanswered call of each statement, by that statement's cancellation.
+  using ShardWaits = absl::flat_hash_map<const Cancellation*, rpc::SessionDescription::ShardWait>;
+  ShardWaits ListShardWaits() const;
   // Lets the waiting WRITEs of the process pass the reservations of other requests.
   void EndYielding(int32_t process_id);
   // Best effort.
-  void SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction, bool is_idle);
+  void SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction,
+                     rpc::TransactionReference::Activity activity);
   void RenewSnapshot(NodeId node_id, uint64_t snapshot_id);
   void ReleaseSnapshot(NodeId node_id, uint64_t snapshot_id);
 
@@ -93,6 +99,7 @@ class ShardClient {
   WorkerConnection* FindOpenConnection(NodeId node_id) const;
   // Sends the connection's calls again, or fails those that depend on it.
   void CloseConnection(WorkerConnection& connection, const Status& reason);
+  TrafficCounters& traffic() { return traffic_; }
 
  private:
   friend class ShardCall;
@@ -106,6 +113,8 @@ class ShardClient {
   Status StampVersions(ShardCall& call, const ShardLocation& location);
   void StampReferenceVersions(ShardCall& call);
   void ParkCall(ShardCall& call);
+  // Notes that the call waits for an unavailable shard, and returns for how long it has.
+  int64_t MeasureWaitUs(ShardCall& call);
   // Fails the call and returns true if its shard has been unavailable for too long. The lock
   // timeout applies only if the leader cannot enforce it.
   bool ExpireCall(ShardCall& call, bool applies_lock_timeout = true);
@@ -123,6 +132,7 @@ class ShardClient {
   // Fails the call without a definite response.
   void InterruptCall(ShardCall& call, const Status& reason);
   void RecordAbandonedWrite(const ShardCall& call);
+  void FinishAfterSplit(ShardCall& call);
   void FinishCall(ShardCall& call, Status status);
   void WithdrawCall(ShardCall& call);
   void ReleaseCall(ShardCall& call);
@@ -143,6 +153,8 @@ class ShardClient {
   void SendBatch(WorkerConnection& connection);
   void HandleBatch(WorkerConnection& connection, std::string_view message);
   void HandleDeadlockMessages(const rpc::ResponseBatch& batch);
+  // Cancels a call that waits for the decision of an unavailable shard.
+  void CheckDecidingShards(const rpc::BlockerReport& report);
   void ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& calls);
   void CheckSilence(WorkerConnection& connection);
   void ExpireStalledCalls();
@@ -157,6 +169,7 @@ class ShardClient {
   void ExpireConfirmations();
 
   EventLoop& loop_;
+  TrafficCounters traffic_{loop_};
   ClusterView& cluster_;
   const rpc::Credentials credentials_;
   const int64_t unavailable_timeout_us_;
@@ -175,6 +188,7 @@ class ShardClient {
   // These count only single-shard statements. A few clients' fan-outs would look like many clients.
   BatchIntervalPolicy batch_interval_policy_;
   SendIntervalPolicy send_interval_policy_;
+  PollingPolicy polling_policy_;
   size_t ungrouped_call_count_ = 0;    // The calls in flight that have no listener.
   rpc::ResponseBatch response_batch_;  // Reused, to keep its buffers.
 

@@ -1,8 +1,10 @@
 // ReadProof::kParallelConfirmation. A read is valid if its leader executed it in some epoch, and
-// every follower still followed in that epoch at any time after the read began. These facts need no
-// order between them, so the coordinator asks all workers at once.
+// every follower, or the witness, still followed in that epoch at any time after the read began.
+// These facts need no order between them, so the coordinator asks all workers at once. The same
+// holds for the result of a write in a transaction.
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "common/probe.h"
@@ -23,20 +25,35 @@ bool AreConfirmationsCostly(size_t call_count, size_t worker_count) {
   return call_count > kBusyCallCount && call_count < kCallsPerBatchedWorker * worker_count;
 }
 
+void SetConfirmedBySender(rpc::Request& request, bool is_confirmed) {
+  if (request.has_read()) request.mutable_read()->set_is_confirmed_by_sender(is_confirmed);
+  if (request.has_write()) request.mutable_write()->set_is_confirmed_by_sender(is_confirmed);
+}
+
+std::span<const Member> ListConfirmingMembers(const Members& members) {
+  if (!members.HasWitness()) return members.followers();
+  return {static_cast<const Member*>(&members.witness()), 1};
+}
+
 }  // namespace
 
 void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& location) {
   rpc::Request& request = call.request_;
-  if (request.has_read()) request.mutable_read()->set_is_confirmed_by_sender(false);
+  SetConfirmedBySender(request, false);
   if (call.proof_ == ShardCall::Proof::kFailed) return;
   call.proof_ = ShardCall::Proof::kByLeader;
-  if (!request.has_read() || request.has_transaction() || !location.members.HasFollower() ||
+  const std::span<const Member> followers = ListConfirmingMembers(location.members);
+  // A write whose confirmation fails runs again, which must be cheap.
+  const bool is_repeatable =
+      request.has_read() || (call.IsTransactionalWrite() && !request.write().is_last_write() &&
+                             request.write().lock_rules_version() != 0);
+  if (!is_repeatable || followers.empty() ||
       AreConfirmationsCostly(calls_in_flight_.size(), connections_.size())) {
     return;
   }
   call.unconfirmed_follower_ids_ = {};
   size_t follower_count = 0;
-  for (const Member& follower : location.members.followers()) {
+  for (const Member& follower : followers) {
     WorkerConnection* connection = OpenConnection(follower.node_id);
     if (connection == nullptr) return;
     rpc::Confirmation& confirmation = *GetControlFields(*connection).add_confirmations();
@@ -45,7 +62,7 @@ void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& loca
     confirmation.set_epoch(request.epoch());
     call.unconfirmed_follower_ids_[follower_count++] = follower.node_id;
   }
-  request.mutable_read()->set_is_confirmed_by_sender(true);
+  SetConfirmedBySender(request, true);
   call.proof_ = ShardCall::Proof::kRequested;
 }
 
@@ -53,6 +70,7 @@ void ShardClient::HandleUnprovenRows(ShardCall& call, rpc::Response& response) {
   if (call.proof_ == ShardCall::Proof::kConfirmed || !KINTSUGI_SAFETY_RULE("read_proof")) {
     return HandleRows(call, response);
   }
+  call.may_be_applied_ |= call.IsTransactionalWrite();
   if (call.proof_ != ShardCall::Proof::kRequested) return ResendCall(call, /*is_delayed=*/false);
   call.proof_ = ShardCall::Proof::kAwaited;
   call.response_.Swap(&response);

@@ -30,6 +30,16 @@ constexpr size_t kRelayedProbesPerTick = 32;
 constexpr int64_t kBlockerReportLifetimeUs = 400 * kMicrosecondsPerMillisecond;
 constexpr size_t kMaxRetainedBatchBytes = 128 << 10;
 
+const char* GetWaitEventName(const rpc::Request& request) {
+  if (request.has_read()) return "ShardRead";
+  if (request.has_write()) return "ShardWrite";
+  if (request.has_open_snapshot()) return "ShardSnapshot";
+  if (request.has_prepare() || request.has_commit() || request.has_commit_prepared()) {
+    return "ShardCommit";
+  }
+  return "ShardRequest";
+}
+
 }  // namespace
 
 WorkerConnection* ShardClient::OpenConnection(NodeId node_id) {
@@ -107,6 +117,31 @@ void ShardClient::DescribeWaits(rpc::WaitGraph& graph) const {
     AddWaitEdge(source, target, graph, is_yielding);
 }
 
+ShardClient::ShardWaits ShardClient::ListShardWaits() const {
+  absl::flat_hash_map<const Cancellation*, const ShardCall*> oldest_calls;
+  const auto add_calls = [&](const auto& calls) {
+    for (const auto& [sequence, call] : calls) {
+      if (call->is_paused_) continue;
+      const CallOptions& options = call->options_;
+      const ShardCall*& oldest =
+          oldest_calls[options.statement_cancellation != nullptr ? options.statement_cancellation
+                                                                 : options.cancellation];
+      if (oldest == nullptr || call->first_sequence_ < oldest->first_sequence_) oldest = call;
+    }
+  };
+  add_calls(calls_in_flight_);
+  add_calls(parked_calls_);
+  ShardWaits waits;
+  for (const auto& [cancellation, call] : oldest_calls) {
+    rpc::SessionDescription::ShardWait& wait = waits[cancellation];
+    wait.set_shard_id(call->request_.shard_id());
+    wait.set_event_name(call->state_ == ShardCall::State::kParked
+                            ? "ShardLeader"
+                            : GetWaitEventName(call->request_));
+  }
+  return waits;
+}
+
 void ShardClient::EndYielding(int32_t process_id) {
   for (const auto& [sequence, entry] : blocker_reports_) {
     const auto found = calls_in_flight_.find(sequence);
@@ -121,7 +156,7 @@ void ShardClient::EndYielding(int32_t process_id) {
 }
 
 void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& transaction,
-                                bool is_idle) {
+                                rpc::TransactionReference::Activity activity) {
   if (!HasLease()) return;
   const std::optional<ShardLocation> location = cluster_.LocateShard(shard_id);
   WorkerConnection* connection =
@@ -130,7 +165,7 @@ void ShardClient::SendKeepAlive(ShardId shard_id, const rpc::TransactionId& tran
   rpc::TransactionReference& reference = *GetControlFields(*connection).add_keep_alives();
   reference.set_shard_id(shard_id);
   *reference.mutable_transaction() = transaction;
-  reference.set_is_idle(is_idle);
+  reference.set_activity(activity);
 }
 
 void ShardClient::RenewSnapshot(NodeId node_id, uint64_t snapshot_id) {
@@ -138,9 +173,12 @@ void ShardClient::RenewSnapshot(NodeId node_id, uint64_t snapshot_id) {
   if (connection != nullptr) GetControlFields(*connection).add_renewed_snapshot_ids(snapshot_id);
 }
 
+// Nothing waits for a release, so it travels with the next batch, or else with the next tick.
 void ShardClient::ReleaseSnapshot(NodeId node_id, uint64_t snapshot_id) {
   WorkerConnection* connection = OpenConnection(node_id);
-  if (connection != nullptr) GetControlFields(*connection).add_released_snapshot_ids(snapshot_id);
+  if (connection == nullptr) return;
+  connection->control_fields().add_released_snapshot_ids(snapshot_id);
+  if (!is_ticking_) StartTicking();
 }
 
 void ShardClient::SendPing(NodeId node_id) {
@@ -178,8 +216,10 @@ void ShardClient::ScheduleDeferredWork() {
 }
 
 void ShardClient::SendBatch(WorkerConnection& connection) {
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  loop_.SuggestBusyPolling(polling_policy_.AreSessionsBusy(now_us, outages_.session_count()));
   const uint32_t interval_us =
-      batch_interval_policy_.ComputeIntervalUs(loop_.GetMonotonicTimeUs(), ungrouped_call_count_);
+      batch_interval_policy_.ComputeIntervalUs(now_us, ungrouped_call_count_);
   loop_.SuggestBatchInterval(interval_us);
   connection.control_fields().set_batch_interval_us(interval_us);
   connection.control_fields().set_send_interval_us(send_interval_policy_.interval_us());
@@ -246,6 +286,7 @@ void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
   };
   for (const rpc::BlockerReport& report : batch.blocker_reports()) {
     blocker_reports_[report.sequence()] = {report, loop_.GetMonotonicTimeUs()};
+    CheckDecidingShards(report);
   }
   for (const rpc::DeadlockProbe& probe : batch.deadlock_probes()) {
     const ProbeKey key(probe.initiator().origin(), probe.initiator().sequence(),
@@ -265,6 +306,20 @@ void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
     for (ShardCall* call : list_writes(victim)) {
       KINTSUGI_PROBE("coordinator.deadlock_victim");
       InterruptCall(*call, MakeError(sqlstate::kDeadlockDetected, "deadlock detected"));
+    }
+  }
+}
+
+void ShardClient::CheckDecidingShards(const rpc::BlockerReport& report) {
+  const auto entry = calls_in_flight_.find(report.sequence());
+  if (entry == calls_in_flight_.end() || report.is_yielding()) return;
+  ShardCall& call = *entry->second;
+  if (!call.cancellation_reason_.ok()) return;
+  for (const ShardId shard_id : report.deciding_shard_ids()) {
+    const auto outage = FindOutage(call, shard_id);
+    if (outage && outage->is_leader_unresponsive &&
+        outages_.ShouldFail(*outage, call.options_.cancellation, MeasureWaitUs(call))) {
+      return CancelCall(call, outages_.MakeOutageError(shard_id));
     }
   }
 }
@@ -346,7 +401,9 @@ void ShardClient::Tick() {
   // CheckSilence() may add connections.
   for (size_t node_id = 0; node_id < connections_.size(); ++node_id) {  // NOLINT
     WorkerConnection* connection = connections_[node_id].get();
-    if (connection != nullptr && connection->request_count > 0) CheckSilence(*connection);
+    if (connection == nullptr) continue;
+    if (!connection->control_fields().released_snapshot_ids().empty()) ScheduleFlush(*connection);
+    if (connection->request_count > 0) CheckSilence(*connection);
   }
   if (++tick_count_ % kSuspicionIntervalTickCount == 0) ExpireStalledCalls();
   std::erase_if(suppressed_probes_,

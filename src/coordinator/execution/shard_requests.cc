@@ -170,6 +170,7 @@ Task<Result<std::string>> RunWrite(LoopContext& context, ShardTransaction& trans
 rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement) {
   rpc::Request request;
   rpc::SetOperation(request, operation);
+  if (request.has_write()) request.mutable_write()->set_aborts_idle_blockers(true);
   request.set_shard_id(shard_id);
   *request.mutable_statement() = std::move(statement);
   return request;

@@ -8,12 +8,15 @@
 #include "common/probe.h"
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/concurrency_limits.h"
+#include "coordinator/execution/read_set.h"
 #include "io/future.h"
 #include "rpc/deferred_checks.h"
 #include "rpc/operations.h"
 
 namespace kintsugi::coordinator {
 namespace {
+
+using Reference = rpc::TransactionReference;
 
 constexpr int64_t kKeepAliveIntervalUs = kMicrosecondsPerSecond;
 
@@ -44,7 +47,8 @@ void SetWriteCount(rpc::Request& request, uint32_t write_count) {
 // Sends `request` to each shard of `write_counts`, with that shard's count. Returns the first
 // error: at once for PREPARE, and after calling every shard for other operations.
 Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
-                                ShardTransaction::Savepoint write_counts, CallOptions options) {
+                                ShardTransaction::Savepoint write_counts, CallOptions options,
+                                const ReadSet* read_set = nullptr) {
   const size_t concurrency = GetRowlessConcurrency(client.GetNodeCount());
   CallGroup group(client);
   Status status;
@@ -55,6 +59,7 @@ Task<Status> SendToParticipants(ShardClient& client, rpc::Request request,
       call.request() = request;
       call.request().set_shard_id(next->first);
       SetWriteCount(call.request(), next->second);
+      if (read_set != nullptr) read_set->AttachRequest(call.request());
       call.Start(options);
     }
     ShardCall* call = co_await group.WaitForReadyCall();
@@ -76,7 +81,7 @@ Task<> NotifyParticipants(ShardClient& client, rpc::Request request,
 // No client waits for the requests that follow a commit's acknowledgment. Those of all transactions
 // are sent at the same instants, so that they share packets and syncs.
 int64_t GetCleanupDelayUs(EventLoop& loop) {
-  constexpr int64_t kCleanupIntervalUs = 10 * kMicrosecondsPerMillisecond;
+  constexpr int64_t kCleanupIntervalUs = 100 * kMicrosecondsPerMillisecond;
   return kCleanupIntervalUs - loop.GetMonotonicTimeUs() % kCleanupIntervalUs;
 }
 
@@ -115,13 +120,19 @@ ShardTransaction::ShardTransaction(ShardClient& client, TaskScope& background_ta
 ShardTransaction::~ShardTransaction() { AbortInBackground(CreateSavepoint()); }
 
 void ShardTransaction::SetBusy(bool is_busy) {
-  is_busy_ = is_busy;
+  activity_ = is_busy ? Reference::BUSY : Reference::STALLED;
+  was_busy_ = true;
+}
+
+void ShardTransaction::SetIdle() {
+  activity_ = Reference::IDLE;
   was_busy_ = true;
 }
 
 void ShardTransaction::SendKeepAlives() {
-  const bool is_idle = !std::exchange(was_busy_, is_busy_);
-  for (const auto& entry : participants_) client_.SendKeepAlive(entry.first, id_, is_idle);
+  const bool is_idle = !std::exchange(was_busy_, activity_ == Reference::BUSY);
+  for (const auto& entry : participants_)
+    client_.SendKeepAlive(entry.first, id_, is_idle ? activity_ : Reference::BUSY);
   if (is_idle && !participants_.empty()) KINTSUGI_PROBE("coordinator.idle_lock_holder");
   keep_alive_timer_.Start(kKeepAliveIntervalUs, [this] { SendKeepAlives(); });
 }
@@ -162,8 +173,10 @@ Status ShardTransaction::AttachWrite(rpc::Request& request) {
   participant.earlier_write_count = CountWritesBeforeStatement(participant);
   participant.statement_number = statement_number_;
   ++pending_write_count_;
+  may_have_changed_rows_ |= request.statement().transaction_state().written_table_id() != 0;
   *request.mutable_transaction() = id_;
   request.mutable_write()->set_begins_transaction(participant.write_count == 0);
+  request.mutable_write()->set_write_count(participant.write_count);
   return {};
 }
 
@@ -172,7 +185,7 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
   participant.has_pending_write = false;
   --pending_write_count_;
   participant.was_contacted |= call.was_sent();
-  if (!participant.was_contacted) {
+  if (!participant.was_contacted || (call.has_met_split() && participant.write_count == 0)) {
     // An ABORT would wait for the unavailable shard.
     participants_.erase(call.request().shard_id());
   } else if (call.status().ok()) {
@@ -183,6 +196,12 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
     }
     // Unlike Clear(), this frees the hashes while the statement's other shards still run.
     call.response().mutable_key_events()->DeleteSubrange(0, call.response().key_events_size());
+    if (!call.response().captured_rows().empty()) {
+      captured_bytes_ += std::ssize(call.response().captured_rows());
+      captured_rows_.push_back({call.request().shard_id(), participant.write_count,
+                                std::exchange(*call.response().mutable_captured_rows(), {})});
+      if (!captured_memory_.SetUsage(captured_bytes_)) failure_ = captured_memory_.failure();
+    }
     for (rpc::DeferredCheck& check : *call.response().mutable_deferred_checks()) {
       participant.size_bytes += check.ByteSizeLong();
       pending_check_bytes_ += sizeof(PendingCheck) + check.ByteSizeLong();
@@ -197,13 +216,28 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
   }
 }
 
+Status ShardTransaction::CheckShardsAreRouted(const metadata::Snapshot& snapshot) {
+  if (routed_catalog_version_ == snapshot.catalog->version()) return {};
+  for (const auto& [shard_id, participant] : participants_) {
+    const metadata::Shard* shard = snapshot.FindShard(shard_id);
+    if (participant.write_count == 0 || (shard != nullptr && shard->IsRouted())) continue;
+    return MakeError(sqlstate::kSerializationFailure,
+                     "the transaction was aborted on shard {}, which has since been split",
+                     shard_id);
+  }
+  routed_catalog_version_ = snapshot.catalog->version();  // Each split raises it.
+  return {};
+}
+
 uint32_t ShardTransaction::GetWriteCount(ShardId shard_id) const {
   const auto entry = participants_.find(shard_id);
   return entry == participants_.end() ? 0 : entry->second.write_count;
 }
 
 void ShardTransaction::SetDecidingShard(ShardId shard_id) {
-  KINTSUGI_CHECK(fixed_deciding_shard_id_ == 0 && GetWriteCount(shard_id) > 0);
+  // A last write that meets a split is sent again.
+  KINTSUGI_CHECK(fixed_deciding_shard_id_ == 0 || fixed_deciding_shard_id_ == shard_id);
+  KINTSUGI_CHECK(GetWriteCount(shard_id) > 0);
   fixed_deciding_shard_id_ = shard_id;
 }
 
@@ -300,10 +334,29 @@ std::vector<ShardTransaction::PendingCheck> ShardTransaction::TakeStatementCheck
   return due_checks;
 }
 
+std::string ShardTransaction::TakeCapturedRows(size_t kept_count) {
+  std::string rows;
+  for (size_t i = kept_count; i < captured_rows_.size(); ++i) rows += captured_rows_[i].rows;
+  captured_rows_.resize(std::min(kept_count, captured_rows_.size()));
+  captured_memory_.SetUsage(captured_bytes_ -= std::ssize(rows));
+  return rows;
+}
+
 void ShardTransaction::DropUndoneChecks() {
+  std::erase_if(captured_rows_, [this](const CapturedRows& captured) {
+    if (captured.write_count <= GetWriteCount(captured.shard_id)) return false;
+    captured_bytes_ -= std::ssize(captured.rows);
+    return true;
+  });
   DropChecks([this](const PendingCheck& pending) {
     return pending.write_count > GetWriteCount(pending.shard_id);
   });
+}
+
+void ShardTransaction::RequireValidation(std::shared_ptr<const ReadSet> read_set) {
+  if (read_set == nullptr || !may_have_changed_rows_ || ChooseDecidingShard() == 0) return;
+  read_set_ = std::move(read_set);
+  for (const auto& entry : read_set_->shards()) participants_.try_emplace(entry.first);
 }
 
 Task<Status> ShardTransaction::Commit(std::unique_ptr<ShardTransaction> transaction,
@@ -312,6 +365,7 @@ Task<Status> ShardTransaction::Commit(std::unique_ptr<ShardTransaction> transact
   CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
   const auto state = std::make_shared<CommitState>(transaction->client_.loop());
   TaskScope& background_tasks = transaction->background_tasks_;
+  transaction->statement_cancellation_ = cancellation;
   background_tasks.Spawn(RunCommit(std::move(transaction), state));
   // A destroyed session releases its table locks, so no request may follow under a later schema.
   const absl::Cleanup abandon = [&state] {
@@ -332,20 +386,23 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
                                    std::shared_ptr<CommitState> state) {
   transaction->SetBusy(true);
   const ShardId deciding_shard_id = transaction->ChooseDecidingShard();
-  // Participants without writes hold nothing that matters, and the destructor aborts them.
+  // Participants without writes or reads hold nothing that matters, and the destructor aborts them.
   Savepoint prepared = transaction->CreateSavepoint();
-  std::erase_if(prepared, [](const auto& entry) { return entry.second == 0; });
+  std::erase_if(prepared, [read_set = transaction->read_set_.get()](const auto& entry) {
+    return entry.second == 0 && (read_set == nullptr || !read_set->shards().contains(entry.first));
+  });
   Status status;
   if (prepared.erase(deciding_shard_id) > 0) {
     status = co_await transaction->Decide(deciding_shard_id, prepared, &state->cancellation);
   }
+  transaction->read_set_ = nullptr;
   if (!status.ok() || prepared.empty()) co_return state->Finish(status);
 
   KINTSUGI_PROBE("coordinator.two_phase_commit_decided");
   ShardClient& client = transaction->client_;
   rpc::Request request = transaction->MakeRequest(rpc::Request::kCommitPrepared);
   *request.mutable_commit_prepared()->mutable_timestamp() = transaction->commit_timestamp_;
-  const CallOptions options;
+  const CallOptions options{.statement_cancellation = transaction->statement_cancellation_};
   status = co_await SendToParticipants(client, request, prepared, options);
   // Until every participant has committed durably, a later read could miss the writes, and the loss
   // of the deciding shard's disks could abort them.
@@ -359,7 +416,9 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
 Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepared,
                                       Cancellation* cancellation) {
   SessionGuard guard(client_, session_id_);
-  const CallOptions options{.cancellation = cancellation, .schema_guard = &guard};
+  const CallOptions options{.cancellation = cancellation,
+                            .schema_guard = &guard,
+                            .statement_cancellation = statement_cancellation_};
   if (!prepared.empty()) {
     rpc::Request request = MakeRequest(rpc::Request::kPrepare);
     request.mutable_prepare()->set_deciding_shard_id(deciding_shard_id);
@@ -370,31 +429,50 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
       // Only the deciding shard can end a prepared transaction whose COMMIT is unanswered, so none
       // prepares if that shard has failed since its last write. This request undoes nothing.
       const Savepoint deciding = {{deciding_shard_id, GetWriteCount(deciding_shard_id)}};
-      const CallOptions check_options{.cancellation = cancellation};
+      const CallOptions check_options{.cancellation = cancellation,
+                                      .statement_cancellation = statement_cancellation_};
       Task<Status> check = SendToParticipants(client_, MakeRequest(rpc::Request::kRollbackTo),
                                               deciding, check_options);
       CO_RETURN_IF_ERROR(co_await check);
     }
-    CO_RETURN_IF_ERROR(
-        co_await SendToParticipants(client_, std::move(request), std::move(unprepared), options));
+    CO_RETURN_IF_ERROR(co_await SendToParticipants(
+        client_, std::move(request), std::move(unprepared), options, read_set_.get()));
     KINTSUGI_PROBE("coordinator.two_phase_commit_prepared");
   }
 
-  ShardCall call(client_);
-  call.request() = MakeRequest(rpc::Request::kCommit);
-  call.request().set_shard_id(deciding_shard_id);
-  call.request().mutable_commit()->set_write_count(GetWriteCount(deciding_shard_id));
+  rpc::Request request = MakeRequest(rpc::Request::kCommit);
+  request.set_shard_id(deciding_shard_id);
+  request.mutable_commit()->set_write_count(GetWriteCount(deciding_shard_id));
   for (const auto& entry : prepared)
-    call.request().mutable_commit()->add_participant_shard_ids(entry.first);
+    request.mutable_commit()->add_participant_shard_ids(entry.first);
+  if (read_set_ != nullptr) read_set_->AttachRequest(request);
   // From here on only a definite failure of COMMIT allows an ABORT.
   std::map<ShardId, Participant> undecided;
   undecided.insert(participants_.extract(deciding_shard_id));
   for (const auto& entry : prepared) undecided.insert(participants_.extract(entry.first));
-  call.Start(options);
-  const Status status = co_await call.Wait();
+  const Status status = co_await SendCommit(request, options);
   if (!status.ok() && !status.HasCode(sqlstate::kOutcomeUnknown)) participants_.merge(undecided);
-  commit_timestamp_ = call.response().timestamp();
   co_return status;
+}
+
+Task<Status> ShardTransaction::SendCommit(const rpc::Request& request, const CallOptions& options) {
+  constexpr int kMaxAttemptCount = 100;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    ShardCall call(client_);
+    call.request() = request;
+    if (read_set_ != nullptr) {
+      CO_ASSIGN_OR_RETURN(const metadata::LogIndex index,
+                          co_await read_set_->ValidateReferenceTables(options.cancellation));
+      call.request().mutable_commit()->set_max_metadata_index(index);
+    }
+    call.Start(options);
+    const Status status = co_await call.Wait();
+    commit_timestamp_ = call.response().timestamp();
+    if (!status.HasCode(sqlstate::kObjectInUse)) co_return status;
+  }
+  co_return MakeError(sqlstate::kSerializationFailure,
+                      "the metadata changed during each of {} attempts to commit",
+                      kMaxAttemptCount);
 }
 
 Status ShardTransaction::CheckIntact() const {

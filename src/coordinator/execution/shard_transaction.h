@@ -16,9 +16,12 @@
 #include "coordinator/execution/shard_client.h"
 #include "io/event_loop.h"
 #include "io/task.h"
+#include "metadata/snapshot.h"
 #include "rpc/operations.h"
 
 namespace kintsugi::coordinator {
+
+class ReadSet;
 
 // The coordinator's record of one transaction on shards. It keeps the participants alive while the
 // transaction is busy, and commits them atomically. Destruction before Commit() aborts them.
@@ -35,8 +38,9 @@ class ShardTransaction {
 
   const rpc::TransactionId& id() const { return id_; }
 
-  // Workers end a transaction that is not busy if it blocks others for long.
+  // See rpc::TransactionReference::Activity. SetBusy(false) means STALLED.
   void SetBusy(bool is_busy);
+  void SetIdle();
 
   // Marks the point that RollBackStatement() returns to, in constant time.
   void BeginStatement() {
@@ -71,6 +75,9 @@ class ShardTransaction {
   std::vector<PendingCheck> TakeStatementChecks();
   // Removes and returns those of the writes since BeginStatement().
   std::vector<rpc::KeyEvent> TakeKeyEvents() { return std::exchange(key_events_, {}); }
+  // The responses' captured rows form a stack, since statements nest. Undone writes have none.
+  size_t GetCaptureCount() const { return captured_rows_.size(); }
+  std::string TakeCapturedRows(size_t kept_count);
 
   // Aborts the transaction on these shards alone, which releases their locks. Requires that no
   // savepoint includes a write to them.
@@ -82,11 +89,19 @@ class ShardTransaction {
   Savepoint CreateSavepoint() const;
   Task<Status> RollBackTo(const Savepoint& savepoint, Cancellation* cancellation);
 
+  // Makes Commit() validate `read_set`, unless that is null or the transaction has only locked
+  // rows.
+  void RequireValidation(std::shared_ptr<const ReadSet> read_set);
+
   // Returns once every participant has committed durably, or with 08007 if that is unknown. Any
   // other error means that none ever will. The protocol continues in the background if the task is
   // destroyed, or if `cancellation` ends the wait.
   static Task<Status> Commit(std::unique_ptr<ShardTransaction> transaction,
                              Cancellation* cancellation);
+
+  // Fails with 40001 if a shard that it has written was split. That has lost the writes, and its
+  // children would answer reads without them.
+  Status CheckShardsAreRouted(const metadata::Snapshot& snapshot);
 
  private:
   struct Participant {
@@ -106,6 +121,7 @@ class ShardTransaction {
   // Prepares the shards of `prepared` and commits the deciding shard. Leaves in `participants_`
   // only the shards that must be aborted.
   Task<Status> Decide(ShardId deciding_shard_id, Savepoint prepared, Cancellation* cancellation);
+  Task<Status> SendCommit(const rpc::Request& request, const CallOptions& options);
   Status CheckIntact() const;
   uint32_t CountWritesBeforeStatement(const Participant& participant) const;
   rpc::Request MakeRequest(rpc::Operation operation) const;
@@ -122,16 +138,28 @@ class ShardTransaction {
   std::vector<PendingCheck> pending_checks_;
   size_t pending_check_bytes_ = 0;
   MemoryAccount check_memory_;  // It lags by the writes in flight, whose answers cannot be refused.
+  struct CapturedRows {
+    ShardId shard_id = 0;
+    uint32_t write_count = 0;
+    std::string rows;
+  };
+  std::vector<CapturedRows> captured_rows_;
+  int64_t captured_bytes_ = 0;
+  MemoryAccount captured_memory_;
   std::vector<rpc::KeyEvent> key_events_;
+  bool may_have_changed_rows_ = false;
+  std::shared_ptr<const ReadSet> read_set_;  // May be null.
   size_t pending_write_count_ = 0;
   uint64_t statement_number_ = 0;
-  rpc::Timestamp commit_timestamp_;  // Set by Decide().
+  rpc::Timestamp commit_timestamp_;                       // Set by Decide().
+  const Cancellation* statement_cancellation_ = nullptr;  // See CallOptions. Set by Commit().
   // Why the transaction cannot continue, even from a savepoint.
   uint64_t session_id_ = 0;  // The coordinator's, at the first write that is not rolled back.
   Status failure_;
 
-  bool is_busy_ = true;
+  rpc::TransactionReference::Activity activity_ = rpc::TransactionReference::BUSY;
   bool was_busy_ = true;  // At any time since the last keep-alive.
+  uint64_t routed_catalog_version_ = 0;
   Timer keep_alive_timer_;
   TaskScope spawned_writes_;
 };

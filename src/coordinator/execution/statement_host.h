@@ -24,6 +24,17 @@ class StatementHost {
   // Route::kRoutine, for one input row. Returns the routine's rows.
   virtual Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
                                              std::span<const types::ValueView> arguments) = 0;
+  // Only plans that run users' code call the next three. `captured_rows` are as for
+  // rpc::CapturedTable.
+  virtual Task<Status> FireStatementTriggers(const sql::Plan& /*plan*/, bool /*is_before*/) {
+    co_return MakeNoSessionError();
+  }
+  virtual Task<Status> FireRowTriggers(const sql::Plan& /*plan*/,
+                                       std::string_view /*captured_rows*/) {
+    co_return MakeNoSessionError();
+  }
+  // Rises with each effect of a routine that a rollback may not undo, such as a notice.
+  virtual uint64_t GetIrreversibleEffectCount() const { return 0; }
   // Whether a system relation or a host function has shown the schema since ClearCatalogRead().
   virtual bool HasReadCatalog() const { return false; }
   virtual void ClearCatalogRead() {}
@@ -39,6 +50,11 @@ class StatementHost {
   // never after the statement's task has ended or been destroyed.
   virtual types::HostFunctions* GetHostFunctions() = 0;
   virtual const sql::SystemCatalog& GetSystemCatalog() const = 0;
+
+ private:
+  static Status MakeNoSessionError() {
+    return MakeError(sqlstate::kFeatureNotSupported, "a trigger cannot run outside a session");
+  }
 };
 
 }  // namespace kintsugi::coordinator

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "coordinator/execution/lock_modes.h"
 #include "coordinator/schema/schema_locks.h"
+#include "metadata/explicit_locks.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -24,6 +26,10 @@ bool WaitsFor(const catalog::SchemaJob& job, const TableLocks::Holder& holder) {
   });
 }
 
+bool IsWrite(const sql::TableAccess& access) {
+  return access.needs_insert || access.needs_update || access.needs_delete;
+}
+
 bool IsReservedBy(const catalog::SchemaJob& job, std::span<const sql::TableAccess> tables,
                   const TableLocks::Holder& holder) {
   return std::ranges::any_of(tables, [&](const sql::TableAccess& access) {
@@ -32,42 +38,50 @@ bool IsReservedBy(const catalog::SchemaJob& job, std::span<const sql::TableAcces
     const auto is_in_snapshot = [&](TableLocks::HeldTable held) {
       return held.table_id == access.table_id && held.is_repeatable_read;
     };
-    if (std::ranges::any_of(holder, is_in_snapshot)) return false;
+    if (std::ranges::any_of(holder, is_in_snapshot) && std::ranges::none_of(tables, IsWrite))
+      return false;
     return absl::c_linear_search(job.locked_table_ids(), access.table_id) ||
            (absl::c_linear_search(job.draining_table_ids(), access.table_id) &&
             !WaitsFor(job, holder));
   });
 }
 
-bool IsBlockedBy(const metadata::Lock& lock, TableId table_id, const TableLocks::Holder& holder) {
-  // A lock that waits for this holder has not been acknowledged, so the holder may go first.
-  const auto is_awaited = [&lock](TableLocks::HeldTable held) {
-    return Includes(lock, held.table_id) && WaitsFor(lock, held.uses_snapshot);
-  };
-  return lock.mode == metadata::LOCK_EXCLUSIVE && Includes(lock, table_id) &&
-         std::ranges::none_of(holder, is_awaited);
+TableLockMode GetMode(const sql::Plan* plan, const sql::TableAccess& access) {
+  return plan != nullptr ? GetTableLockMode(*plan, access) : TableLockMode::kRowExclusive;
+}
+
+// Returns how many of the tables of `holder` an exclusive or explicit `lock` conflicts with.
+uint32_t CountConflicts(const metadata::Lock& lock, const TableLocks::Holder& holder) {
+  return static_cast<uint32_t>(std::ranges::count_if(holder, [&lock](TableLocks::HeldTable held) {
+    return Includes(lock, held.table_id) &&
+           (lock.mode == metadata::LOCK_TABLE ? HaveConflict(GetExplicitMode(lock), held.mode)
+                                              : WaitsFor(lock, held.uses_snapshot));
+  }));
 }
 
 }  // namespace
 
 bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder,
-                            uint64_t own_job_id, bool uses_snapshot) {
+                            uint64_t own_job_id, bool uses_snapshot, const sql::Plan* plan) {
   if (IsReserved(tables, holder, own_job_id)) return false;
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   if (!snapshot.draining_locks.empty() || !snapshot.write_blocked_table_ids.empty()) {
     for (const sql::TableAccess& access : tables) {
-      if (IsBlocked(access, holder)) return false;
+      if (IsBlocked(access, holder, plan)) return false;
     }
   }
   for (const sql::TableAccess& access : tables) {
+    const TableLockMode mode = GetMode(plan, access);
     const auto is_same = [&](HeldTable held) {
-      return held.table_id == access.table_id && held.uses_snapshot == uses_snapshot;
+      return held.table_id == access.table_id && held.uses_snapshot == uses_snapshot &&
+             held.mode >= mode;
     };
     if (std::ranges::any_of(holder, is_same)) continue;
     holder.push_back(
-        {access.table_id, generation_, uses_snapshot, /*is_repeatable_read=*/uses_snapshot});
+        {access.table_id, generation_, uses_snapshot, /*is_repeatable_read=*/uses_snapshot, mode});
     Counts& counts = counts_[access.table_id];
     ++counts.total;
+    ++counts.by_mode.at(static_cast<size_t>(mode));
     if (uses_snapshot) ++counts.with_snapshot;
   }
   return true;
@@ -82,7 +96,8 @@ bool TableLocks::IsReserved(std::span<const sql::TableAccess> tables, const Hold
 }
 
 std::vector<metadata::LockId> TableLocks::ListBlockingLocks(
-    std::span<const sql::TableAccess> tables, const Holder& holder, uint64_t own_job_id) const {
+    std::span<const sql::TableAccess> tables, const Holder& holder, uint64_t own_job_id,
+    const sql::Plan* plan) const {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   std::vector<metadata::LockId> lock_ids =
       ListJobLocks(snapshot, [&](const catalog::SchemaJob& job) {
@@ -90,7 +105,7 @@ std::vector<metadata::LockId> TableLocks::ListBlockingLocks(
       });
   for (const auto& lock : snapshot.draining_locks) {
     const auto is_blocked = [&](const sql::TableAccess& access) {
-      return IsBlockedBy(*lock, access.table_id, holder);
+      return IsBlockedBy(*lock, access, holder, plan);
     };
     if (std::ranges::any_of(tables, is_blocked)) lock_ids.push_back(lock->id);
   }
@@ -100,19 +115,41 @@ std::vector<metadata::LockId> TableLocks::ListBlockingLocks(
 std::vector<metadata::LockId> TableLocks::ListWaitingDrains(const Holder& holder) const {
   std::vector<metadata::LockId> lock_ids;
   for (const auto& lock : metadata_.snapshot()->draining_locks) {
-    if (std::ranges::any_of(holder, [&](HeldTable held) { return IsCounted(*lock, held); })) {
+    if (lock->mode == metadata::LOCK_TABLE
+            ? FindOwner(*lock) != &holder && CountConflicts(*lock, holder) != 0
+            : std::ranges::any_of(holder, [&](HeldTable held) { return IsCounted(*lock, held); })) {
       lock_ids.push_back(lock->id);
     }
   }
   return lock_ids;
 }
 
-bool TableLocks::IsBlocked(const sql::TableAccess& access, const Holder& holder) const {
+void TableLocks::SetExplicitOwner(int32_t process_id, const Holder* holder) {
+  explicit_owners_.erase(process_id);
+  if (holder != nullptr) explicit_owners_[process_id] = holder;
+}
+
+const TableLocks::Holder* TableLocks::FindOwner(const metadata::Lock& lock) const {
+  const auto owner = explicit_owners_.find(lock.explicit_lock.process_id());
+  return owner != explicit_owners_.end() ? owner->second : nullptr;
+}
+
+bool TableLocks::IsBlockedBy(const metadata::Lock& lock, const sql::TableAccess& access,
+                             const Holder& holder, const sql::Plan* plan) const {
+  const bool has_conflict =
+      lock.mode == metadata::LOCK_TABLE
+          ? FindOwner(lock) != &holder && HaveConflict(GetExplicitMode(lock), GetMode(plan, access))
+          : lock.mode == metadata::LOCK_EXCLUSIVE;
+  // A lock that waits for this holder has not been acknowledged, so the holder may go first.
+  return has_conflict && Includes(lock, access.table_id) && CountConflicts(lock, holder) == 0;
+}
+
+bool TableLocks::IsBlocked(const sql::TableAccess& access, const Holder& holder,
+                           const sql::Plan* plan) const {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
-  const bool is_write = access.needs_insert || access.needs_update || access.needs_delete;
-  if (is_write && snapshot.AreWritesBlocked(access.table_id)) return true;
+  if (IsWrite(access) && snapshot.AreWritesBlocked(access.table_id)) return true;
   return std::ranges::any_of(snapshot.draining_locks, [&](const auto& lock) {
-    return IsBlockedBy(*lock, access.table_id, holder);
+    return IsBlockedBy(*lock, access, holder, plan);
   });
 }
 
@@ -143,6 +180,7 @@ void TableLocks::Release(Holder& holder, size_t retained_count) {
   for (const HeldTable held : std::span(holder).subspan(retained_count)) {
     Counts& counts = counts_[held.table_id];
     --counts.total;
+    --counts.by_mode.at(static_cast<size_t>(held.mode));
     if (held.uses_snapshot) --counts.with_snapshot;
     for (const auto& lock : locks) {
       if (IsCounted(*lock, held)) --drains_.at(lock->id).remaining_count;
@@ -152,6 +190,26 @@ void TableLocks::Release(Holder& holder, size_t retained_count) {
   if (!locks.empty()) AcknowledgeExclusiveLocks();
 }
 
+uint32_t TableLocks::CountAwaitedTables(const metadata::Lock& lock) const {
+  uint32_t held_count = 0;
+  for (const TableId table_id : lock.table_ids) {
+    const auto entry = counts_.find(table_id);
+    if (entry == counts_.end()) continue;
+    const Counts& counts = entry->second;
+    if (lock.mode == metadata::LOCK_TABLE) {
+      for (size_t mode = 0; mode < counts.by_mode.size(); ++mode) {
+        if (HaveConflict(GetExplicitMode(lock), static_cast<TableLockMode>(mode)))
+          held_count += counts.by_mode[mode];
+      }
+      continue;
+    }
+    if (WaitsFor(lock, /*uses_snapshot=*/true)) held_count += counts.with_snapshot;
+    if (WaitsFor(lock, /*uses_snapshot=*/false)) held_count += counts.total - counts.with_snapshot;
+  }
+  const Holder* owner = FindOwner(lock);
+  return held_count - (owner != nullptr ? CountConflicts(lock, *owner) : 0);
+}
+
 void TableLocks::AcknowledgeExclusiveLocks() {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   absl::erase_if(drains_, [&](const auto& entry) { return !snapshot.FindLock(entry.first); });
@@ -159,16 +217,7 @@ void TableLocks::AcknowledgeExclusiveLocks() {
   // Dropping a table takes an exclusive lock, so this bounds the map.
   absl::erase_if(counts_, [](const auto& entry) { return entry.second.total == 0; });
   for (const auto& lock : snapshot.draining_locks) {
-    uint32_t held_count = 0;
-    for (const TableId table_id : lock->table_ids) {
-      if (const auto count = counts_.find(table_id); count != counts_.end()) {
-        const Counts& counts = count->second;
-        if (WaitsFor(*lock, /*uses_snapshot=*/true)) held_count += counts.with_snapshot;
-        if (WaitsFor(*lock, /*uses_snapshot=*/false)) {
-          held_count += counts.total - counts.with_snapshot;
-        }
-      }
-    }
+    uint32_t held_count = CountAwaitedTables(*lock);
     if (lock->mode == metadata::LOCK_DRAIN) {
       if (!drains_.contains(lock->id)) drains_[lock->id] = {++generation_, held_count};
       held_count = drains_[lock->id].remaining_count;

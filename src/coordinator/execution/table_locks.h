@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "common/ids.h"
+#include "common/table_lock_mode.h"
 #include "coordinator/execution/shard_client.h"
 #include "io/task.h"
 #include "metadata/client.h"
@@ -18,6 +20,8 @@ namespace kintsugi::coordinator {
 // One event loop's shared counts on tables. An exclusive lock in the metadata keeps new statements
 // off its tables, and is acknowledged once their counts are zero and the loop's abandoned writes
 // are fenced. A drain lock is acknowledged once the counts that were taken before it are released.
+// A lock of LOCK TABLE acts like an exclusive one, on the other sessions whose modes conflict with
+// it.
 class TableLocks {
  public:
   struct HeldTable {
@@ -26,6 +30,7 @@ class TableLocks {
     // Its transaction is REPEATABLE READ, or AdmitRowChanges() has run. See LockPurpose.
     bool uses_snapshot;
     bool is_repeatable_read;
+    TableLockMode mode;
   };
   // The tables that one transaction holds, in the order of acquisition.
   using Holder = absl::InlinedVector<HeldTable, 4>;
@@ -34,15 +39,19 @@ class TableLocks {
       : metadata_(metadata), shard_client_(shard_client) {}
 
   // Takes all of `tables` or none. After a failure, try again when the metadata has changed.
+  // `plan` determines the modes, which are those of a write if it is null.
   bool TryAcquire(std::span<const sql::TableAccess> tables, Holder& holder, uint64_t own_job_id,
-                  bool uses_snapshot);
+                  bool uses_snapshot, const sql::Plan* plan = nullptr);
   // Whether the schema job of another transaction keeps `holder` off one of `tables`.
   bool IsReserved(std::span<const sql::TableAccess> tables, const Holder& holder,
                   uint64_t own_job_id) const;
   // Returns the metadata locks whose owners keep `holder` off one of `tables`.
   std::vector<metadata::LockId> ListBlockingLocks(std::span<const sql::TableAccess> tables,
-                                                  const Holder& holder, uint64_t own_job_id) const;
-  // Returns the drain locks that wait for `holder`.
+                                                  const Holder& holder, uint64_t own_job_id,
+                                                  const sql::Plan* plan) const;
+  // Exempts `holder` from the explicit locks of `process_id`. Null ends that.
+  void SetExplicitOwner(int32_t process_id, const Holder* holder);
+  // Returns the drain locks and explicit locks that wait for `holder`.
   std::vector<metadata::LockId> ListWaitingDrains(const Holder& holder) const;
   // Makes the locks for LockPurpose::kRows ignore the holder's first `count` tables, which no
   // running statement may be using. Its later statements take them again.
@@ -57,13 +66,20 @@ class TableLocks {
   struct Counts {
     uint32_t total = 0;
     uint32_t with_snapshot = 0;
+    std::array<uint32_t, static_cast<size_t>(TableLockMode::kRowExclusive) + 1> by_mode{};
   };
   struct Drain {
     uint32_t generation;  // It waits for the HeldTables of lower generations.
     uint32_t remaining_count;
   };
 
-  bool IsBlocked(const sql::TableAccess& access, const Holder& holder) const;
+  bool IsBlocked(const sql::TableAccess& access, const Holder& holder, const sql::Plan* plan) const;
+  bool IsBlockedBy(const metadata::Lock& lock, const sql::TableAccess& access, const Holder& holder,
+                   const sql::Plan* plan) const;
+  // Returns null unless `lock` is an explicit lock of a session of this loop.
+  const Holder* FindOwner(const metadata::Lock& lock) const;
+  // Returns how many HeldTables of this loop `lock` waits for.
+  uint32_t CountAwaitedTables(const metadata::Lock& lock) const;
   // Whether `lock` is a drain lock whose `remaining_count` includes `held`.
   bool IsCounted(const metadata::Lock& lock, HeldTable held) const;
   Task<> FenceAbandonedWrites();
@@ -72,6 +88,7 @@ class TableLocks {
   const ShardClient& shard_client_;
   absl::flat_hash_map<TableId, Counts> counts_;
   absl::flat_hash_map<metadata::LockId, Drain> drains_;
+  absl::flat_hash_map<int32_t, const Holder*> explicit_owners_;  // By process id.
   uint32_t generation_ = 0;
   bool is_fencing_ = false;
   TaskScope tasks_;

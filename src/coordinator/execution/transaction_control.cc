@@ -19,11 +19,18 @@ namespace {
 constexpr int kMaxRetryCount = 10;
 constexpr int64_t kRetryDelayUs = 2 * kMicrosecondsPerMillisecond;
 
+Status MakeLocksLostError() {
+  return MakeError(sqlstate::kSerializationFailure,
+                   "the transaction lost its locks when the coordinator's session expired");
+}
+
 Status MakeCatalogChangedError() { return MakeError(kCatalogChanged, "the catalog has changed"); }
 
 }  // namespace
 
 Status ConvertCatalogChange(Status status) {
+  if (status.HasCode(kSnapshotLost))
+    return MakeError(sqlstate::kSerializationFailure, "{}", status.error().message);
   if (!status.HasCode(kCatalogChanged)) return status;
   return MakeError(sqlstate::kSerializationFailure,
                    "could not complete the statement because of a concurrent schema change");
@@ -62,6 +69,63 @@ Task<Status> TransactionControl::Admit(const sql::Plan& plan, uint64_t catalog_v
   co_return co_await LockTables(plan, catalog_version);
 }
 
+Task<Status> TransactionControl::LockExplicitly(const sql::Plan& plan, uint64_t catalog_version,
+                                                TableLockMode mode, bool waits) {
+  int64_t& timeout_ms = session_.settings.lock_timeout_ms;
+  const absl::Cleanup restore_timeout = [&, old_ms = timeout_ms] { timeout_ms = old_ms; };
+  if (!waits) timeout_ms = 1;
+  CO_RETURN_IF_ERROR(co_await CheckCatalog(catalog_version));
+  if (mode > TableLockMode::kRowExclusive)
+    CO_RETURN_IF_ERROR(co_await AcquireExplicitLock(plan, mode));
+  // This keeps schema changes out. If it came first, two sessions would wait for each other's.
+  CO_RETURN_IF_ERROR(co_await LockTables(plan, catalog_version));
+  RetainTables();
+  const auto is_held = [this](const metadata::LockHandle& handle) {
+    return session_.context.snapshot()->FindLock(handle.id()) != nullptr;
+  };
+  co_return std::ranges::all_of(explicit_locks_, is_held) ? Status() : MakeLocksLostError();
+}
+
+Task<Status> TransactionControl::AcquireExplicitLock(const sql::Plan& plan, TableLockMode mode) {
+  // It takes a metadata commit and every coordinator's answer even if nothing conflicts.
+  constexpr int64_t kMinTimeoutMs = 1000;
+  // No other session can use a table that this transaction has created.
+  std::vector<TableId> table_ids;
+  for (const sql::TableAccess& access : plan.tables) {
+    if (session_.context.snapshot()->catalog->FindTable(access.table_id) != nullptr)
+      table_ids.push_back(access.table_id);
+  }
+  if (table_ids.empty()) co_return Status();
+  explicit_owner_id_ = session_.host.GetProcessId();
+  session_.context.table_locks().SetExplicitOwner(*explicit_owner_id_, &tables_);
+  metadata::ExplicitLock lock;
+  lock.set_mode(static_cast<uint32_t>(mode));
+  lock.set_process_id(*explicit_owner_id_);
+  const int64_t timeout_ms = session_.settings.lock_timeout_ms;
+  const int64_t timeout_us =
+      timeout_ms == 0 ? 0 : std::max(timeout_ms, kMinTimeoutMs) * kMicrosecondsPerMillisecond;
+  const Promise<Result<metadata::LockHandle>> result(session_.context.loop());
+  const Promise<> finished(session_.context.loop());
+  TaskScope scope;
+  scope.Spawn(ForwardResult(ForwardResult(session_.context.metadata().AcquireExplicitLock(
+                                              lock, std::move(table_ids), timeout_us),
+                                          result),
+                            finished));
+  CO_RETURN_IF_ERROR(co_await WaitForSignal(finished, &session_.statement.cancellation()));
+  const Future<Result<metadata::LockHandle>> future = result.GetFuture();
+  CO_ASSIGN_OR_RETURN(metadata::LockHandle handle, co_await future);
+  explicit_locks_.push_back(std::move(handle));
+  co_return Status();
+}
+
+void TransactionControl::ReleaseExplicitLocks(size_t retained_count) {
+  if (!explicit_owner_id_) return;
+  explicit_locks_.resize(std::min(retained_count, explicit_locks_.size()));
+  if (!explicit_locks_.empty()) return;
+  session_.context.table_locks().SetExplicitOwner(*std::exchange(explicit_owner_id_, std::nullopt),
+                                                  nullptr);
+}
+
 bool TransactionControl::NeedsCommit() const {
   return session_.shard_transaction != nullptr || session_.schema_transaction.is_active();
 }
@@ -74,6 +138,8 @@ Task<Status> TransactionControl::CommitTransaction() {
           co_await session_.context.WaitUntilServing(&session_.statement.cancellation()));
     }
     CO_RETURN_IF_ERROR(CheckTableLocks());
+    CO_RETURN_IF_ERROR(session_.snapshot_expiry);
+    session_.shard_transaction->RequireValidation(session_.read_set);
   }
   const bool is_joint_commit = session_.schema_transaction.CommitsShards();
   if (is_joint_commit || (session_.shard_transaction != nullptr &&
@@ -123,8 +189,13 @@ Status TransactionControl::ReleaseAllTables() {
 }
 
 void TransactionControl::DescribeWaits(rpc::WaitGraph& graph) const {
-  if (!session_.statement.is_running() || session_.statement.cancellation().is_cancelled()) return;
   const int32_t process_id = session_.host.GetProcessId();
+  const TableLocks& locks = session_.context.table_locks();
+  for (const metadata::LockId id : locks.ListWaitingDrains(tables_)) {
+    AddWaitEdge(static_cast<WaitVertex>(id), process_id, graph);
+  }
+  // An idle holder waits for nothing, so it is in no cycle.
+  if (!session_.statement.is_running() || session_.statement.cancellation().is_cancelled()) return;
   const uint64_t job_id = session_.schema_transaction.job_id();
   rpc::WaitGraph::Statement& statement = *graph.add_statements();
   statement.set_process_id(process_id);
@@ -132,18 +203,14 @@ void TransactionControl::DescribeWaits(rpc::WaitGraph& graph) const {
   statement.set_transaction_start_time_us(session_.transaction_start_time_us);
   statement.set_has_metadata_changes(session_.schema_transaction.is_active());
   statement.set_is_repeatable_read(session_.UsesTransactionSnapshot());
-  const TableLocks& locks = session_.context.table_locks();
-  for (const metadata::LockId id : locks.ListWaitingDrains(tables_)) {
-    AddWaitEdge(static_cast<WaitVertex>(id), process_id, graph);
-  }
   std::vector<metadata::LockId> blocking_ids;
   TableLockMode lock_mode = session_.schema_lock_mode;
   if (waiting_plan_ != nullptr) {
     for (const sql::TableAccess& access : waiting_plan_->tables) {
-      if (locks.ListBlockingLocks({&access, 1}, tables_, job_id).empty()) continue;
+      if (locks.ListBlockingLocks({&access, 1}, tables_, job_id, waiting_plan_).empty()) continue;
       lock_mode = GetTableLockMode(*waiting_plan_, access);
     }
-    blocking_ids = locks.ListBlockingLocks(waiting_plan_->tables, tables_, job_id);
+    blocking_ids = locks.ListBlockingLocks(waiting_plan_->tables, tables_, job_id, waiting_plan_);
   } else if (shards_.awaited_jobs()) {
     blocking_ids = ListJobLocks(*session_.context.snapshot(), shards_.awaited_jobs());
   }
@@ -157,6 +224,8 @@ void TransactionControl::EndTransaction() {
   session_.is_in_transaction = false;
   session_.shard_transaction.reset();
   session_.transaction_snapshot.reset();
+  session_.read_set.reset();
+  session_.is_validated_statement = false;
   session_.snapshot_expiry = Status();
   session_.schema_transaction.Reset();
   session_.constraint_modes = nullptr;
@@ -164,13 +233,15 @@ void TransactionControl::EndTransaction() {
   session_.schema_lock_mode = TableLockMode::kRowExclusive;
   savepoints_.clear();
   ReleaseTables(0);
+  ReleaseExplicitLocks(0);
 }
 
 Status TransactionControl::FailStatement(Status status) {
-  if (savepoints_.empty() && !status.HasCode(kCatalogChanged)) {
+  if (savepoints_.empty() && statement_depth_ <= 1 && !status.HasCode(kCatalogChanged)) {
     session_.shard_transaction.reset();
     session_.schema_transaction.Reset();
     ReleaseTables(0);
+    ReleaseExplicitLocks(0);
   }
   return status;
 }
@@ -186,6 +257,8 @@ bool TransactionControl::ShouldRetry(const Status& status, int retry_count) cons
 
 Task<> TransactionControl::PrepareRetry(int retry_count) {
   KINTSUGI_PROBE("coordinator.statement_retried");
+  session_.read_set.reset();
+  session_.transaction_snapshot.reset();
   session_.shard_transaction.reset();
   co_await Sleep(session_.context.loop(), kRetryDelayUs * (retry_count + 1));
 }
@@ -199,6 +272,7 @@ size_t TransactionControl::CreateSavepoint() {
   savepoint.constraint_modes = session_.constraint_modes;
   savepoint.queued_checks = session_.queued_checks;
   savepoint.table_count = retained_table_count_;
+  savepoint.explicit_lock_count = explicit_locks_.size();
   return savepoints_.size() - 1;
 }
 
@@ -224,11 +298,14 @@ Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
   session_.schema_transaction.RollBackTo(savepoint.schema);
   session_.constraint_modes = savepoint.constraint_modes;
   session_.queued_checks = savepoint.queued_checks;
-  ReleaseTables(savepoint.table_count);
+  // The commit validates the reads since the savepoint too, but only against writes of rows.
+  if (session_.read_set == nullptr) ReleaseTables(savepoint.table_count);
+  ReleaseExplicitLocks(savepoint.explicit_lock_count);
   co_return Status();
 }
 
 void TransactionControl::BeginStatement() {
+  if (statement_depth_++ > 0) return RetainTables();
   session_.statement.Begin(session_.settings.statement_timeout_ms);
   session_.schema_transaction.set_lock_timeout_ms(session_.settings.lock_timeout_ms);
   if (!session_.is_in_transaction) {
@@ -238,9 +315,17 @@ void TransactionControl::BeginStatement() {
 }
 
 void TransactionControl::EndStatement() {
+  if (--statement_depth_ > 0) {
+    session_.statement.call().Abandon();
+    return ReleaseTables(retained_table_count_);
+  }
   session_.statement.End();
   if (!session_.is_in_transaction) return EndTransaction();
-  if (session_.shard_transaction != nullptr) session_.shard_transaction->SetBusy(false);
+  if (session_.shard_transaction != nullptr) {
+    // An idle migration keeps whole tables from other sessions, so its waiters may abort it.
+    session_.schema_transaction.is_active() ? session_.shard_transaction->SetBusy(false)
+                                            : session_.shard_transaction->SetIdle();
+  }
   ReleaseTables(retained_table_count_);
 }
 
@@ -259,14 +344,15 @@ Status TransactionControl::CheckTableLocks() const {
   if (tables_.empty() || session_.lock_session_id == session_.context.metadata().session_id()) {
     return {};
   }
-  return MakeError(sqlstate::kSerializationFailure,
-                   "the transaction lost its locks when the coordinator's session expired");
+  return MakeLocksLostError();
 }
 
 bool TransactionControl::TryLockTables(const sql::Plan& plan) {
-  if (!CheckTableLocks().ok() || !session_.context.table_locks().TryAcquire(
-                                     plan.tables, tables_, session_.schema_transaction.job_id(),
-                                     session_.UsesTransactionSnapshot())) {
+  const bool reads_only_snapshot = session_.UsesTransactionSnapshot() &&
+                                   std::ranges::none_of(plan.steps, &sql::Step::TakesLocks);
+  if (!CheckTableLocks().ok() ||
+      !session_.context.table_locks().TryAcquire(
+          plan.tables, tables_, session_.schema_transaction.job_id(), reads_only_snapshot, &plan)) {
     return false;
   }
   session_.lock_session_id = session_.context.metadata().session_id();

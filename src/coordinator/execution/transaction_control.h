@@ -15,7 +15,7 @@
 
 namespace kintsugi::coordinator {
 
-// Turns kCatalogChanged into 40001, for a statement that cannot be compiled and run again.
+// Turns kCatalogChanged and kSnapshotLost into 40001, for a statement that cannot run again.
 Status ConvertCatalogChange(Status status);
 
 // The boundaries of one session's statements and transactions: admission, table locks, timeouts,
@@ -23,7 +23,8 @@ Status ConvertCatalogChange(Status status);
 class TransactionControl {
  public:
   // A running statement or commit, which a cancel request or statement_timeout may end. Outside a
-  // transaction block, its end rolls back whatever has not been committed.
+  // transaction block, its end rolls back whatever has not been committed. A function's statements
+  // are nested in the calling one, whose start time, timeout and cancellation they share.
   class StatementScope {
    public:
     explicit StatementScope(TransactionControl& control) : control_(control) {
@@ -46,6 +47,9 @@ class TransactionControl {
   bool TryAdmit(const sql::Plan& plan, uint64_t catalog_version);
   // The general form of TryAdmit(). May fail with kCatalogChanged.
   Task<Status> Admit(const sql::Plan& plan, uint64_t catalog_version);
+  // See Executor::LockTables().
+  Task<Status> LockExplicitly(const sql::Plan& plan, uint64_t catalog_version, TableLockMode mode,
+                              bool waits);
   // Keeps the running statement's table locks until the transaction ends.
   void RetainTables() { retained_table_count_ = tables_.size(); }
   const TableLocks::Holder& held_tables() const { return tables_; }
@@ -83,6 +87,7 @@ class TransactionControl {
     ShardTransaction::Savepoint shards;
     SchemaTransaction::Savepoint schema;
     size_t table_count = 0;
+    size_t explicit_lock_count = 0;
     std::shared_ptr<const rpc::TransactionState> constraint_modes;
     QueuedChecks queued_checks;
   };
@@ -98,11 +103,16 @@ class TransactionControl {
   Task<Status> WaitWhileReserved(const sql::Plan& plan);
   Task<Status> RunPrecedingPlan(const sql::Plan& plan);
   void ReleaseTables(size_t retained_count);
+  Task<Status> AcquireExplicitLock(const sql::Plan& plan, TableLockMode mode);
+  void ReleaseExplicitLocks(size_t retained_count);
 
   SessionState& session_;
   std::vector<Savepoint> savepoints_;
   TableLocks::Holder tables_;
   size_t retained_table_count_ = 0;  // Of `tables_`: those that outlast the running statement.
+  std::vector<metadata::LockHandle> explicit_locks_;
+  std::optional<int32_t> explicit_owner_id_;  // See TableLocks::SetExplicitOwner().
+  int statement_depth_ = 0;
   const sql::Plan* waiting_plan_ = nullptr;  // While LockTables() runs.
   TransactionShards shards_;
 };

@@ -121,9 +121,10 @@ void TransactionShards::TrackRows(const catalog::Table& child, const catalog::Ca
 std::vector<rpc::KeyEvent> TransactionShards::TakeKeyEvents() { return session_.TakeKeyEvents(); }
 
 Status TransactionShards::AdmitSchemaChange(const pg_query::Node& statement,
-                                            const catalog::Catalog& catalog) {
+                                            const catalog::Catalog& catalog,
+                                            const catalog::SearchPath& path) {
   session_.schema_lock_mode = std::max(session_.schema_lock_mode, GetTableLockMode(statement));
-  return session_.queued_checks.AdmitStatement(statement, catalog);
+  return session_.queued_checks.AdmitStatement(statement, catalog, path);
 }
 
 std::optional<int64_t> TransactionShards::GetStatementIdleUs() const {

@@ -33,8 +33,8 @@ class TransactionShards final : public SessionShards {
   void TrackRows(const catalog::Table& child, const catalog::Catalog& catalog,
                  rpc::Statement& cascade) const override;
   std::vector<rpc::KeyEvent> TakeKeyEvents() override;
-  Status AdmitSchemaChange(const pg_query::Node& statement,
-                           const catalog::Catalog& catalog) override;
+  Status AdmitSchemaChange(const pg_query::Node& statement, const catalog::Catalog& catalog,
+                           const catalog::SearchPath& path) override;
   std::optional<int64_t> GetStatementIdleUs() const override;
   void SetBusy(bool is_busy) override;
   Task<Status> CommitDurably() override;

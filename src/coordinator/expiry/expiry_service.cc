@@ -108,8 +108,7 @@ Task<> ExpiryService::ExpireTable(const catalog::Table& table, NodeId node_id) {
   if (co_await IsRestoreRunning(table.expiry())) co_return;
   const metadata::Group* group = context_.snapshot()->FindGroup(table.colocation_id());
   if (group == nullptr) co_return;
-  const ShardId end_id = group->first_shard_id + group->shard_count;
-  for (ShardId shard_id = group->first_shard_id; shard_id < end_id; ++shard_id) {
+  for (const ShardId shard_id : group->shard_map.ListShardIds()) {
     const metadata::Shard* shard = context_.snapshot()->FindShard(shard_id);
     if (shard == nullptr || shard->leader().node_id != node_id || shard->IsDistrusted()) continue;
     const Status status = co_await ExpireShard(context_, table.id(), shard_id, metrics_);

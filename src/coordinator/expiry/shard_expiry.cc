@@ -9,11 +9,15 @@
 
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "coordinator/execution/executor.h"
+#include "coordinator/execution/row_spool.h"
+#include "coordinator/execution/sessionless_host.h"
 #include "coordinator/execution/shard_call.h"
 #include "coordinator/execution/shard_requests.h"
 #include "coordinator/execution/table_locks.h"
 #include "io/future.h"
 #include "rpc/operations.h"
+#include "sql/index_maintenance.h"
 #include "sql/tree/table_layout.h"
 #include "types/hash.h"
 #include "types/row.h"
@@ -79,6 +83,7 @@ class ShardExpiry final : private SchemaGuard {
 
   Task<Status> Run() {
     CO_ASSIGN_OR_RETURN(cutoff_, ComputeCutoff());
+    CO_ASSIGN_OR_RETURN(indexed_deletion_, sql::MakeDeletionPlan(*catalog_, table_));
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::vector<ExpiredRow> rows, co_await ReadRows());
       for (std::span<const ExpiredRow> rest = rows; !rest.empty();) {
@@ -106,9 +111,9 @@ class ShardExpiry final : private SchemaGuard {
   }
 
   // Keeps a request to an unreachable shard from holding its table lock against a schema change.
-  Task<> CancelOnSchemaChange(Cancellation* cancellation) {
+  Task<> CancelOnSchemaChange(Function<void(Status)> cancel) {
     while (CheckSchema().ok()) co_await Sleep(context_.loop(), kSchemaCheckIntervalUs);
-    cancellation->Cancel(MakeInterruptionError());
+    cancel(MakeInterruptionError());
   }
 
   // Rows expire early only if this coordinator's clock and the primary's are both ahead.
@@ -149,7 +154,7 @@ class ShardExpiry final : private SchemaGuard {
     co_return rows;
   }
 
-  Task<Status> DeleteRows(std::span<const ExpiredRow> rows) {
+  Task<Result<uint64_t>> DeleteOnShard(std::span<const ExpiredRow> rows) {
     rpc::Request request = MakeRequest(rpc::Request::kWrite, delete_sql_);
     request.mutable_write()->set_lock_timeout_ms(kLockTimeoutMs);
     rpc::RowSet& input = *request.mutable_statement()->add_inputs();
@@ -161,17 +166,56 @@ class ShardExpiry final : private SchemaGuard {
       if (table_.kind() == catalog::TABLE_DISTRIBUTED) key_hashes.insert(row.key_hash);
     }
     request.mutable_key_hashes()->Add(key_hashes.begin(), key_hashes.end());
-    const Result<rpc::Response> response = co_await SendRequest(std::move(request));
-    if (response.ok()) {
+    CO_ASSIGN_OR_RETURN(const rpc::Response response, co_await SendRequest(std::move(request)));
+    co_return response.changed_row_count();
+  }
+
+  // Entries of global indexes are on other shards, so this needs a transaction.
+  Task<Result<uint64_t>> DeleteWithEntries(std::span<const ExpiredRow> rows) {
+    CO_RETURN_IF_ERROR(CheckSchema());
+    sql::Plan plan = indexed_deletion_;
+    sql::Step& step = plan.steps[0];
+    step.sql = delete_sql_;
+    step.parameters = {{.constant = types::Value::Integer(cutoff_)}};
+    step.key_column =
+        std::ranges::find(identity_indexes_,
+                          sql::GetColumnIndex(table_, table_.distribution_column_id())) -
+        identity_indexes_.begin();
+    step.inputs = {
+        {.kind = sql::RowSource::Kind::kValues, .column_count = identity_indexes_.size()}};
+    for (const ExpiredRow& row : rows) {
+      CO_ASSIGN_OR_RETURN(const auto values, types::DecodeValues(row.identity));
+      for (const types::Value& value : values) step.inputs[0].values.push_back({.constant = value});
+    }
+    SessionlessHost host;
+    Executor executor(context_, host);
+    executor.settings().lock_timeout_ms = kLockTimeoutMs;
+    TaskScope scope;
+    scope.Spawn(
+        CancelOnSchemaChange([&executor](Status reason) { executor.Cancel(std::move(reason)); }));
+    const int64_t start_time_us = context_.loop().GetMonotonicTimeUs();
+    RowSpool no_rows(context_);
+    const std::span<const types::Value> no_parameters;
+    const Result<uint64_t> count =
+        co_await executor.Execute(plan, catalog_->version(), no_parameters, no_rows);
+    co_await PauseAfterRequest(start_time_us);
+    co_return count.status().HasCode(kCatalogChanged) ? MakeInterruptionError() : count;
+  }
+
+  Task<Status> DeleteRows(std::span<const ExpiredRow> rows) {
+    Task<Result<uint64_t>> deletion =
+        indexed_deletion_.steps.empty() ? DeleteOnShard(rows) : DeleteWithEntries(rows);
+    const Result<uint64_t> count = co_await deletion;
+    if (count.ok()) {
       KINTSUGI_PROBE("expiry.rows_deleted");
-      metrics_.deleted_row_count.Add(static_cast<int64_t>(response->changed_row_count()));
+      metrics_.deleted_row_count.Add(static_cast<int64_t>(*count));
       co_return Status();
     }
-    const std::string_view code = response.status().error().sqlstate;
+    const std::string_view code = count.status().error().sqlstate;
     // A foreign key's action can also fail for one row with a data exception or at a limit.
     if (!code.starts_with("22") && !code.starts_with("23") && !code.starts_with("54") &&
         code != sqlstate::kLockNotAvailable) {
-      co_return response.status();
+      co_return count.status();
     }
     if (rows.size() == 1) {
       ++skipped_count_;
@@ -206,7 +250,8 @@ class ShardExpiry final : private SchemaGuard {
     const absl::Cleanup release = [&] { locks.Release(holder, /*retained_count=*/0); };
     Cancellation cancellation;
     TaskScope scope;
-    scope.Spawn(CancelOnSchemaChange(&cancellation));
+    scope.Spawn(CancelOnSchemaChange(
+        [&cancellation](Status reason) { cancellation.Cancel(std::move(reason)); }));
     ShardCall call(context_.shard_client());
     call.request() = std::move(request);
     call.Start({.cancellation = &cancellation, .schema_guard = this});
@@ -215,12 +260,16 @@ class ShardExpiry final : private SchemaGuard {
   }
 
   Task<Result<rpc::Response>> SendRequest(rpc::Request request) {
-    EventLoop& loop = context_.loop();
-    const int64_t start_time_us = loop.GetMonotonicTimeUs();
+    const int64_t start_time_us = context_.loop().GetMonotonicTimeUs();
     Result<rpc::Response> response = co_await CallUnderTableLock(std::move(request));
+    co_await PauseAfterRequest(start_time_us);
+    co_return response;
+  }
+
+  Task<> PauseAfterRequest(int64_t start_time_us) {
+    EventLoop& loop = context_.loop();
     co_await Sleep(loop, std::clamp(kPauseFactor * (loop.GetMonotonicTimeUs() - start_time_us),
                                     kMinPauseUs, kMaxPauseUs));
-    co_return response;
   }
 
   LoopContext& context_;
@@ -231,6 +280,7 @@ class ShardExpiry final : private SchemaGuard {
   const std::vector<size_t> identity_indexes_;
   std::string select_sql_;
   std::string delete_sql_;
+  sql::Plan indexed_deletion_;
   int64_t cutoff_ = 0;
   int64_t skipped_count_ = 0;
   bool has_more_rows_ = false;

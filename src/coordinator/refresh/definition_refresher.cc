@@ -6,6 +6,8 @@
 
 #include "common/log.h"
 #include "coordinator/execution/executor.h"
+#include "coordinator/execution/online_index_build.h"
+#include "coordinator/execution/sessionless_host.h"
 #include "coordinator/system/system_catalog.h"
 #include "io/future.h"
 #include "rpc/schema_steps.h"
@@ -28,22 +30,6 @@ constexpr int64_t kLockTimeoutMs = 1000;
 constexpr int64_t kRetryIntervalUs = 60 * kMicrosecondsPerSecond;
 constexpr size_t kTablesPerYield = 64;
 
-// For schema changes, which call no routine and read no system relation.
-class SchemaChangeHost final : public StatementHost {
- public:
-  Task<Result<RowBatch>> ReadSystemRelation(uint32_t /*relation_id*/) override {
-    co_return sql::MakeUnsupportedError("a system relation without a session");
-  }
-  Task<Result<RowBatch>> CallRoutine(uint32_t /*routine_id*/,
-                                     std::span<const types::ValueView> /*arguments*/) override {
-    co_return sql::MakeUnsupportedError("a routine without a session");
-  }
-  types::HostFunctions* GetHostFunctions() override { return nullptr; }
-  const sql::SystemCatalog& GetSystemCatalog() const override {
-    return coordinator::GetSystemCatalog();
-  }
-};
-
 bool HasRevisedTriggers(const catalog::Catalog& catalog, const catalog::Table& table) {
   return std::ranges::any_of(table.constraints(), &catalog::Constraint::is_deferrable) ||
          std::ranges::any_of(table.indexes(), sql::ddl::HasExpressions) ||
@@ -65,13 +51,16 @@ Task<Status> RenameColumnsAndBack(LoopContext& context, catalog::Table table,
                           "kintsugi_refreshed_column");
   }
   CO_ASSIGN_OR_RETURN(const std::vector<sql::ParsedStatement> statements, sql::ParseQuery(script));
-  SchemaChangeHost host;
+  SessionlessHost host(&GetSystemCatalog());
   Executor executor(context, host);
   executor.settings().lock_timeout_ms = kLockTimeoutMs;
+  executor.settings().search_path = std::make_shared<catalog::SearchPath>(
+      catalog::MakeSchemaSearchPath(context.snapshot()->catalog->data(), table.schema_id()));
   executor.Begin();
-  const catalog::RoleId owner_id = table.access().owner_role_id();
+  const catalog::RoleId role_id =
+      catalog::kBootstrapRoleId;  // The owner may lack USAGE on the schema.
   for (const sql::ParsedStatement& statement : statements) {
-    const Result<DdlResult> result = co_await executor.ExecuteDdl(statement, owner_id, owner_id);
+    const Result<DdlResult> result = co_await executor.ExecuteDdl(statement, role_id, role_id);
     CO_RETURN_IF_ERROR(result.status());
   }
   co_return co_await executor.Commit();
@@ -96,6 +85,7 @@ Task<> DefinitionRefresher::WatchCatalog() {
     if (const Status status = co_await AdvanceSequences(); !status.ok()) {
       LOG_WARNING("cannot advance a sequence into its range", "error", status.ToString());
     }
+    co_await DropUnfinishedIndexes();
     const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
     std::erase_if(attempts_, [&](const auto& entry) { return !catalog->FindTable(entry.first); });
     size_t table_count = 0;
@@ -144,6 +134,25 @@ Task<Status> DefinitionRefresher::RefreshTriggers() {
   co_return result.status();
 }
 
+// A live builder holds the table's schema lock, for which the attempt waits in vain. Only between
+// its first commit and that lock does it hold none, so the first pass that finds an index skips it.
+Task<> DefinitionRefresher::DropUnfinishedIndexes() {
+  const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
+  const std::set<TableId> earlier_ids = std::exchange(building_entry_table_ids_, {});
+  for (const catalog::Table& table : catalog->data().tables()) {
+    for (const catalog::Index& index : table.indexes()) {
+      if (index.global().state() != catalog::GlobalIndex::BUILDING) continue;
+      const TableId id = index.global().entry_table_id();
+      building_entry_table_ids_.insert(id);
+      if (!earlier_ids.contains(id)) continue;
+      const Status status = co_await DropUnfinishedIndex(context_, id, kLockTimeoutMs);
+      if (status.ok() || status.HasCode(sqlstate::kLockNotAvailable)) continue;
+      LOG_WARNING("cannot drop an unfinished index", "index", index.name(), "error",
+                  status.ToString());
+    }
+  }
+}
+
 // ALTER SEQUENCE of version 0.3 could move the start of the range past the counter.
 Task<Status> DefinitionRefresher::AdvanceSequences() {
   const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
@@ -168,9 +177,12 @@ Task<Status> DefinitionRefresher::AdvanceSequences() {
 DefinitionRefresher::StaleExpressions DefinitionRefresher::FindStaleExpressions(
     const catalog::Table& table) {
   using Kind = sql::TableExpressionKind;
+  const catalog::Catalog& catalog = *context_.snapshot()->catalog;
+  const catalog::SearchPath path = catalog::MakeSchemaSearchPath(catalog.data(), table.schema_id());
   StaleExpressions stale;
   const auto check = [&](const catalog::Expression& expression, Kind kind) {
-    const auto compiled = sql::RecompileIfStale(table, expression, kind);
+    const auto compiled =
+        sql::RecompileIfStale(table, expression, kind, {catalog.definitions(), path});
     if (!compiled.has_value()) return;
     stale.column_ids.insert(expression.column_ids(0));
     stale.new_sql += compiled->sql();

@@ -13,7 +13,7 @@ namespace kintsugi::coordinator {
 // Shards keep the SQLite text with which an index, a check or a trigger was created. On the
 // primary, this replaces the text that no longer means what its definition says: that of an index
 // with the former rules of a time zone, and that of earlier versions. It also repairs the sequence
-// counters of version 0.3.
+// counters of version 0.3, and drops the global indexes whose builders have failed.
 class DefinitionRefresher {
  public:
   explicit DefinitionRefresher(LoopContext& context);
@@ -29,17 +29,19 @@ class DefinitionRefresher {
     int64_t retry_time_us = 0;
   };
 
-  static StaleExpressions FindStaleExpressions(const catalog::Table& table);
+  StaleExpressions FindStaleExpressions(const catalog::Table& table);
 
   Task<> WatchCatalog();
   Task<Status> RefreshTriggers();
   Task<Status> AdvanceSequences();
+  Task<> DropUnfinishedIndexes();
   // Marks the check NOT VALID, unless the table has changed or a schema change is in progress.
   Task<Status> InvalidateCheck(catalog::Table table, std::string check_name);
   Task<> RefreshExpressions(TableId table_id);
 
   LoopContext& context_;
   std::map<TableId, Attempt> attempts_;
+  std::set<TableId> building_entry_table_ids_;  // At the last pass.
   TaskScope tasks_;
 };
 

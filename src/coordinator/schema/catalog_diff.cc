@@ -31,7 +31,7 @@ std::vector<const FieldDescriptor*> GetKeyFields(const Descriptor* type) {
   if (type == catalog::Grant::descriptor()) return {type->FindFieldByName("role_id")};
   if (type == catalog::SettingDefault::descriptor()) {
     return {type->FindFieldByName("role_id"), type->FindFieldByName("names_database"),
-            type->FindFieldByName("name")};
+            type->FindFieldByName("database_id"), type->FindFieldByName("name")};
   }
   const FieldDescriptor* id = type != nullptr ? type->FindFieldByName("id") : nullptr;
   return id != nullptr ? std::vector{id} : std::vector<const FieldDescriptor*>();

@@ -193,13 +193,14 @@ Task<Status> WaitForSpace(SchemaService& service, const rpc::SpaceReservation& r
 int64_t SumRootPageBytes(const catalog::Catalog& catalog, ColocationId group_id,
                          const sql::ddl::MigrationOptions& options) {
   const auto needs_page = [&](const catalog::Index& index) {
-    return !index.is_primary() &&
-           (options.hidden_index_names.empty() ||
-            !options.hidden_index_names.contains(catalog::GetPhysicalIndexName(index.id())));
+    return options.hidden_index_names.empty() ||
+           !options.hidden_index_names.contains(catalog::GetPhysicalIndexName(index.id()));
   };
   int64_t page_count = 0;
-  for (const catalog::Table* table : catalog.GetGroupTables(group_id))
-    page_count += 1 + std::ranges::count_if(table->indexes(), needs_page);
+  for (const catalog::Table* table : catalog.GetGroupTables(group_id)) {
+    page_count += std::ranges::count_if(table->indexes(), needs_page);
+    if (catalog::FindClusteringKey(*table) == nullptr) ++page_count;
+  }
   return page_count * static_cast<int64_t>(storage::kPageSize);
 }
 

@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "catalog/sequence_values.h"
+#include "sql/ddl/global_indexes.h"
 #include "sql/ddl/staged_tables.h"
+#include "sql/index_maintenance.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -24,6 +26,9 @@ std::set<TableId> ListWrittenTables(const sql::Plan& plan, bool on_shards) {
   std::set<TableId> table_ids;
   for (const sql::Step& step : plan.steps) {
     if (step.IsWrite() && step.RunsOnShards() == on_shards) table_ids.insert(step.written_table_id);
+  }
+  for (const auto& index : plan.index_maintenance) {
+    if (on_shards) table_ids.insert(index->entry_table_id);
   }
   return table_ids;
 }
@@ -74,6 +79,11 @@ Task<Result<SchemaTransaction::Admission>> PlanAdmitter::Admit(
     co_return admission;
   }
   if (catalog_version.has_value() && metadata_.GetState().edited_catalog != nullptr) {
+    if (const TableId table_id = FindTableWithPendingIndex(plan)) {
+      CO_RETURN_IF_ERROR(co_await stager_.PinIds());
+      if (!is_stale()) admission.preceding_plans = ActivateIndexes(table_id);
+      co_return admission;
+    }
     CO_RETURN_IF_ERROR(co_await ValidateChecksBeforeWrite(plan));
     if (is_stale()) co_return admission;
   }
@@ -193,6 +203,33 @@ std::vector<sql::Plan> PlanAdmitter::ReplaceTruncations() {
   return plans;
 }
 
+TableId PlanAdmitter::FindTableWithPendingIndex(const sql::Plan& plan) const {
+  for (const sql::Step& step : plan.steps) {
+    if (!step.IsWrite() || !step.RunsOnShards()) continue;
+    std::vector<TableId> table_ids = step.cascade_table_ids;
+    table_ids.push_back(step.written_table_id);
+    for (const TableId id : table_ids) {
+      if (ddl::HasPendingIndex(*metadata_.GetCatalog()->FindTable(id))) return id;
+    }
+  }
+  return 0;
+}
+
+std::vector<sql::Plan> PlanAdmitter::ActivateIndexes(TableId table_id) {
+  const catalog::CatalogPtr old_catalog = metadata_.GetCatalog();
+  metadata_.AdjustDraft(std::bind_front(ddl::ActivatePendingIndexes, table_id));
+  std::vector<sql::Plan> plans;
+  if (metadata_.IsEmpty(table_id)) return plans;
+  const catalog::CatalogPtr catalog = metadata_.GetCatalog();
+  const catalog::Table& table = *catalog->FindTable(table_id);
+  for (const catalog::Index& index : table.indexes()) {
+    if (index.has_global() && old_catalog->FindTable(index.global().entry_table_id()) == nullptr) {
+      plans.push_back(sql::MakeEntryLoadPlan(*catalog, table, index));
+    }
+  }
+  return plans;
+}
+
 Task<Status> PlanAdmitter::ValidateChecksBeforeWrite(const sql::Plan& plan) {
   const std::shared_ptr<const EditedCatalog> edited = metadata_.GetState().edited_catalog;
   // The names of tables and constraints, since a replay may shift their ids.
@@ -201,7 +238,7 @@ Task<Status> PlanAdmitter::ValidateChecksBeforeWrite(const sql::Plan& plan) {
     const auto [table, check] = edited->result->FindConstraint(entry.first);
     if (table != nullptr && !check->is_not_valid() && !metadata_.IsEmpty(table->id()) &&
         std::ranges::count(plan.steps, table->id(), &sql::Step::written_table_id) != 0) {
-      names.emplace(table->name(), check->name());
+      names.emplace(catalog::GetFullName(*table), check->name());
     }
   }
   if (names.empty() ||
@@ -213,7 +250,8 @@ Task<Status> PlanAdmitter::ValidateChecksBeforeWrite(const sql::Plan& plan) {
   const auto mark_validated = [names](ddl::Draft* draft) {
     for (const catalog::Table& table : draft->catalog.tables) {
       for (const catalog::Constraint& check : table.constraints()) {
-        if (names.contains({table.name(), check.name()})) draft->check_contexts.erase(check.id());
+        if (names.contains({catalog::GetFullName(table), check.name()}))
+          draft->check_contexts.erase(check.id());
       }
     }
   };

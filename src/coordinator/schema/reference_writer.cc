@@ -39,7 +39,8 @@ Task<Result<ReferenceWriteResult>> ReferenceWriter::WriteReferenceTable(TableId 
   CO_RETURN_IF_ERROR(metadata_.AddEffect(std::move(outcome.effect), std::move(state)));
   context_.shards.RecordKeyEvents(outcome.result.key_events, *catalog, modes);
   co_return ReferenceWriteResult{std::move(outcome.result.rows), outcome.result.row_count,
-                                 outcome.result.changed_row_count};
+                                 outcome.result.changed_row_count,
+                                 std::move(outcome.result.captured_rows)};
 }
 
 Task<Status> ReferenceWriter::LockReferenceTables(std::set<TableId> table_ids) {

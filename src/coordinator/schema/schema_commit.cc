@@ -20,6 +20,7 @@
 #include "coordinator/schema/validation.h"
 #include "sql/ddl/change_plan.h"
 #include "sql/ddl/foreign_key.h"
+#include "sql/ddl/global_indexes.h"
 #include "sql/ddl/staged_tables.h"
 
 namespace kintsugi::coordinator {
@@ -102,6 +103,9 @@ class SchemaCommit final : public JobDriver {
     draft_ = std::move(draft);
     AnalyzeDraft();
     ddl::ChangePlan plan = MakePlan();
+    std::erase_if(plan.moves, [this](const ddl::TableMove& move) {
+      return new_catalog_->FindTable(move.table_id)->is_entry_table();
+    });
     if (plan.moves.empty()) return plan;
     for (const ddl::TableMove& move : plan.moves) {
       const catalog::Table* stored_table = snapshot_->catalog->FindTable(move.table_id);
@@ -222,7 +226,10 @@ class SchemaCommit final : public JobDriver {
     std::optional<CommutingEdits> result = ApplyCommutingEdits(
         request_.edited->edits, catalog.definitions(),
         MakeCommittedCatalog(catalog, *find_commit(catalog.data().schema_jobs())));
-    if (!result.has_value()) return false;
+    if (!result.has_value() ||
+        std::ranges::any_of(result->successor.tables, ddl::HasPendingIndex)) {
+      return false;
+    }
     draft_ = std::move(result->draft);
     result->successor.header.clear_schema_jobs();
     find_commit(*draft_.catalog.header.mutable_schema_jobs())
@@ -238,6 +245,7 @@ class SchemaCommit final : public JobDriver {
 
   void AnalyzeDraft() {
     ddl::RemoveUnusedGroups(&draft_.catalog);
+    ddl::MarkPendingIndexesValid(&draft_.catalog);
     const auto is_affected = [&](const catalog::Table& table) {
       return table.is_unwritten() && request_.written_shard_table_ids.contains(table.id());
     };

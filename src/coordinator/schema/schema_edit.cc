@@ -125,6 +125,7 @@ Result<std::vector<Error>> SchemaEdit::ApplyTo(sql::ddl::Draft* draft,
   data.sequences.SortById();
   data.views.SortById();
   sql::ddl::SortById(data.header.mutable_roles());
+  sql::ddl::SortById(data.header.mutable_functions());
   sql::ddl::SortById(data.header.mutable_groups());
   return notices;
 }

@@ -26,7 +26,8 @@ Task<Result<DdlResult>> SchemaEditor::ApplyEdit(SchemaEdit edit, DdlContext cont
   }
   const catalog::CatalogPtr old_catalog = metadata_.GetCatalog();
   if (edit.statement.has_value()) {
-    CO_RETURN_IF_ERROR(context_.shards.AdmitSchemaChange(*edit.statement->node, *old_catalog));
+    CO_RETURN_IF_ERROR(context_.shards.AdmitSchemaChange(*edit.statement->node, *old_catalog,
+                                                         context.search_path));
   }
   CO_RETURN_IF_ERROR(context_.edit_memory.ReserveCopies(old_catalog->definitions()));
   edit.context = MakeEditContext(context);
@@ -52,8 +53,13 @@ Task<Result<DdlResult>> SchemaEditor::ApplyEdit(SchemaEdit edit, DdlContext cont
   const bool needs_pinned_ids = edit.CreatesRole() && context.is_in_transaction_block;
   const bool needs_validation = edit.MayAddRules() && context.is_in_transaction_block;
   std::string altered_name;
-  if (needs_validation)
-    altered_name = edit.statement->node->alter_table_stmt().relation().relname();
+  if (needs_validation && edit.statement->node->has_alter_table_stmt()) {
+    const pg_query::RangeVar& name = edit.statement->node->alter_table_stmt().relation();
+    const catalog::NameResolver names(old_catalog->definitions(), context.search_path);
+    const catalog::Table* table = old_catalog->FindTable(
+        names.FindRelationId(*old_catalog, name.schemaname(), name.relname()));
+    if (table != nullptr) altered_name = catalog::GetFullName(*table);
+  }
   const bool has_rewrite = edited.draft.has_rewrite;
   if (has_rewrite) result.rewritten_table_name = altered_name;
   std::set<catalog::ObjectId> revalidated_ids;
@@ -96,7 +102,10 @@ sql::ddl::EditContext SchemaEditor::MakeEditContext(const DdlContext& context) c
       .evaluation = context.evaluation,
       .statement = context.statement,
       .is_in_transaction_block = context.is_in_transaction_block,
+      .search_path = context.search_path,
+      .initial_database_name = context_.service.config().database_name,
       .default_shard_count = context_.service.config().default_shard_count,
+      .default_placement_count = context_.service.config().default_placement_count,
       .system_catalog = context.system_catalog};
   // An edit has one password, which replays need not hash again.
   const auto verifier = std::make_shared<std::string>();

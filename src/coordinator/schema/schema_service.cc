@@ -164,7 +164,7 @@ Task<Status> SchemaService::VisitShards(std::vector<ShardId> shard_ids,
 
 std::vector<ShardId> SchemaService::ListShards(ColocationId group_id) const {
   const metadata::Group* group = metadata_.snapshot()->FindGroup(group_id);
-  return group != nullptr ? group->ListShardIds() : std::vector<ShardId>();
+  return group != nullptr ? group->shard_map.ListShardIds() : std::vector<ShardId>();
 }
 
 Task<Status> SchemaService::FenceGroup(ShardRunner& runner, ColocationId group_id,
@@ -273,7 +273,7 @@ std::vector<ShardId> ListJobParticipants(const metadata::Snapshot& snapshot,
   if (!shard_ids.empty()) return shard_ids;
   for (const ColocationId id : job.colocation_ids()) {
     if (const metadata::Group* group = snapshot.FindGroup(id)) {
-      std::ranges::copy(group->ListShardIds(), std::back_inserter(shard_ids));
+      std::ranges::copy(group->shard_map.ListShardIds(), std::back_inserter(shard_ids));
     }
   }
   return shard_ids;

@@ -10,6 +10,7 @@
 #include "coordinator/schema/plan_admitter.h"
 #include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/schema_editor.h"
+#include "sql/ddl/staged_tables.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -221,6 +222,24 @@ Task<Result<DdlResult>> SchemaTransaction::DistributeTable(sql::DistributionRequ
                                                            DdlContext context) {
   Implementation& self = GetImplementation();
   return self.Run(self.editor.ApplyEdit({.distribution = std::move(request)}, std::move(context)));
+}
+
+void SchemaTransaction::AdjustDraft(std::function<void(sql::ddl::Draft*)> adjustment) {
+  GetImplementation().metadata.AdjustDraft(std::move(adjustment));
+}
+
+Task<Result<uint64_t>> SchemaTransaction::LockAndFenceTable(TableId table_id) {
+  Implementation& self = GetImplementation();
+  const std::set<TableId> table_ids = {table_id};
+  CO_RETURN_IF_ERROR(co_await self.RunInterruptibly(self.context.locks.Acquire(table_ids)));
+  const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
+  if (const catalog::Table* table = catalog->FindTable(table_id)) {
+    Task<Status> fence = self.context.locks.FenceGroup(
+        table->colocation_id(), sql::ddl::FindCascadeSources(*catalog, table_ids),
+        FenceScope::kPrepared);
+    CO_RETURN_IF_ERROR(co_await self.RunInterruptibly(std::move(fence)));
+  }
+  co_return self.context.locks.GetSchemaLockId();
 }
 
 bool SchemaTransaction::NeedsAdmission(const sql::Plan& plan, const catalog::Catalog& catalog) {

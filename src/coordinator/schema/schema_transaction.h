@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "common/status.h"
 #include "io/task.h"
 #include "rpc/data.pb.h"
@@ -25,6 +26,10 @@ namespace kintsugi::metadata {
 struct SequenceBlock;
 }  // namespace kintsugi::metadata
 
+namespace kintsugi::sql::ddl {
+struct Draft;
+}  // namespace kintsugi::sql::ddl
+
 namespace kintsugi::coordinator {
 
 class SchemaService;
@@ -37,6 +42,7 @@ struct DdlContext {
   rpc::StatementContext statement;  // The same timestamps and time zone.
   bool is_in_transaction_block = false;
   const sql::SystemCatalog* system_catalog = nullptr;  // For the queries of views.
+  catalog::SearchPath search_path;
 };
 
 struct PrivateSequence;
@@ -55,6 +61,7 @@ struct ReferenceWriteResult {
   std::string rows;  // Row codec.
   uint64_t row_count = 0;
   uint64_t changed_row_count = 0;
+  std::string captured_rows;
 };
 
 // The part of one session's transaction that commits through the metadata: schema changes,
@@ -105,6 +112,12 @@ class SchemaTransaction {
   // Requires sql::IsDdlStatement. Violations by existing rows are reported by Commit.
   Task<Result<DdlResult>> ExecuteDdl(sql::ParsedStatement statement, DdlContext context);
   Task<Result<DdlResult>> DistributeTable(sql::DistributionRequest request, DdlContext context);
+
+  // An edit that no statement expresses. The commit may apply it to a newer catalog.
+  void AdjustDraft(std::function<void(sql::ddl::Draft*)> adjustment);
+  // Keeps other schema changes from a published table, and waits for its prepared writes. Returns
+  // the id of the lock.
+  Task<Result<uint64_t>> LockAndFenceTable(TableId table_id);
 
   // Before every plan runs, and before it takes its table locks, call NeedsAdmission (a few
   // comparisons), and if it returns true, AdmitPlan. That clears Table.is_unwritten, takes the

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "coordinator/schema/schema_service.h"
 #include "coordinator/schema/shard_runner.h"
 #include "sql/parser.h"
@@ -42,8 +43,8 @@ class SessionShards : public ShardRunner {
   // Removes and returns the events of the writes on shards.
   virtual std::vector<rpc::KeyEvent> TakeKeyEvents() = 0;
   // See QueuedChecks::AdmitStatement.
-  virtual Status AdmitSchemaChange(const pg_query::Node& statement,
-                                   const catalog::Catalog& catalog) = 0;
+  virtual Status AdmitSchemaChange(const pg_query::Node& statement, const catalog::Catalog& catalog,
+                                   const catalog::SearchPath& path) = 0;
   // See StatementExecution::GetIdleUs.
   virtual std::optional<int64_t> GetStatementIdleUs() const = 0;
   // See ShardTransaction::SetBusy.

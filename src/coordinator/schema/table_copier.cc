@@ -26,7 +26,7 @@ Task<Status> WriteShard(SessionShards* shards, ShardId shard_id, rpc::Statement 
 
 // `query` has the columns of `table`.
 std::string RenderInsert(const catalog::Table& table, const std::string& query) {
-  const bool has_row_id = catalog::FindPrimaryKey(table) == nullptr;
+  const bool has_row_id = catalog::FindClusteringKey(table) == nullptr;
   return fmt::format("INSERT INTO {0} ({1}{2}) SELECT {1}{3} FROM ({4})",
                      catalog::GetPhysicalTableName(table.id()),
                      ddl::Join(ddl::RenderColumns(ddl::GetColumnIds(table))),
@@ -46,8 +46,8 @@ Result<std::map<ShardId, rpc::Statement>> PartitionRows(const catalog::Table& ta
   std::map<ShardId, rpc::Statement> inserts;
   for (types::RowReader reader(rows); !reader.at_end();) {
     ASSIGN_OR_RETURN(const std::string_view values, ReadEncodedValues(reader, column_count));
-    const ShardId id =
-        group.GetShardId(types::HashValue(key.type_oid(), GetColumn(values, key.id())));
+    const ShardId id = group.shard_map.GetShardIdForHash(
+        types::HashValue(key.type_oid(), GetColumn(values, key.id())));
     rpc::RowSet& input = *inserts.try_emplace(id, insert).first->second.mutable_inputs(0);
     input.mutable_rows()->append(values);
     input.set_row_count(input.row_count() + 1);
@@ -86,7 +86,7 @@ ObjectIdMap MapConstraintIds(const catalog::Catalog& old_catalog,
                              const catalog::Catalog& new_catalog) {
   ObjectIdMap new_ids;
   for (const catalog::Table& table : old_catalog.data().tables()) {
-    const auto& constraints = new_catalog.FindTable(table.name())->constraints();
+    const auto& constraints = new_catalog.FindTable(catalog::GetFullName(table))->constraints();
     for (const catalog::Constraint& constraint : table.constraints()) {
       new_ids[constraint.id()] =
           std::ranges::find(constraints, constraint.name(), &catalog::Constraint::name)->id();
@@ -214,7 +214,7 @@ Task<Status> TableCopier::CopyTable(TableId table_id) {
   CO_RETURN_IF_ERROR(co_await stager_.PinIds());
   RecordReplacedIds(*edited, *stored_catalog, table_id);
   const catalog::Table target =
-      ddl::MakeCopyTarget(*metadata_.GetCatalog()->FindTable(table.name()));
+      ddl::MakeCopyTarget(*metadata_.GetCatalog()->FindTable(catalog::GetFullName(table)));
 
   const catalog::Table* stored_table = stored_catalog->FindTable(table_id);
   if (stored_table == nullptr || stored_table->kind() == catalog::TABLE_REFERENCE ||
@@ -242,7 +242,7 @@ Task<Status> TableCopier::CopyAndValidateTable(std::string table_name,
   for (const auto [child, key] : ListForeignKeys(*catalog, catalog->FindTable(table_name)->id())) {
     const catalog::Constraint* old_key = old_catalog->FindConstraint(key->id()).constraint;
     if (old_key == nullptr || old_key->is_not_valid() || recreated_ids.contains(key->id())) {
-      changed_keys[{child->name(), key->name()}] = deferred_ids.contains(key->id());
+      changed_keys[{catalog::GetFullName(*child), key->name()}] = deferred_ids.contains(key->id());
     }
   }
   if (const TableId id = FindUnmigratableTable()) CO_RETURN_IF_ERROR(co_await CopyTable(id));
@@ -257,7 +257,7 @@ Task<Status> TableCopier::CopyAndValidateTable(std::string table_name,
     if (constraint.has_check()) object_ids.insert(constraint.id());
   }
   for (const auto [child, key] : ListForeignKeys(*catalog, table->id())) {
-    const auto entry = changed_keys.find({child->name(), key->name()});
+    const auto entry = changed_keys.find({catalog::GetFullName(*child), key->name()});
     if (entry == changed_keys.end()) continue;
     object_ids.insert(key->id());
     if (entry->second) draft.revalidated_constraint_ids.insert(key->id());
@@ -294,7 +294,7 @@ void TableCopier::RecordReplacedIds(const EditedCatalog& edited,
   const catalog::CatalogPtr catalog = metadata_.GetCatalog();
   PrivateState state = metadata_.GetState();
   state.replaced_ids[table_id] =
-      catalog->FindTable(edited.result->FindTable(table_id)->name())->id();
+      catalog->FindTable(catalog::GetFullName(*edited.result->FindTable(table_id)))->id();
   for (const catalog::TableConstraint& key : ListForeignKeys(*edited.result, table_id)) {
     const catalog::Table* child =
         catalog->FindTable(GetCurrentId(state.replaced_ids, key.table->id()));
@@ -347,7 +347,8 @@ Task<Status> TableCopier::CopyShardRows(ColocationId source_group_id, catalog::T
   if (source_group_id != group.id) {
     CO_ASSIGN_OR_RETURN(inserts, PartitionRows(target, group, rows));
   } else {
-    for (const ShardId id : group.ListShardIds()) inserts[id].set_sql(RenderInsert(target, query));
+    for (const ShardId id : group.shard_map.ListShardIds())
+      inserts[id].set_sql(RenderInsert(target, query));
   }
   std::vector<ShardId> shard_ids;
   shard_ids.reserve(inserts.size());

@@ -27,20 +27,27 @@ class TableCopy {
       : service_(service), locks_(locks), move_(move), reference_rows_(reference_rows) {}
 
   Task<Status> Run() {
+    for (const ShardId shard_id : service_.ListShards(move_.source_colocation_id)) {
+      CO_RETURN_IF_ERROR(co_await CopyShard(shard_id));
+    }
+    co_return co_await Flush();
+  }
+
+ private:
+  Task<Status> CopyShard(ShardId shard_id) {
     rpc::Statement read;
     size_t row_limit = kFirstReadRowCount;
     while (true) {
       read.set_sql(fmt::format(
           "{} LIMIT {}", read.parameters().empty() ? move_.first_read_sql : move_.next_read_sql,
           row_limit));
-      const Result<std::string> rows =
-          co_await locks_.shard_runner().Read(metadata::kPlainShardId, read);
+      const Result<std::string> rows = co_await locks_.shard_runner().Read(shard_id, read);
       if (rows.status().HasCode(sqlstate::kProgramLimitExceeded) && row_limit > 1) {
         row_limit = 1;
         continue;
       }
       CO_RETURN_IF_ERROR(rows.status());
-      if (rows->empty()) co_return co_await Flush();
+      if (rows->empty()) co_return Status();
       row_limit = std::clamp<size_t>(row_limit * kInsertBatchBytes / rows->size(), 1,
                                      std::min(row_limit * kReadGrowthFactor, kMaxReadRowCount));
       CO_ASSIGN_OR_RETURN(const std::string_view last_key, AddRows(*rows));
@@ -53,7 +60,6 @@ class TableCopy {
     }
   }
 
- private:
   // Returns the key of the last row.
   Result<std::string_view> AddRows(std::string_view rows) {
     const metadata::Group* group = service_.metadata().snapshot()->FindGroup(move_.colocation_id);
@@ -77,8 +83,8 @@ class TableCopy {
 
   void AddShardRow(const metadata::Group& group, std::string_view values) {
     const types::ValueView key = GetColumn(values, move_.distribution_column_id);
-    rpc::RowSet& batch =
-        batches_[group.GetShardId(types::HashValue(move_.distribution_type_oid, key))];
+    rpc::RowSet& batch = batches_[group.shard_map.GetShardIdForHash(
+        types::HashValue(move_.distribution_type_oid, key))];
     batch.set_column_count(move_.column_count);
     batch.set_row_count(batch.row_count() + 1);
     batch.mutable_rows()->append(values);

@@ -110,7 +110,7 @@ Task<Status> TableStager::SkipWorkIfEmpty(TableId table_id) {
     co_return Status();
   }
   // The table must keep its id, and stay empty.
-  const std::string name = metadata_.GetCatalog()->FindTable(table_id)->name();
+  const std::string name = catalog::GetFullName(*metadata_.GetCatalog()->FindTable(table_id));
   const std::set<TableId> table_ids = {table_id};
   CO_RETURN_IF_ERROR(co_await PinIds());
   const catalog::Table* table = metadata_.GetCatalog()->FindTable(name);

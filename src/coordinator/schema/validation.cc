@@ -79,7 +79,8 @@ class Validator {
         if (!value.is_null()) hash = types::HashValue(source.distribution_type_oid, value);
       }
       // A group that is not published has only empty tables, which the query does not name.
-      rpc::RowSet& input = inputs[group != nullptr ? group->GetShardId(hash) : kLocalShardId];
+      rpc::RowSet& input =
+          inputs[group != nullptr ? group->shard_map.GetShardIdForHash(hash) : kLocalShardId];
       input.set_column_count(source.column_count);
       input.set_row_count(input.row_count() + 1);
       input.mutable_rows()->append(key);

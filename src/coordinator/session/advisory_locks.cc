@@ -46,6 +46,7 @@ Task<Status> AdvisoryLocks::AcquireInCluster(Request request, metadata::LockHand
   lock.set_is_key_pair(request.key.is_pair);
   lock.set_is_shared(request.key.is_shared);
   lock.set_process_id(process_id_);
+  lock.set_database_id(database_id_);
   CO_ASSIGN_OR_RETURN(
       handle, co_await metadata_.AcquireAdvisoryLock(lock, request.waits, request.timeout_us));
   co_return Status();

@@ -35,8 +35,11 @@ class AdvisoryLocks {
     size_t savepoint_count = 0;  // Of the open transaction.
   };
 
-  AdvisoryLocks(metadata::Client& metadata, int32_t process_id)
-      : metadata_(metadata), process_id_(process_id), lease_timer_(metadata.loop()) {}
+  AdvisoryLocks(metadata::Client& metadata, int32_t process_id, uint32_t database_id)
+      : metadata_(metadata),
+        process_id_(process_id),
+        database_id_(database_id),
+        lease_timer_(metadata.loop()) {}
 
   // `handler` runs when the coordinator's lease ends while locks are held, which is before another
   // session can get them. It must end the session, and may destroy this object.
@@ -80,6 +83,7 @@ class AdvisoryLocks {
   bool is_in_use_ = false;
   metadata::Client& metadata_;
   const int32_t process_id_;
+  const uint32_t database_id_;
   std::map<Key, HeldLock> locks_;
   metadata::SessionId metadata_session_id_ = 0;  // The one that holds `locks_`.
   metadata::LockId last_released_id_ = 0;

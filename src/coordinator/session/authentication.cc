@@ -1,9 +1,12 @@
 #include "coordinator/session/authentication.h"
 
 #include <absl/strings/ascii.h>
+#include <openssl/rand.h>
 
 #include <algorithm>
+#include <array>
 
+#include "catalog/names.h"
 #include "metadata/snapshot.h"
 #include "pgwire/scram.h"
 #include "pgwire/server_messages.h"
@@ -156,6 +159,14 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
     }
   }
   if (const catalog::Role* role = FindRole(context, request.user_name)) login.role = *role;
+  login.is_subscription_worker = request.user_name == kSubscriptionWorkerName;
+  if (login.is_subscription_worker) {
+    static const std::string kVerifier = pgwire::FormatScramVerifier(
+        pgwire::ComputeScramVerifier(GetSubscriptionWorkerPassword(), kSubscriptionWorkerName));
+    login.role = *context.snapshot()->catalog->FindRole(catalog::kBootstrapRoleId);
+    login.role.set_password_verifier(kVerifier);
+    login.role.set_can_login(true);
+  }
 
   std::string nonce(pgwire::kScramNonceBytes, '\0');
   context.loop().FillSecureRandom(nonce);
@@ -181,18 +192,41 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
     co_return MakeError(sqlstate::kInvalidAuthorization, "role \"{}\" is not permitted to log in",
                         request.user_name);
   }
-  if (request.database_name != config.database_name) {
+  const catalog::Catalog& catalog = login.unconfirmed_catalog != nullptr
+                                        ? *login.unconfirmed_catalog
+                                        : *context.snapshot()->catalog;
+  const catalog::Database* database =
+      catalog::FindDatabase(catalog.data(), request.database_name, config.database_name);
+  if (database == nullptr) {
     co_return MakeError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist",
                         request.database_name);
   }
+  if (!catalog.HasPrivileges(login.role.id(), database->access(), catalog::PRIVILEGE_CONNECT)) {
+    co_return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for database \"{}\"",
+                        request.database_name);
+  }
+  login.database_id = database->id();
   stream.set_phase(ClientStream::Phase::kSession);
   co_return login;
 }
 
-bool IsLoginUnchanged(catalog::RoleId role_id, const catalog::Catalog& login_catalog,
+const std::string& GetSubscriptionWorkerPassword() {
+  static const std::string kPassword = [] {
+    std::array<unsigned char, 24> bytes{};
+    const int result = RAND_bytes(bytes.data(), bytes.size());
+    KINTSUGI_CHECK(result == 1);
+    return fmt::format("{:02x}", fmt::join(bytes, ""));
+  }();
+  return kPassword;
+}
+
+bool IsLoginUnchanged(catalog::RoleId role_id, catalog::ObjectId database_id,
+                      const catalog::Catalog& login_catalog,
                       const catalog::Catalog& current_catalog) {
-  const auto describe_login = [role_id](const catalog::Catalog& catalog) {
+  const auto describe_login = [&](const catalog::Catalog& catalog) {
     std::vector<std::string> parts;
+    if (const catalog::Database* database = catalog::FindDatabase(catalog.data(), database_id))
+      parts.push_back(database->name());
     if (const catalog::Role* role = catalog.FindRole(role_id)) {
       parts.push_back(role->SerializeAsString());
     }

@@ -19,10 +19,17 @@ struct Startup {
 
 struct Login {
   catalog::Role role;
+  catalog::ObjectId database_id = 0;
   // The catalog that had `role`, if the coordinator had no lease and it may thus have been stale.
   catalog::CatalogPtr unconfirmed_catalog;
   std::vector<std::pair<std::string, std::string>> settings;
+  bool is_subscription_worker = false;
 };
+
+// This process's subscription workers log in with this name, which no role can have, and with a
+// random password that never leaves the process. They act as the bootstrap role.
+inline constexpr std::string_view kSubscriptionWorkerName = "pg_subscription_worker";
+const std::string& GetSubscriptionWorkerPassword();
 
 // Reads a client's first packets, and starts TLS on request. `tls_context` may be null.
 Task<Result<Startup>> ReadStartup(ClientStream& stream,
@@ -33,7 +40,8 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
                                  const TlsContext* tls_context);
 
 // Whether `current_catalog` gives `role_id` the same password, attributes, roles and defaults.
-bool IsLoginUnchanged(catalog::RoleId role_id, const catalog::Catalog& login_catalog,
+bool IsLoginUnchanged(catalog::RoleId role_id, catalog::ObjectId database_id,
+                      const catalog::Catalog& login_catalog,
                       const catalog::Catalog& current_catalog);
 
 }  // namespace kintsugi::coordinator

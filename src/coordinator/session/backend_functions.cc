@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
+#include <utility>
 
 #include "common/log.h"
 #include "coordinator/session/session_directory.h"
 #include "coordinator/system/relation.h"
+#include "types/array.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -25,10 +28,6 @@ std::string DescribeFailure(const SessionDirectory::Answer& answer) {
                      answer.status.error().message);
 }
 
-Cell MakeTimeCell(int64_t time_us) {
-  return KeepIf(time_us != 0, types::ConvertUnixToTimestamp(time_us));
-}
-
 // Returns, by process id, PostgreSQL's type of the row or table lock for which a session waits.
 std::map<int64_t, std::string_view> FindLockWaits(const rpc::WaitGraph& graph) {
   std::map<int64_t, std::string_view> lock_types;
@@ -38,6 +37,15 @@ std::map<int64_t, std::string_view> FindLockWaits(const rpc::WaitGraph& graph) {
   return lock_types;
 }
 
+// Returns wait_event_type and wait_event, which are empty while the backend computes.
+std::pair<std::string_view, std::string_view> GetWaitEvent(const Description& backend,
+                                                           std::string_view lock_type) {
+  if (backend.state() != Description::ACTIVE) return {"Client", "ClientRead"};
+  if (!lock_type.empty()) return {"Lock", lock_type};
+  if (backend.has_shard_wait()) return {"Shard", backend.shard_wait().event_name()};
+  return {};
+}
+
 // `lock_type` is empty unless the backend waits for a lock.
 void AddActivityRow(const SessionContext& session, const std::string& coordinator_name,
                     const Description& backend, std::string_view lock_type, RowBuilder& rows) {
@@ -45,23 +53,27 @@ void AddActivityRow(const SessionContext& session, const std::string& coordinato
   const bool is_visible =
       session.catalog->HasPrivilegesOfRole(session.role_id(), backend.role_id());
   const Description& details = is_visible ? backend : Description::default_instance();
-  const bool is_idle = details.state() != Description::ACTIVE;
-  const bool is_blocked = is_visible && !is_idle && !lock_type.empty();
+  const auto [wait_type, wait_name] = GetWaitEvent(details, is_visible ? lock_type : "");
   const size_t separator = details.client_address().rfind(':');
   std::string host = details.client_address().substr(0, separator);
   std::erase_if(host, [](char byte) { return byte == '[' || byte == ']'; });
   int port = 0;
   const bool has_port = absl::SimpleAtoi(details.client_address().substr(separator + 1), &port);
-  rows.Add({session.context.config().database_name, backend.backend_pid(), backend.role_id(),
+  const catalog::Database* database =
+      catalog::FindDatabase(session.catalog->data(), backend.database_id());
+  rows.Add({catalog::GetDatabaseOid(backend.database_id()),
+            database != nullptr
+                ? Cell(catalog::GetDatabaseName(*database, session.context.config().database_name))
+                : Cell(nullptr),
+            backend.backend_pid(), backend.role_id(),
             role != nullptr ? Cell(role->name()) : Cell(nullptr), backend.application_name(),
-            KeepIfNotEmpty(host), KeepIf(has_port, port), MakeTimeCell(details.backend_start_us()),
-            MakeTimeCell(details.transaction_start_us()), MakeTimeCell(details.query_start_us()),
-            MakeTimeCell(details.state_change_us()),
-            is_blocked ? Cell("Lock") : KeepIf(is_idle, "Client"),
-            is_blocked ? Cell(lock_type) : KeepIf(is_idle, "ClientRead"),
-            KeepIf(is_visible, kStateNames[details.state()]),
+            KeepIfNotEmpty(host), KeepIf(has_port, port), MakeTimestamp(details.backend_start_us()),
+            MakeTimestamp(details.transaction_start_us()), MakeTimestamp(details.query_start_us()),
+            MakeTimestamp(details.state_change_us()), KeepIfNotEmpty(wait_type),
+            KeepIfNotEmpty(wait_name), KeepIf(is_visible, kStateNames[details.state()]),
             is_visible ? Cell(details.query()) : Cell("<insufficient privilege>"),
-            KeepIf(is_visible, "client backend"), coordinator_name});
+            KeepIf(is_visible, "client backend"), coordinator_name,
+            KeepIf(details.shard_wait().shard_id() != 0, details.shard_wait().shard_id())});
 }
 
 Task<Result<std::vector<SessionDirectory::Answer>>> SendRequest(SessionContext& session,
@@ -146,7 +158,8 @@ Task<Status> AppendLockWaits(SessionContext& session, RowBatch& locks) {
     for (const Description& backend : answer.response.sessions()) {
       const std::string_view type = lock_types[backend.backend_pid()];
       if (type.empty()) continue;
-      rows.Add({type, nullptr, nullptr, nullptr, backend.backend_pid(),
+      rows.Add({type, KeepIf(type == "relation", catalog::GetDatabaseOid(backend.database_id())),
+                nullptr, nullptr, nullptr, backend.backend_pid(),
                 type == "transactionid" ? Cell("ShareLock")
                                         : KeepIfNotEmpty(table_lock_modes[backend.backend_pid()]),
                 false});
@@ -156,6 +169,42 @@ Task<Status> AppendLockWaits(SessionContext& session, RowBatch& locks) {
   locks.rows += waits.rows;
   locks.row_count += waits.row_count;
   co_return Status();
+}
+
+Task<Result<rpc::SessionResponse>> AskAllCoordinators(SessionContext& session,
+                                                      rpc::SessionRequest::Action action) {
+  rpc::SessionRequest request;
+  request.set_action(action);
+  CO_ASSIGN_OR_RETURN(const auto answers, co_await SendRequest(session, request));
+  rpc::SessionResponse response;
+  for (const SessionDirectory::Answer& answer : answers) {
+    if (!answer.status.ok()) session.SendWarning(kWarningCode, DescribeFailure(answer));
+    response.MergeFrom(answer.response);
+  }
+  co_return response;
+}
+
+Task<Result<Value>> ListBlockingPids(SessionContext& session, types::ValueView pid) {
+  if (pid.is_null()) co_return Value::Null();
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await AskAllCoordinators(session, rpc::SessionRequest::LIST_WAITS));
+  std::set<int64_t> seen_vertices = {pid.integer()};
+  std::vector<int64_t> sources = {pid.integer()};
+  std::vector<Value> pids;
+  while (!sources.empty()) {
+    const int64_t source = sources.back();
+    sources.pop_back();
+    for (const rpc::WaitGraph::Edge& edge : response.wait_graph().edges()) {
+      if (edge.source() != source || !seen_vertices.insert(edge.target()).second) continue;
+      // A higher vertex is a metadata lock, whose edges lead to sessions.
+      if (edge.target() > INT32_MAX) {
+        sources.push_back(edge.target());
+      } else if (edge.target() > 0) {
+        pids.push_back(Value::Integer(edge.target()));
+      }
+    }
+  }
+  co_return types::MakeArray(types::oid::kInt4, pids);
 }
 
 Task<Result<Value>> SignalBackend(SessionContext& session,
@@ -183,6 +232,45 @@ Task<Result<Value>> SignalBackend(SessionContext& session,
   CO_RETURN_IF_ERROR(signalled.status());
   if (timeout_ms == 0) co_return Value::Boolean(true);
   co_return co_await WaitForTermination(session, std::move(request), timeout_ms);
+}
+
+Task<Status> WaitUntilDatabaseIsUnused(SessionContext& session,
+                                       const pg_query::DropdbStmt& statement) {
+  constexpr int64_t kTimeoutUs = 5 * kMicrosecondsPerSecond;
+  const catalog::Database* database = catalog::FindDatabase(
+      session.catalog->data(), statement.dbname(), session.context.config().database_name);
+  if (database == nullptr || database->id() == catalog::kInitialDatabaseId ||
+      database->id() == session.settings.database_id() || session.executor.is_in_transaction() ||
+      !session.catalog->HasPrivilegesOfRole(session.role_id(),
+                                            database->access().owner_role_id())) {
+    co_return Status();
+  }
+  const catalog::DatabaseId database_id = database->id();
+  EventLoop& loop = session.context.loop();
+  const int64_t deadline_us = loop.GetMonotonicTimeUs() + kTimeoutUs;
+  const rpc::SessionRequest request;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto answers, co_await SendRequest(session, request));
+    bool is_used = false;
+    for (const SessionDirectory::Answer& answer : answers) {
+      if (!answer.status.ok())
+        co_return MakeError(sqlstate::kObjectInUse, "{}", DescribeFailure(answer));
+      for (const Description& backend : answer.response.sessions()) {
+        if (backend.database_id() != database_id) continue;
+        is_used = true;
+        if (statement.options().empty()) continue;  // FORCE is the only option.
+        const std::array arguments = {types::ValueView::Integer(backend.backend_pid()),
+                                      types::ValueView::Integer(0)};
+        const Result<Value> is_terminated = co_await SignalBackend(session, arguments);
+        CO_RETURN_IF_ERROR(is_terminated.status());
+      }
+    }
+    if (!is_used) co_return Status();
+    if (loop.GetMonotonicTimeUs() >= deadline_us) break;
+    co_await Sleep(loop, kTerminationPollIntervalUs);
+  }
+  co_return MakeError(sqlstate::kObjectInUse, "database \"{}\" is being accessed by other users",
+                      statement.dbname());
 }
 
 }  // namespace kintsugi::coordinator

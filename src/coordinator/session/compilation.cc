@@ -4,6 +4,7 @@
 
 #include "common/probe.h"
 #include "io/long_work.h"
+#include "sql/enum_literals.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -48,15 +49,17 @@ Task<Result<CompiledStatementPtr>> CompileParsed(
   if (parsed.text.size() <= kMaxInlineStatementBytes) {
     Result<CompiledStatementPtr> compiled =
         preparation_context == nullptr
-            ? session.plan_cache.Compile(parsed, is_whole_query, parameter_types, *session.catalog)
-            : CompileStatement(parsed, is_whole_query, parameter_types, *session.catalog,
+            ? session.plan_cache.Compile(parsed, is_whole_query, parameter_types,
+                                         session.GetCatalogs())
+            : CompileStatement(parsed, is_whole_query, parameter_types, session.GetCatalogs(),
                                kInlineCompilationBudget, preparation_context.get());
     if (!compiled.status().HasCode(kWorkBudgetExceededCode)) co_return compiled;
   }
   KINTSUGI_PROBE("coordinator.compiled_in_background");
-  auto compile = [=, catalog = session.catalog] {
-    return CompileStatement(parsed, is_whole_query, parameter_types, *catalog, /*work_budget=*/0,
-                            preparation_context.get());
+  auto compile = [=, catalog = session.catalog, path = session.search_path,
+                  system = &session.system_catalog] {
+    return CompileStatement(parsed, is_whole_query, parameter_types, {*catalog, *system, *path},
+                            /*work_budget=*/0, preparation_context.get());
   };
   auto task = RunBeforeExecution(session, std::move(compile));
   co_return co_await task;
@@ -99,11 +102,18 @@ Task<Result<PreparedStatement>> PrepareInSessionContext(SessionContext& session,
 
 Task<Status> Revalidate(SessionContext& session, PreparedStatement& statement) {
   const CompiledStatementPtr stale = statement.compiled;
-  if (stale->IsCurrent(*session.catalog)) co_return Status();
+  if (stale->IsCurrent(session.GetCatalogs())) co_return Status();
   std::vector<types::Oid> parameter_types;
   for (const types::Type type : stale->plan().parameter_types) parameter_types.push_back(type.oid);
-  auto task = CompileParsed(session, stale->parsed, stale->is_whole_query,
-                            std::move(parameter_types), statement.preparation_context);
+  sql::ParsedStatement parsed = stale->parsed;
+  if (stale->search_path_key == session.search_path->key) {
+    const auto renamed =
+        sql::UpdateEnumLabels(*parsed.node, stale->plan(), session.GetCatalogs().GetNames());
+    if (renamed != nullptr) parsed.node = renamed;
+  }
+  const bool is_whole_query = stale->is_whole_query && parsed.node == stale->parsed.node;
+  auto task = CompileParsed(session, std::move(parsed), is_whole_query, std::move(parameter_types),
+                            statement.preparation_context);
   CO_ASSIGN_OR_RETURN(CompiledStatementPtr fresh, co_await task);
   if (stale->kind == CompiledStatement::Kind::kPlan &&
       !HaveSameResult(stale->plan(), fresh->plan())) {

@@ -1,9 +1,13 @@
 #include "coordinator/session/compiled_statement.h"
 
+#include "catalog/functions.h"
 #include "common/memory_account.h"
 #include "common/work_meter.h"
+#include "coordinator/session/table_accesses.h"
 #include "coordinator/system/system_catalog.h"
+#include "sql/catalog_types.h"
 #include "sql/compiler.h"
+#include "sql/explained_statement.h"
 #include "sql/planner/explain.h"
 
 namespace kintsugi::coordinator {
@@ -19,6 +23,7 @@ std::string_view GetWriteName(const sql::Plan& plan) {
       return plan.command == sql::Command::kInsert   ? "INSERT"
              : plan.command == sql::Command::kUpdate ? "UPDATE"
              : plan.command == sql::Command::kDelete ? "DELETE"
+             : plan.command == sql::Command::kMerge  ? "MERGE"
                                                      : "SELECT";
     }
     if (step.locks_rows) name = "SELECT FOR UPDATE";
@@ -27,14 +32,15 @@ std::string_view GetWriteName(const sql::Plan& plan) {
   return name;
 }
 
-CompiledStatementPtr MakeStatement(Kind kind, const sql::ParsedStatement& parsed,
-                                   bool is_whole_query, sql::StatementTemplate body,
-                                   const catalog::Catalog& catalog) {
+std::shared_ptr<CompiledStatement> MakeStatement(Kind kind, const sql::ParsedStatement& parsed,
+                                                 bool is_whole_query, sql::StatementTemplate body,
+                                                 const sql::Catalogs& catalogs) {
   auto statement = std::make_shared<CompiledStatement>();
   statement->kind = kind;
   statement->parsed = parsed;
   statement->is_whole_query = is_whole_query;
-  statement->catalog_version = catalog.version();
+  statement->catalog_version = catalogs.user.version();
+  statement->search_path_key = catalogs.search_path.key;
   statement->body = std::move(body);
   statement->write_name = GetWriteName(statement->plan());
   for (const sql::Step& step : statement->plan().steps) {
@@ -88,17 +94,26 @@ sql::ParsedStatement GetInnerStatement(const sql::ParsedStatement& outer,
 Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed,
                                               bool is_whole_query,
                                               std::span<const types::Oid> parameter_types,
-                                              const catalog::Catalog& catalog, uint64_t work_budget,
+                                              const sql::Catalogs& catalogs, uint64_t work_budget,
                                               const types::EvaluationContext* preparation_context) {
   for (const types::Oid type : parameter_types) {
-    if (type != types::oid::kInvalid && types::FindType(type) == nullptr) {
+    if (type != types::oid::kInvalid &&
+        sql::ResolveTypeOid(catalogs.user.definitions(), type).oid != type) {
       return sql::MakeUnsupportedError(fmt::format("the parameter type with OID {}", type));
     }
   }
-  const sql::Catalogs catalogs{catalog, GetSystemCatalog()};
+
   sql::StatementTemplate body;
   Kind kind = parsed.node == nullptr ? Kind::kEmpty : Kind::kUtility;
-  if (kind == Kind::kUtility && sql::IsPlannable(*parsed.node)) {
+  if (kind == Kind::kUtility && parsed.node->has_explain_stmt()) {
+    kind = Kind::kPlan;
+    ASSIGN_OR_RETURN(sql::ExplainedStatement explained, RunWithLimits(work_budget, [&] {
+                       return sql::CompileExplainedStatement(parsed, catalogs, parameter_types,
+                                                             preparation_context);
+                     }));
+    ASSIGN_OR_RETURN(explained.table_accesses, ListTableAccesses(explained.plan, catalogs.user));
+    body.plan = sql::MakeExplainPlan(std::move(explained), catalogs.user);
+  } else if (kind == Kind::kUtility && sql::IsPlannable(*parsed.node)) {
     kind = Kind::kPlan;
     ASSIGN_OR_RETURN(body.plan, RunWithLimits(work_budget, [&] {
                        return sql::Compile(parsed, catalogs, parameter_types, preparation_context);
@@ -115,33 +130,47 @@ Result<CompiledStatementPtr> CompileStatement(const sql::ParsedStatement& parsed
                                                                           : type);
     }
   }
-  return MakeStatement(kind, parsed, is_whole_query, std::move(body), catalog);
+  const auto statement = MakeStatement(kind, parsed, is_whole_query, std::move(body), catalogs);
+  if (kind == Kind::kPlan && parsed.routine_scope != nullptr) {
+    ASSIGN_OR_RETURN(
+        statement->direct_expression, RunWithLimits(work_budget, [&] {
+          return Result<std::shared_ptr<const sql::Expression>>(
+              sql::CompileDirectExpression(parsed, statement->plan(), catalogs, parameter_types));
+        }));
+  }
+  return CompiledStatementPtr(statement);
 }
 
 Result<CompiledStatementPtr> CompileLiteralTemplate(const sql::ParsedStatement& parsed,
                                                     const sql::LiteralScan& scan,
-                                                    const catalog::Catalog& catalog,
+                                                    const sql::Catalogs& catalogs,
                                                     uint64_t work_budget) {
   ASSIGN_OR_RETURN(sql::StatementTemplate body, RunWithLimits(work_budget, [&] {
-                     return sql::CompileTemplate(parsed, scan, {catalog, GetSystemCatalog()});
+                     return sql::CompileTemplate(parsed, scan, catalogs);
                    }));
-  return MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalog);
+  return CompiledStatementPtr(MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalogs));
 }
 
 Result<CompiledStatementPtr> CompileCopy(const sql::ParsedStatement& parsed,
-                                         const catalog::Catalog& catalog) {
+                                         const sql::Catalogs& catalogs) {
   const auto compile =
       parsed.node->copy_stmt().is_from() ? sql::CompileCopyFrom : sql::CompileCopyTo;
   sql::StatementTemplate body;
-  ASSIGN_OR_RETURN(body.plan, RunWithMemoryLimit([&] {
-                     return compile(parsed, {catalog, GetSystemCatalog()});
-                   }));
-  return MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalog);
+  ASSIGN_OR_RETURN(body.plan, RunWithMemoryLimit([&] { return compile(parsed, catalogs); }));
+  return CompiledStatementPtr(MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalogs));
 }
 
 Status CheckPrivileges(const CompiledStatement& statement, const catalog::Catalog& catalog,
                        catalog::RoleId role_id) {
   if (statement.authorized_role_id == role_id) return {};
+  for (const catalog::SchemaId id : statement.plan().named_schema_ids) {
+    const catalog::Schema& schema = *catalog::FindSchema(catalog.data(), id);
+    if (catalog.HasPrivileges(role_id, catalog::GetSchemaAccess(catalog.data(), schema),
+                              catalog::PRIVILEGE_USAGE))
+      continue;
+    return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for schema {}",
+                     schema.name());
+  }
   for (const sql::SelectCheck& check : statement.plan().select_checks) {
     RETURN_IF_ERROR(CheckSelectPrivilege(catalog, check.relation_id,
                                          check.role_id != 0 ? check.role_id : role_id));
@@ -157,6 +186,12 @@ Status CheckPrivileges(const CompiledStatement& statement, const catalog::Catalo
       return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for table {}",
                        table->name());
     }
+  }
+  for (const catalog::ObjectId id : statement.plan().user_code.function_ids) {
+    const catalog::Function& function = *catalog::FindFunction(catalog.data(), id);
+    if (catalog.HasPrivileges(role_id, function.access(), catalog::PRIVILEGE_EXECUTE)) continue;
+    return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for function {}",
+                     function.name());
   }
   RETURN_IF_ERROR(CheckSequencePrivileges(statement.plan(), catalog, role_id));
   statement.authorized_role_id = role_id;

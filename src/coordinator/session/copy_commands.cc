@@ -175,6 +175,7 @@ class CopySender final : public RowSink {
 
 Task<Result<uint64_t>> CopyFromClient(SessionContext& session, const CompiledStatement& statement,
                                       pgwire::CopyOptions options) {
+  if (statement.plan().user_code.is_run) session.transaction.BeginImplicit();
   CO_RETURN_IF_ERROR(
       co_await session.executor.BeginCopy(statement.plan(), statement.catalog_version));
   pgwire::AppendCopyResponse(/*is_copy_in=*/true, options.GetValueFormat(), options.columns.size(),
@@ -214,7 +215,8 @@ Task<Result<CommandTag>> ExecuteCopy(SessionContext& session, const sql::ParsedS
                     .hint = "Use STDIN or STDOUT, or psql's \\copy."};
   }
   if (copy.is_from()) CO_RETURN_IF_ERROR(session.CheckWritable("COPY FROM"));
-  CO_ASSIGN_OR_RETURN(const CompiledStatementPtr statement, CompileCopy(parsed, *session.catalog));
+  CO_ASSIGN_OR_RETURN(const CompiledStatementPtr statement,
+                      CompileCopy(parsed, session.GetCatalogs()));
   CO_RETURN_IF_ERROR(CheckNoParameters(*statement));
   CO_RETURN_IF_ERROR(AuthorizePlan(session, *statement));
   CO_ASSIGN_OR_RETURN(pgwire::CopyOptions options,

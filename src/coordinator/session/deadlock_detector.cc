@@ -13,6 +13,7 @@
 #include "coordinator/schema/wait_graph.h"
 #include "coordinator/session/session_directory.h"
 #include "metadata/advisory_locks.h"
+#include "metadata/explicit_locks.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -27,7 +28,8 @@ using Statement = rpc::WaitGraph::Statement;
 bool HasLongLock(const metadata::Snapshot& snapshot, metadata::LogIndex max_request_index) {
   return std::ranges::any_of(snapshot.locks, [&](const auto& lock) {
     return lock->request_index <= max_request_index &&
-           (lock->mode == metadata::LOCK_SCHEMA || lock->grant_index == 0);
+           (lock->mode == metadata::LOCK_SCHEMA || lock->mode == metadata::LOCK_TABLE ||
+            lock->grant_index == 0);
   });
 }
 
@@ -101,6 +103,13 @@ class ConfirmedGraph {
         if (lock->mode == metadata::LOCK_ADVISORY) {
           const WaitVertex owner = lock->advisory.process_id();
           targets_[is_granted ? vertex : owner].push_back(is_granted ? owner : vertex);
+        }
+        if (lock->mode == metadata::LOCK_TABLE) {
+          for (const auto& other : snapshot.locks) {
+            if (!is_granted && IsExplicitBlocker(*other, *lock))
+              targets_[vertex].push_back(static_cast<WaitVertex>(other->id));
+          }
+          continue;
         }
         for (const TableId table_id : lock->table_ids) {
           const WaitVertex previous = std::exchange(last_locks[{lock->mode, table_id}], vertex);

@@ -41,7 +41,7 @@ Task<Status> Session::HandleParse(std::string_view payload) {
   if (MustWaitForLease(message.query)) CO_RETURN_IF_ERROR(co_await state_.WaitUntilServing());
   state_.PrepareForStatement();
   CompiledStatementPtr statement =
-      state_.plan_cache.Find(message.query, message.parameter_types, *state_.catalog);
+      state_.plan_cache.Find(message.query, message.parameter_types, state_.GetCatalogs());
   if (statement == nullptr) {
     CO_RETURN_IF_ERROR(types::ValidateUtf8(message.query));
     CO_ASSIGN_OR_RETURN(const auto statements, co_await ParseStatements(state_, message.query));
@@ -70,7 +70,7 @@ Status Session::HandleBind(std::string_view payload) {
   ASSIGN_OR_RETURN(auto statement, state_.prepared_statements.Find(bind_.statement_name));
   RETURN_IF_ERROR(state_.CheckTransactionUsable(statement->compiled.get()));
   state_.PrepareForStatement();
-  if (!statement->compiled->IsCurrent(*state_.catalog) && stale_statement_ == nullptr) {
+  if (!statement->compiled->IsCurrent(state_.GetCatalogs()) && stale_statement_ == nullptr) {
     stale_statement_ = std::move(statement);
     return {};
   }
@@ -142,7 +142,7 @@ Status Session::HandleDescribe(std::string_view payload) {
   }
   ASSIGN_OR_RETURN(const auto statement, state_.prepared_statements.Find(object.name));
   state_.PrepareForStatement();
-  if (!statement->compiled->IsCurrent(*state_.catalog) && stale_statement_ == nullptr) {
+  if (!statement->compiled->IsCurrent(state_.GetCatalogs()) && stale_statement_ == nullptr) {
     stale_statement_ = statement;
     return {};
   }
@@ -213,7 +213,7 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
   portal->state = Portal::State::kDone;
   for (int attempt = 1; attempt <= kMaxCompilationAttemptCount; ++attempt) {
     state_.PrepareForStatement();
-    if (!prepared.compiled->IsCurrent(*state_.catalog)) {
+    if (!prepared.compiled->IsCurrent(state_.GetCatalogs())) {
       const Status status = co_await Revalidate(state_, prepared);
       if (!status.ok()) {
         if (state_.context.is_serving()) co_return status;
@@ -226,6 +226,7 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
     if (tag.status().HasCode(kCatalogChanged)) continue;
     if (is_unnamed) portal->ReleaseParameters();
     CO_RETURN_IF_ERROR(tag.status());
+    RecordStatement(*prepared.compiled, *tag);
     if (!writer.has_reached_limit()) {
       SendCommandTag(*tag);
       co_return Status();

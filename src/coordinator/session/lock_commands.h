@@ -5,8 +5,7 @@
 
 namespace kintsugi::coordinator {
 
-// LOCK TABLE ... IN ACCESS SHARE MODE under REPEATABLE READ. Other forms fail with 0A000.
-Task<Result<CommandTag>> ExecuteLock(SessionContext& session, const sql::ParsedStatement& statement,
-                                     ResultWriter& writer);
+Task<Result<CommandTag>> ExecuteLock(SessionContext& session,
+                                     const sql::ParsedStatement& statement);
 
 }  // namespace kintsugi::coordinator

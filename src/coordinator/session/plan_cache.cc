@@ -4,6 +4,7 @@
 
 #include "common/work_meter.h"
 #include "coordinator/session/portal.h"
+#include "coordinator/system/system_catalog.h"
 #include "io/future.h"
 #include "pgwire/bytes.h"
 
@@ -31,12 +32,11 @@ bool IsWorthCaching(const CompiledStatement& statement) {
 
 // Returns null if `query`, which `scan` points into, is invalid.
 CompiledStatementPtr ParseAndCompileTemplate(std::string_view query, const sql::LiteralScan& scan,
-                                             const catalog::Catalog& catalog,
-                                             uint64_t work_budget) {
+                                             const sql::Catalogs& catalogs, uint64_t work_budget) {
   const auto parsed = sql::ParseQuery(query);
   if (!parsed.ok() || parsed->size() != 1) return nullptr;
   Result<CompiledStatementPtr> compiled =
-      CompileLiteralTemplate(parsed->front(), scan, catalog, work_budget);
+      CompileLiteralTemplate(parsed->front(), scan, catalogs, work_budget);
   return compiled.ok() ? *std::move(compiled) : nullptr;
 }
 
@@ -53,18 +53,27 @@ PlanCache::PlanCache(MetricRegistry& metrics)
                                             "Statements that missed the plan cache.")) {}
 
 // The leading zero byte separates these keys from those of templates.
-void PlanCache::SetKey(std::string_view query, std::span<const types::Oid> parameter_types) {
+void PlanCache::SetKey(std::string_view query, std::span<const types::Oid> parameter_types,
+                       const catalog::SearchPath& path) {
   key_.assign(1, '\0');
+  pgwire::AppendCString(path.key, key_);
   pgwire::AppendCString(query, key_);
   for (const types::Oid type : parameter_types) pgwire::AppendInt32(type, key_);
 }
 
-CompiledStatementPtr PlanCache::FindEntry(const std::string& key, const catalog::Catalog& catalog) {
+bool PlanCache::ScanTemplate(std::string_view query, const catalog::SearchPath& path) {
+  if (!sql::ScanLiterals(query, &scan_)) return false;
+  // In the key of a query, a letter follows each zero byte.
+  if (!path.key.empty()) scan_.key.append(1, '\0').append(path.key);
+  return true;
+}
+
+CompiledStatementPtr PlanCache::FindEntry(const std::string& key, const sql::Catalogs& catalogs) {
   if (const auto entry = newer_.find(key); entry != newer_.end()) {
-    return entry->second->IsCurrent(catalog) ? entry->second : nullptr;
+    return entry->second->IsCurrent(catalogs) ? entry->second : nullptr;
   }
   const auto entry = older_.find(key);
-  if (entry == older_.end() || !entry->second->IsCurrent(catalog)) return nullptr;
+  if (entry == older_.end() || !entry->second->IsCurrent(catalogs)) return nullptr;
   CompiledStatementPtr statement = entry->second;
   AddEntry(key, statement);
   return statement;
@@ -83,38 +92,38 @@ void PlanCache::AddEntry(const std::string& key, CompiledStatementPtr statement)
 
 CompiledStatementPtr PlanCache::Find(std::string_view query,
                                      std::span<const types::Oid> parameter_types,
-                                     const catalog::Catalog& catalog) {
+                                     const sql::Catalogs& catalogs) {
   if (query.size() > kMaxQueryBytes) return nullptr;
-  SetKey(query, parameter_types);
-  return FindEntry(key_, catalog);
+  SetKey(query, parameter_types, catalogs.search_path);
+  return FindEntry(key_, catalogs);
 }
 
 Result<CompiledStatementPtr> PlanCache::Compile(const sql::ParsedStatement& parsed,
                                                 bool is_whole_query,
                                                 std::span<const types::Oid> parameter_types,
-                                                const catalog::Catalog& catalog) {
+                                                const sql::Catalogs& catalogs) {
   const bool has_key =
       is_whole_query && parsed.node != nullptr && parsed.query->size() <= kMaxQueryBytes;
   if (has_key) {
-    if (CompiledStatementPtr cached = Find(*parsed.query, parameter_types, catalog)) return cached;
+    if (CompiledStatementPtr cached = Find(*parsed.query, parameter_types, catalogs)) return cached;
   }
   compilation_count_.Add();
-  ASSIGN_OR_RETURN(
-      CompiledStatementPtr statement,
-      CompileStatement(parsed, is_whole_query, parameter_types, catalog, kInlineCompilationBudget));
+  ASSIGN_OR_RETURN(CompiledStatementPtr statement,
+                   CompileStatement(parsed, is_whole_query, parameter_types, catalogs,
+                                    kInlineCompilationBudget));
   if (has_key && IsWorthCaching(*statement)) AddEntry(key_, statement);
   return statement;
 }
 
-CompiledStatementPtr PlanCache::FindTemplate(std::string_view query,
-                                             const catalog::Catalog& catalog,
+CompiledStatementPtr PlanCache::FindTemplate(std::string_view query, const sql::Catalogs& catalogs,
                                              const types::EvaluationContext& context,
                                              std::vector<types::Value>& parameters) {
-  if (query.size() > kMaxTemplateQueryBytes || !sql::ScanLiterals(query, &scan_)) return nullptr;
-  CompiledStatementPtr statement = FindEntry(scan_.key, catalog);
+  if (query.size() > kMaxTemplateQueryBytes || !ScanTemplate(query, catalogs.search_path))
+    return nullptr;
+  CompiledStatementPtr statement = FindEntry(scan_.key, catalogs);
   if (statement == nullptr) {
     if (IsLongTemplate(query)) return nullptr;
-    statement = ParseAndCompileTemplate(query, scan_, catalog, kInlineCompilationBudget);
+    statement = ParseAndCompileTemplate(query, scan_, catalogs, kInlineCompilationBudget);
     if (statement == nullptr) return nullptr;
     compilation_count_.Add();
     AddEntry(scan_.key, statement);
@@ -130,19 +139,54 @@ bool PlanCache::IsLongTemplate(std::string_view query) {
   return query.size() > kMaxQueryBytes && query.size() <= kMaxTemplateQueryBytes;
 }
 
-Task<> PlanCache::AddLongTemplate(EventLoop& loop, std::string query, catalog::CatalogPtr catalog) {
-  if (!sql::ScanLiterals(query, &scan_) || FindEntry(scan_.key, *catalog) != nullptr) co_return;
+Task<> PlanCache::AddLongTemplate(EventLoop& loop, std::string query, catalog::CatalogPtr catalog,
+                                  catalog::SearchPathPtr path) {
+  if (!ScanTemplate(query, *path) ||
+      FindEntry(scan_.key, {*catalog, GetSystemCatalog(), *path}) != nullptr)
+    co_return;
   const std::string key = scan_.key;
-  auto compile = [query = std::move(query), catalog = std::move(catalog)] {
+  auto compile = [query = std::move(query), catalog = std::move(catalog), path = std::move(path)] {
     sql::LiteralScan scan;
     sql::ScanLiterals(query, &scan);
-    return ParseAndCompileTemplate(query, scan, *catalog, kLongTemplateBudget);
+    return ParseAndCompileTemplate(query, scan, {*catalog, GetSystemCatalog(), *path},
+                                   kLongTemplateBudget);
   };
   const auto result = RunInBackground(loop, Lane::kLong, std::move(compile));
   CompiledStatementPtr statement = co_await result;
   if (statement == nullptr) co_return;
   compilation_count_.Add();
   AddEntry(key, std::move(statement));
+}
+
+// In the key of a query, a zero byte follows the search path.
+CompiledStatementPtr PlanCache::FindNested(std::string_view key, const sql::Catalogs& catalogs) {
+  return FindEntry(
+      key_.assign(1, '\0').append(catalogs.search_path.key).append(1, '\xFF').append(key),
+      catalogs);
+}
+
+void PlanCache::AddNested(std::string_view key, CompiledStatementPtr statement) {
+  if (statement->kind != CompiledStatement::Kind::kPlan || key.size() > kMaxQueryBytes) return;
+  key_.assign(1, '\0').append(statement->search_path_key).append(1, '\xFF').append(key);
+  AddEntry(key_, std::move(statement));
+}
+
+Result<PlanCache::ProgramPtr> PlanCache::GetProgram(
+    catalog::ObjectId id, size_t text_size_bytes, const catalog::Catalog& catalog,
+    absl::FunctionRef<Result<sql::plpgsql::Program>()> parse) {
+  const std::string key = fmt::format("program {}", id);
+  if (const CompiledStatementPtr cached = FindNested(key, {catalog, GetSystemCatalog()}))
+    return cached->program;
+  ASSIGN_OR_RETURN(sql::plpgsql::Program program, parse());
+  const auto entry = std::make_shared<CompiledStatement>();
+  entry->kind = CompiledStatement::Kind::kPlan;
+  entry->catalog_version = catalog.version();
+  entry->program = std::make_shared<const sql::plpgsql::Program>(std::move(program));
+  if (id != 0) {
+    AddNested(key, entry);
+    newer_key_bytes_ += text_size_bytes;
+  }
+  return entry->program;
 }
 
 }  // namespace kintsugi::coordinator

@@ -66,9 +66,10 @@ Task<Result<CommandTag>> ExecutePrepare(SessionContext& session,
   const pg_query::PrepareStmt& statement = parsed.node->prepare_stmt();
   std::vector<types::Oid> parameter_types;
   for (const pg_query::Node& node : statement.argtypes()) {
-    CO_ASSIGN_OR_RETURN(
-        const types::Type type,
-        sql::ResolveTypeName(node.type_name(), session.executor.GetCatalog().get()));
+    CO_ASSIGN_OR_RETURN(const types::Type type,
+                        sql::ResolveTypeName(node.type_name(), session.GetCatalogs().GetNames()));
+    if (type.domain != types::oid::kInvalid)
+      co_return sql::MakeUnsupportedError("a parameter of a domain");
     parameter_types.push_back(type.oid);
   }
   auto compilation = PrepareInSessionContext(session, GetInnerStatement(parsed, statement.query()),

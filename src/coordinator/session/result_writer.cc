@@ -6,6 +6,7 @@
 
 #include "pgwire/server_messages.h"
 #include "types/row.h"
+#include "types/user_types.h"
 
 namespace kintsugi::coordinator {
 
@@ -60,6 +61,14 @@ Status CheckResultFormats(pgwire::FormatCodes formats, size_t column_count) {
 }
 
 Status ResultWriter::Start(std::span<const sql::ResultColumn> columns, bool can_stop_early) {
+  for (const sql::ResultColumn& column : columns) {
+    // A cursor can outlive a type.
+    if (types::IsUserType(column.type.oid) &&
+        !types::FindEnumLabels(column.type.oid, context_.host_functions)) {
+      return MakeError(sqlstate::kUndefinedObject,
+                       "the type of result column \"{}\" does not exist", column.name);
+    }
+  }
   columns_ = columns;
   is_description_due_ = options_.sends_description;
   can_stop_early_ = can_stop_early;

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/execution/metadata_barrier.h"
 #include "coordinator/schema/schema_service.h"
 #include "io/future.h"
 
@@ -20,11 +21,6 @@ Task<> DrainSequences(metadata::Client& metadata, std::vector<catalog::ObjectId>
   is_drained = handle.ok();
 }
 
-Task<> PassBarrier(metadata::Client& metadata, Status& status) {
-  const Result<metadata::CommandResult> result = co_await metadata.ProposeBarrier();
-  status = ConvertStageError(result.status());
-}
-
 }  // namespace
 
 void SequenceLocks::Acquire(const sql::Plan& plan) {
@@ -39,12 +35,7 @@ void SequenceLocks::Acquire(const sql::Plan& plan) {
 
 Task<Status> SequenceLocks::SyncCounters(Cancellation& cancellation) {
   if (context_.snapshot()->catalog->data().sequences().empty()) co_return Status();
-  Status status;
-  const Promise<> finished(context_.loop());
-  TaskScope scope;
-  scope.Spawn(ForwardResult(PassBarrier(context_.metadata(), status), finished));
-  CO_RETURN_IF_ERROR(co_await WaitForSignal(finished, &cancellation));
-  co_return status;
+  co_return co_await PassBarrier(context_.metadata(), &cancellation);
 }
 
 Task<Result<bool>> SequenceLocks::DrainAlteredSequences(std::vector<catalog::ObjectId> ids,

@@ -17,6 +17,7 @@ constexpr int kMessagesPerYield = 128;
 // A session reuses its buffers, so their addresses rarely change.
 constexpr uint32_t kRequestsPerWorkingSetUpdate = 8;
 constexpr std::string_view kIdleSessionTimeout = "57P05";
+constexpr std::string_view kTransactionTimeout = "25P04";
 // No valid message has this type.
 constexpr char kOversizedMessageType = 0;
 
@@ -58,7 +59,8 @@ Session::Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cac
     : state_(context, stream, plan_cache, std::move(state), process_id),
       metrics_(metrics),
       handlers_(std::move(handlers)),
-      idle_timer_(context.loop()) {
+      idle_timer_(context.loop()),
+      transaction_timer_(context.loop()) {
   // A statement that is cut off may still commit, so its client gets no error code.
   state_.advisory_locks.SetLossHandler(
       [this](const Status& reason) { handlers_.on_timeout(is_idle() ? reason : Status()); });
@@ -67,7 +69,7 @@ Session::Session(LoopContext& context, ClientStream& stream, PlanCache& plan_cac
 Status Session::CompleteStartup(const Login& login, int32_t secret_key) {
   state_.unconfirmed_login_catalog = login.unconfirmed_catalog;
   // ConfirmLogin() compares the defaults of that catalog.
-  if (login.unconfirmed_catalog != nullptr) state_.catalog = login.unconfirmed_catalog;
+  if (login.unconfirmed_catalog != nullptr) state_.SetCatalog(login.unconfirmed_catalog);
   ApplySettingDefaults(state_);
   for (const auto& [name, value] : login.settings) {
     RETURN_IF_ERROR(types::ValidateUtf8(value));
@@ -124,6 +126,7 @@ Task<Status> Session::Run() {
     CO_RETURN_IF_ERROR(state_.ConfirmLogin());
     is_idle_ = false;
     idle_timer_.Cancel();
+    UpdateTransactionTimer(/*is_running=*/true);
     if (GetMetadataAge() != 0) UpdateRetainedMetadata();
 
     switch (status.ok() ? frame.type : kOversizedMessageType) {
@@ -306,6 +309,26 @@ void Session::StartIdleTimer() {
   });
 }
 
+void Session::UpdateTransactionTimer(bool is_running) {
+  const int64_t timeout_ms = state_.settings.effective().transaction_timeout_ms;
+  if (timeout_ms == 0 && !timed_transaction_) return;
+  const TransactionBlock& transaction = state_.transaction;
+  // A failed transaction without savepoints has been rolled back already.
+  const bool is_open = transaction.state() == TransactionBlock::State::kFailed
+                           ? transaction.savepoint_count() > 0
+                           : is_running || transaction.is_in_block();
+  if (timeout_ms == 0 || !is_open) {
+    transaction_timer_.Cancel();
+    timed_transaction_.reset();
+  } else if (timed_transaction_ != transaction.ended_count()) {
+    timed_transaction_ = transaction.ended_count();
+    transaction_timer_.Start(timeout_ms * kMicrosecondsPerMillisecond, [this] {
+      handlers_.terminate(
+          MakeError(kTransactionTimeout, "terminating connection due to transaction timeout"));
+    });
+  }
+}
+
 Status Session::HandleError(const Status& status) {
   // Any other error says that the request was not applied, as `stop_reason_` does.
   if (is_terminating_) return status.HasCode(sqlstate::kOutcomeUnknown) ? status : stop_reason_;
@@ -324,7 +347,12 @@ void Session::ReportError(const Status& status) {
   // JDBC and asyncpg identify this error by the name of the PostgreSQL routine that raises it.
   const std::string_view routine =
       error.message == kResultTypeChangedMessage ? "RevalidateCachedQuery" : "";
-  pgwire::AppendDiagnostic(pgwire::Severity::kError, error, state_.stream.output(), routine);
+  const catalog::FullNameParts table = catalog::SplitFullName(error.table_name);
+  error.table_name = table.name;
+  const std::string_view schema_name =
+      table.name.empty() ? "" : state_.GetCatalogs().GetNames().GetSchemaName(table.schema_id);
+  pgwire::AppendDiagnostic(pgwire::Severity::kError, error, state_.stream.output(), routine,
+                           schema_name);
 }
 
 void Session::SendReadyForQuery() {
@@ -338,6 +366,7 @@ void Session::SendReadyForQuery() {
   is_idle_ = true;
   cancel_reason_ = Status();
   StartIdleTimer();
+  UpdateTransactionTimer(/*is_running=*/false);
   if (++request_count_ % kRequestsPerWorkingSetUpdate == 0) UpdateWorkingSet();
 }
 

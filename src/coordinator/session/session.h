@@ -9,6 +9,7 @@
 #include "common/metrics.h"
 #include "coordinator/session/authentication.h"
 #include "coordinator/session/session_context.h"
+#include "coordinator/session/statement_statistics.h"
 #include "pgwire/client_messages.h"
 
 namespace kintsugi::rpc {
@@ -24,6 +25,7 @@ struct SessionMetrics {
   Metric& statement_count;
   Metric& error_count;
   Histogram& statement_durations;
+  StatementStatistics statements;
 };
 
 // The simple and extended query protocols of one authenticated client.
@@ -32,6 +34,8 @@ class Session {
   struct Handlers {
     // Receives the error that ends an idle session, and may destroy the session.
     Function<void(Status)> on_timeout;
+    // Receives the error that ends a session in any state, and may destroy the session.
+    Function<void(Status)> terminate;
     // Runs after each transaction. If it returns true, Run() returns.
     Function<bool()> should_migrate;
   };
@@ -67,7 +71,7 @@ class Session {
   void Terminate(Status reason);
   bool is_terminating() const { return is_terminating_; }
   // Completes a description that has the connection's address and start.
-  void Describe(rpc::SessionDescription& description) const;
+  void Describe(const ShardClient::ShardWaits& shard_waits, rpc::SessionDescription& description);
   // See Executor.
   void DescribeWaits(rpc::WaitGraph& graph) const { state_.executor.DescribeWaits(graph); }
   void EndDeadlock(int64_t start_time_us) { state_.executor.EndDeadlock(start_time_us); }
@@ -89,6 +93,8 @@ class Session {
   uint64_t GetMetadataVersion() const;
   void UpdateRetainedMetadata();
   void StartIdleTimer();
+  // Applies transaction_timeout. `is_running` says that a statement of the transaction is next.
+  void UpdateTransactionTimer(bool is_running);
   // Returns the fatal error that replaces `status`, or else reports `status`.
   Status HandleError(const Status& status);
   void ReportError(const Status& status);
@@ -100,6 +106,7 @@ class Session {
   // session_activity.cc
   std::string_view GetQueryText() const;
   void LogSlowStatement(int64_t duration_us, const Status& status) const;
+  void RecordStatement(const CompiledStatement& statement, const CommandTag& tag);
 
   // simple_query.cc
   Task<Status> HandleQuery(std::string_view payload);
@@ -124,6 +131,9 @@ class Session {
   SessionMetrics& metrics_;
   Handlers handlers_;
   Timer idle_timer_;
+  Timer transaction_timer_;
+  // While that timer runs: the TransactionBlock::ended_count() at its start.
+  std::optional<uint64_t> timed_transaction_;
   Status stop_reason_;
   bool is_terminating_ = false;
   // Set from ReadyForQuery until the next message.
@@ -134,6 +144,7 @@ class Session {
   // After an error in the extended protocol, messages are skipped until Sync.
   bool is_skipping_ = false;
   uint32_t request_count_ = 0;
+  int64_t recorded_time_us_ = 0;  // The end of the last statement that RecordStatement() counted.
   uint64_t retained_metadata_version_ = GetMetadataVersion();
 
   // Set by a Bind or Describe that needs RevalidateAndRepeat(), and until that ends.

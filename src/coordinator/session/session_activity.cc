@@ -31,9 +31,21 @@ void Session::LogSlowStatement(int64_t duration_us, const Status& status) const 
            sql::RedactLiterals(GetQueryText()));
 }
 
-void Session::Describe(rpc::SessionDescription& description) const {
+void Session::RecordStatement(const CompiledStatement& statement, const CommandTag& tag) {
+  if (statement.kind == CompiledStatement::Kind::kEmpty) return;
+  // One request may have several statements.
+  const int64_t start_time_us = std::max(state_.activity.start_time_us, recorded_time_us_);
+  recorded_time_us_ = state_.context.loop().GetWallTimeUs();
+  metrics_.statements.Record(statement, state_.role_id(), state_.settings.database_id(),
+                             std::max<int64_t>(recorded_time_us_ - start_time_us, 0),
+                             tag.row_count.value_or(0));
+}
+
+void Session::Describe(const ShardClient::ShardWaits& shard_waits,
+                       rpc::SessionDescription& description) {
   using Description = rpc::SessionDescription;
   description.set_backend_pid(state_.process_id);
+  description.set_database_id(state_.settings.database_id());
   description.set_role_id(state_.settings.session_role_id());
   description.set_application_name(*state_.settings.Get("application_name"));
   description.set_query(std::string(GetQueryText()));
@@ -49,6 +61,8 @@ void Session::Describe(rpc::SessionDescription& description) const {
   }
   if (!is_idle_) {
     description.set_state(Description::ACTIVE);
+    const auto wait = shard_waits.find(&state_.executor.cancellation());
+    if (wait != shard_waits.end()) *description.mutable_shard_wait() = wait->second;
   } else if (state_.transaction.state() == TransactionBlock::State::kFailed) {
     description.set_state(Description::IDLE_IN_FAILED_TRANSACTION);
   } else {

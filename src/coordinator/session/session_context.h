@@ -16,6 +16,7 @@
 #include "coordinator/session/settings.h"
 #include "coordinator/session/transaction_block.h"
 #include "rpc/logical_time.h"
+#include "sql/catalog_types.h"
 #include "types/context.h"
 
 namespace kintsugi::coordinator {
@@ -51,11 +52,18 @@ struct SessionContext {
   SessionContext(LoopContext& loop_context, ClientStream& client_stream, PlanCache& loop_plan_cache,
                  PortableSessionState state, int32_t session_process_id);
 
-  catalog::RoleId role_id() const { return settings.effective().role_id; }
+  catalog::RoleId role_id() const {
+    return definer_role_id != 0 ? definer_role_id : settings.effective().role_id;
+  }
+  sql::Catalogs GetCatalogs() const { return {*catalog, system_catalog, *search_path}; }
   // Brings `catalog`, `evaluation` and the executor's settings up to date. Call it before a
   // statement is compiled, bound or run, and never while one is running.
   void PrepareForStatement();
+  // The same for a statement of a function.
+  void PrepareForNestedStatement();
   void UpdateCatalog();
+  void SetCatalog(catalog::CatalogPtr new_catalog);
+  void ResolveSearchPath();
   void ApplySettings();
   // Resets `preparation_cancellation`, and applies statement_timeout to it while the timer lives.
   Timer StartPreparationTimeout();
@@ -69,8 +77,9 @@ struct SessionContext {
 
   // Fails with 25P02 in a failed transaction block, unless the statement can end the failure.
   Status CheckTransactionUsable(const CompiledStatement* statement) const;
-  // Fails with 25006 in a READ ONLY transaction, and else with 0A000 under REPEATABLE READ.
-  // `write_name` is a command such as "INSERT".
+  // Both fail with 25006 in a READ ONLY transaction. The first also fails with 0A000 in a block
+  // that has one snapshot. `write_name` is for the message.
+  Status CheckSchemaWritable(std::string_view write_name) const;
   Status CheckWritable(std::string_view write_name) const;
 
   // Honours client_min_messages.
@@ -88,8 +97,15 @@ struct SessionContext {
   StatementActivity activity;
   Settings settings;
   uint64_t applied_settings_version = 0;
+  catalog::RoleId definer_role_id = 0;  // Set inside a SECURITY DEFINER function.
+  int call_depth = 0;                   // Of users' functions.
   // The catalog of the current statement. Host functions read it from background threads.
   catalog::CatalogPtr catalog;
+  const sql::SystemCatalog& system_catalog;
+  // These follow `catalog`, and the setting search_path and the role that `resolved_setting` has.
+  catalog::SearchPathPtr search_path;
+  sql::CatalogTypes user_types;
+  std::pair<std::string, catalog::RoleId> resolved_setting;
   // For the conversion of parameters and results.
   types::EvaluationContext evaluation;
   // For the waits before the executor has the statement.

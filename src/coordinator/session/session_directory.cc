@@ -121,17 +121,18 @@ Task<> SessionDirectory::ServeChannel(EventLoop& loop, std::unique_ptr<rpc::Chan
 Task<rpc::SessionResponse> SessionDirectory::ApplyLocally(EventLoop& loop,
                                                           rpc::SessionRequest request) {
   rpc::SessionResponse response;
-  const bool lists_only_waits = request.action() == rpc::SessionRequest::LIST_WAITS;
-  if (lists_only_waits ||
+  const bool is_for_loops = request.action() == rpc::SessionRequest::LIST_WAITS ||
+                            request.action() >= rpc::SessionRequest::READ_STATEMENTS;
+  if (is_for_loops ||
       (request.action() == rpc::SessionRequest::DESCRIBE && !request.has_backend_pid())) {
-    rpc::SessionRequest wait_request;
-    wait_request.set_action(rpc::SessionRequest::LIST_WAITS);
+    rpc::SessionRequest loop_request;
+    loop_request.set_action(is_for_loops ? request.action() : rpc::SessionRequest::LIST_WAITS);
     for (SessionGroup* group : server_.groups) {
-      const auto future = PostToGroup(loop, *group, wait_request, {});
+      const auto future = PostToGroup(loop, *group, loop_request, {});
       const SessionGroup::RequestResult result = co_await future;
       response.MergeFrom(result.response);
     }
-    if (lists_only_waits) co_return response;
+    if (is_for_loops) co_return response;
   }
   std::vector<int32_t> process_ids(1, request.backend_pid() % ProcessTable::kProcessIdLimit);
   if (!request.has_backend_pid()) process_ids = server_.processes.ListProcessIds();

@@ -69,6 +69,7 @@ Session& SessionGroup::CreateSession(Client& client, PortableSessionState state)
   const int32_t id = client.identity.process_id;
   Session::Handlers handlers{
       .on_timeout = [this, id](Status reason) { RemoveClient(id, std::move(reason)); },
+      .terminate = [this, &client](const Status& reason) { TerminateClient(client, reason); },
       .should_migrate = [this, &client] { return ShouldMigrate(client); }};
   return client.session.emplace(context_, client.stream, plan_cache_, session_metrics_,
                                 std::move(state), client.identity.backend_pid, std::move(handlers));
@@ -111,8 +112,9 @@ Task<Status> SessionGroup::ServeClient(Client& client) {
   client.identity.backend_pid =
       SessionDirectory::MakeBackendPid(context_, client.identity.process_id);
   const auto memory = std::make_shared<SessionMemory>();
-  Session& session = CreateSession(
-      client, {memory, Settings(login.role, context_.config().max_connections, memory)});
+  Settings settings(login.role, login.database_id, context_.config().max_connections, memory);
+  if (login.is_subscription_worker) settings.SkipTriggers();
+  Session& session = CreateSession(client, {memory, std::move(settings)});
   CO_RETURN_IF_ERROR(session.CompleteStartup(login, client.identity.secret_key));
   co_return co_await session.Run();
 }
@@ -137,6 +139,17 @@ SessionGroup::RequestResult SessionGroup::ApplyRequest(const rpc::SessionRequest
   RequestResult result;
   if (request.action() == rpc::SessionRequest::LIST_WAITS)
     DescribeWaits(*result.response.mutable_wait_graph());
+  if (request.action() == rpc::SessionRequest::READ_STATEMENTS)
+    session_metrics_.statements.Export(*result.response.mutable_statistics());
+  if (request.action() == rpc::SessionRequest::READ_TRAFFIC)
+    context_.shard_client().traffic().Export(*result.response.mutable_statistics());
+  if (request.action() == rpc::SessionRequest::RESET_STATEMENTS)
+    session_metrics_.statements.Clear();
+  if (request.action() == rpc::SessionRequest::RESET_TRAFFIC)
+    context_.shard_client().traffic().Clear();
+  const ShardClient::ShardWaits shard_waits = request.action() == rpc::SessionRequest::DESCRIBE
+                                                  ? context_.shard_client().ListShardWaits()
+                                                  : ShardClient::ShardWaits();
   for (const int32_t process_id : process_ids) {
     const auto entry = clients_.find(process_id);
     if (entry == clients_.end()) {
@@ -156,7 +169,7 @@ SessionGroup::RequestResult SessionGroup::ApplyRequest(const rpc::SessionRequest
     rpc::SessionDescription& description = *result.response.add_sessions();
     description.set_backend_start_us(identity.start_time_us);
     description.set_client_address(client.stream.connection().GetPeerAddress());
-    client.session->Describe(description);
+    client.session->Describe(shard_waits, description);
     if (request.action() == rpc::SessionRequest::CANCEL) client.session->Cancel();
     if (request.action() == rpc::SessionRequest::TERMINATE)
       TerminateClient(client, MakeShutdownError());

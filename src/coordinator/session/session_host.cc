@@ -4,6 +4,9 @@
 
 #include "coordinator/admin/functions.h"
 #include "coordinator/session/backend_functions.h"
+#include "coordinator/session/cluster_statistics.h"
+#include "coordinator/session/routines/function_calls.h"
+#include "coordinator/session/routines/trigger_calls.h"
 #include "coordinator/session/session_context.h"
 #include "coordinator/session/setting_commands.h"
 #include "coordinator/system/relation.h"
@@ -42,14 +45,17 @@ bool ShowsSchema(std::string_view function_name) {
 SystemContext SessionHost::GetSystemContext(bool uses_snapshot) const {
   const catalog::Catalog* catalog =
       uses_snapshot ? session_.executor.GetSnapshotCatalog() : nullptr;
-  return {.catalog = catalog != nullptr ? *catalog : *session_.catalog,
+  return {.catalog = (catalog != nullptr ? *catalog : *session_.catalog)
+                         .GetDatabaseView(session_.settings.database_id()),
           .config = session_.context.config(),
           .settings = *this,
           .role_id = session_.role_id(),
           .session_role_id = session_.settings.session_role_id(),
           .process_id = session_.process_id,
-          .is_public_in_search_path = session_.settings.effective().is_public_in_search_path};
+          .search_path = *session_.search_path};
 }
+
+const types::UserTypes* SessionHost::GetUserTypes() const { return &session_.user_types; }
 
 Result<std::string> SessionHost::GetSetting(std::string_view name) const {
   return session_.settings.Get(name);
@@ -66,6 +72,11 @@ std::vector<std::string_view> SessionHost::ListSettingNames() const {
 Task<Result<RowBatch>> SessionHost::ReadSystemRelation(uint32_t relation_id) {
   has_read_system_relation_ = true;
   if (relation_id == kActivityRelationOid) co_return co_await ReadActivity(session_);
+  if (relation_id == kStatementStatisticsOid) co_return co_await ReadStatementStatistics(session_);
+  if (relation_id == kShardStatisticsOid) co_return co_await ReadShardStatistics(session_);
+  if (relation_id == kTableStatisticsOid) {
+    co_return co_await ReadTableStatistics(session_, GetSystemContext());
+  }
   if (relation_id == kSequenceValuesOid && session_.executor.HasPrivateSequence()) {
     co_return sql::MakeUnsupportedError(
         "reading a sequence as a table in a transaction that has created or restarted one");
@@ -96,19 +107,44 @@ bool SessionHost::RunsWithoutLease(const sql::Plan& plan) const {
          });
 }
 
-Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments arguments) {
-  // Each call may send a warning, even if its row goes elsewhere.
+void SessionHost::NoteStepEnd(size_t step_index, uint64_t row_count) {
+  if (step_observer_ && session_.call_depth == 0) step_observer_(step_index, row_count);
+}
+
+Task<Status> SessionHost::FireStatementTriggers(const sql::Plan& plan, bool is_before) {
+  return coordinator::FireStatementTriggers(session_, plan, is_before);
+}
+
+Task<Status> SessionHost::FireRowTriggers(const sql::Plan& plan, std::string_view captured_rows) {
+  return FireAfterRows(session_, plan, captured_rows);
+}
+
+Task<Status> SessionHost::FlushNotices() {
   session_.stream.FlushIfLarge();
-  if (session_.stream.IsOutputFull()) {
-    CO_RETURN_IF_ERROR(
-        co_await session_.stream.WaitUntilWritable(&session_.executor.cancellation()));
+  if (!session_.stream.IsOutputFull()) co_return Status();
+  co_return co_await session_.stream.WaitUntilWritable(&session_.executor.cancellation());
+}
+
+Task<Status> SessionHost::YieldPeriodically() {
+  constexpr uint64_t kWorkUnitsPerYield = 32;
+  if (++work_unit_count_ % kWorkUnitsPerYield == 0) co_await Sleep(session_.context.loop(), 0);
+  co_return session_.executor.cancellation().reason();
+}
+
+Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments arguments) {
+  if (routine_id >= sql::user_routine::kStableFunction) {
+    co_return co_await CallUserRoutine(session_, routine_id, arguments);
   }
+  RecordIrreversibleEffect();
+  // Each call may send a warning, even if its row goes elsewhere.
+  CO_RETURN_IF_ERROR(co_await FlushNotices());
   if (const AdminFunction* function = FindAdminRoutine(routine_id)) {
     std::vector<std::string> warnings;
     AdminCall call{.context = session_.context,
                    .role_id = session_.role_id(),
                    .cancellation = &session_.executor.cancellation(),
                    .has_read_system_relation = has_read_system_relation_,
+                   .has_transaction_writes = session_.executor.HasWrites(),
                    .warnings = &warnings};
     for (const ValueView argument : arguments) call.arguments.emplace_back(argument);
     Result<RowBatch> result = co_await CallAdminFunction(*function, std::move(call));
@@ -146,6 +182,17 @@ Task<Result<Value>> SessionHost::CallScalarRoutine(uint32_t routine_id, Argument
     case SessionRoutine::kSignalBackend: {
       co_return co_await SignalBackend(session_, arguments);
     }
+    case SessionRoutine::kListBlockingPids: {
+      co_return co_await ListBlockingPids(session_, arguments[0]);
+    }
+    case SessionRoutine::kResetStatements: {
+      CO_RETURN_IF_ERROR(co_await ResetStatistics(session_, /*of_statements=*/true));
+      co_return MakeVoid();
+    }
+    case SessionRoutine::kResetTraffic: {
+      CO_RETURN_IF_ERROR(co_await ResetStatistics(session_, /*of_statements=*/false));
+      co_return MakeVoid();
+    }
     case SessionRoutine::kSleep: {
       co_return co_await SleepFor(arguments[0]);
     }
@@ -163,13 +210,14 @@ Task<Result<Value>> SessionHost::CallScalarRoutine(uint32_t routine_id, Argument
 // The arguments are those of create_distributed_table, or of create_reference_table.
 Task<Result<Value>> SessionHost::DistributeTable(Arguments arguments) {
   if (HasNull(arguments.first(std::min<size_t>(arguments.size(), 4)))) co_return Value::Null();
-  CO_RETURN_IF_ERROR(session_.CheckWritable("a distribution function"));
+  CO_RETURN_IF_ERROR(session_.CheckSchemaWritable("a distribution function"));
   sql::DistributionRequest request{.table_name = std::string(arguments[0].bytes())};
   if (arguments.size() > 1) {
     request.column_name = arguments[1].bytes();
     request.distribution_type = arguments[2].bytes();
     request.colocate_with = arguments[3].bytes();
     if (!arguments[4].is_null()) request.shard_count = arguments[4].integer();
+    if (!arguments[5].is_null()) request.placement_count = arguments[5].integer();
   }
   CO_ASSIGN_OR_RETURN(const DdlResult result, co_await session_.executor.DistributeTable(
                                                   std::move(request), session_.role_id(),

@@ -20,6 +20,14 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Task<Result<RowBatch>> ReadSystemRelation(uint32_t relation_id) override;
   Task<Result<RowBatch>> CallRoutine(uint32_t routine_id,
                                      std::span<const types::ValueView> arguments) override;
+  Task<Status> FireStatementTriggers(const sql::Plan& plan, bool is_before) override;
+  Task<Status> FireRowTriggers(const sql::Plan& plan, std::string_view captured_rows) override;
+  uint64_t GetIrreversibleEffectCount() const override { return irreversible_effect_count_; }
+  void RecordIrreversibleEffect() { ++irreversible_effect_count_; }
+  // Waits while the client is behind.
+  Task<Status> FlushNotices();
+  // For each unit of work in users' code. Fails once the statement is cancelled.
+  Task<Status> YieldPeriodically();
   bool HasReadCatalog() const override { return has_read_catalog_; }
   void ClearCatalogRead() override {
     has_read_catalog_.store(false, std::memory_order_relaxed);
@@ -30,15 +38,14 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   int32_t GetProcessId() const override;
   types::HostFunctions* GetHostFunctions() override { return this; }
   const sql::SystemCatalog& GetSystemCatalog() const override;
+  const types::UserTypes* GetUserTypes() const override;
   Result<types::Value> Call(std::string_view name,
                             std::span<const types::ValueView> arguments) override;
 
   void set_step_observer(Function<void(size_t step_index, uint64_t row_count)> observer) {
     step_observer_ = std::move(observer);
   }
-  void NoteStepEnd(size_t step_index, uint64_t row_count) override {
-    if (step_observer_) step_observer_(step_index, row_count);
-  }
+  void NoteStepEnd(size_t step_index, uint64_t row_count) override;
 
  private:
   using Arguments = std::span<const types::ValueView>;
@@ -60,6 +67,8 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   SessionContext& session_;
   std::atomic<bool> has_read_catalog_ = false;  // Call() may run on a background thread.
   bool has_read_system_relation_ = false;       // In the current statement.
+  uint64_t irreversible_effect_count_ = 0;
+  uint64_t work_unit_count_ = 0;
   Function<void(size_t, uint64_t)> step_observer_;
 };
 

@@ -75,7 +75,7 @@ Status ChangeSetting(SessionContext& session, std::string_view name,
                      std::optional<std::string_view> value, bool is_local) {
   const SettingDefinition* definition = FindSettingDefinition(name);
   const bool is_characteristic =
-      definition != nullptr && definition->name.starts_with("transaction_");
+      definition != nullptr && IsTransactionCharacteristic(definition->name);
   const std::string old_value = is_characteristic ? *session.settings.Get(name) : "";
   const auto scope = is_local ? Settings::Scope::kTransaction : Settings::Scope::kSession;
   RETURN_IF_ERROR(session.settings.Set(name, value, scope, *session.catalog));

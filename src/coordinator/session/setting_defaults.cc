@@ -30,7 +30,7 @@ Result<pg_query::VariableSetStmt> NormalizeAssignment(const SessionContext& sess
   const std::string name =
       definition != nullptr ? std::string(definition->name) : absl::AsciiStrToLower(input.name());
   if (input.kind() == pg_query::VAR_SET_MULTI || name == "session_authorization" ||
-      (definition != nullptr && name.starts_with("transaction_"))) {
+      IsTransactionCharacteristic(name)) {
     return sql::MakeUnsupportedError(fmt::format("a default of \"{}\"", name));
   }
   std::optional<std::string> value;
@@ -51,12 +51,7 @@ Result<sql::ParsedStatement> NormalizeSettingDefault(const SessionContext& sessi
                                                      const sql::ParsedStatement& statement) {
   auto node = std::make_shared<pg_query::Node>(*statement.node);
   const bool has_role = node->has_alter_role_set_stmt();
-  const std::string& database_name =
-      has_role ? node->alter_role_set_stmt().database() : node->alter_database_set_stmt().dbname();
-  if (!database_name.empty() && database_name != session.context.config().database_name) {
-    return MakeError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist",
-                     database_name);
-  }
+
   pg_query::VariableSetStmt& assignment =
       has_role ? *node->mutable_alter_role_set_stmt()->mutable_setstmt()
                : *node->mutable_alter_database_set_stmt()->mutable_setstmt();
@@ -64,9 +59,25 @@ Result<sql::ParsedStatement> NormalizeSettingDefault(const SessionContext& sessi
   return sql::ParsedStatement{std::move(node), statement.query, statement.text};
 }
 
+Result<sql::ParsedStatement> NormalizeFunctionSettings(const SessionContext& session,
+                                                       const sql::ParsedStatement& statement) {
+  auto node = std::make_shared<pg_query::Node>(*statement.node);
+  for (pg_query::Node& option : node->has_create_function_stmt()
+                                    ? *node->mutable_create_function_stmt()->mutable_options()
+                                    : *node->mutable_alter_function_stmt()->mutable_actions()) {
+    if (!option.def_elem().arg().has_variable_set_stmt()) continue;
+    auto& assignment = *option.mutable_def_elem()->mutable_arg()->mutable_variable_set_stmt();
+    ASSIGN_OR_RETURN(assignment, NormalizeAssignment(session, assignment));
+    if (assignment.name() == "role") return sql::MakeUnsupportedError("a function with SET ROLE");
+    if (assignment.kind() == pg_query::VAR_RESET_ALL) assignment.clear_args();
+  }
+  return sql::ParsedStatement{std::move(node), statement.query, statement.text};
+}
+
 void ApplySettingDefaults(SessionContext& session) {
   std::vector<const catalog::SettingDefault*> defaults;
   for (const catalog::SettingDefault& entry : session.catalog->data().setting_defaults()) {
+    if (entry.names_database() && entry.database_id() != session.settings.database_id()) continue;
     if (entry.role_id() == 0 || entry.role_id() == session.settings.session_role_id()) {
       defaults.push_back(&entry);
     }

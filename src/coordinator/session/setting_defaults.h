@@ -10,6 +10,10 @@ namespace kintsugi::coordinator {
 Result<sql::ParsedStatement> NormalizeSettingDefault(const SessionContext& session,
                                                      const sql::ParsedStatement& statement);
 
+// The same for the SET clauses of CREATE FUNCTION and ALTER FUNCTION.
+Result<sql::ParsedStatement> NormalizeFunctionSettings(const SessionContext& session,
+                                                       const sql::ParsedStatement& statement);
+
 // For a login. A value that is no longer valid causes a warning.
 void ApplySettingDefaults(SessionContext& session);
 

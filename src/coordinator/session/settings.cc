@@ -20,11 +20,6 @@ constexpr size_t kMaxValueBytes = size_t{64} << 10;
 constexpr std::string_view kRoleIdKey = "role id";
 constexpr std::string_view kRoleKeys[] = {"role", "is_superuser", kRoleIdKey};
 
-// Whether `key` is transaction_isolation or the like, and not an application's parameter.
-bool IsCharacteristic(std::string_view key) {
-  return key.starts_with("transaction_") && key.find('.') == std::string_view::npos;
-}
-
 Result<std::string> GetKey(std::string_view name, const SettingDefinition* definition) {
   if (definition != nullptr) return std::string(definition->name);
   std::string key = absl::AsciiStrToLower(std::string(name));
@@ -80,8 +75,10 @@ Settings::Values::EntryPtr Settings::MakeEntry(std::string_view name,
                     {memory_, sizeof(Values::Entry) + name.size() + value.size()}});
 }
 
-Settings::Settings(const catalog::Role& role, int64_t max_connections, SessionMemoryPtr memory)
+Settings::Settings(const catalog::Role& role, catalog::ObjectId database_id,
+                   int64_t max_connections, SessionMemoryPtr memory)
     : session_role_id_(role.id()),
+      database_id_(database_id),
       memory_(std::move(memory)),
       committed_(std::make_shared<State>()) {
   defaults_.Put(MakeEntry("is_superuser", role.is_superuser() ? "on" : "off"));
@@ -98,7 +95,7 @@ std::optional<std::string_view> Settings::Find(const State& state, std::string_v
   }
   const SettingDefinition* definition = FindSettingDefinition(name);
   if (definition == nullptr) return std::nullopt;
-  if (IsCharacteristic(name)) {
+  if (IsTransactionCharacteristic(name)) {
     return Find(*committed_, fmt::format("default_{}", name));
   }
   return definition->default_value;
@@ -157,7 +154,7 @@ Status Settings::Set(std::string_view name, std::optional<std::string_view> valu
   } else if (key == "role") {
     RETURN_IF_ERROR(SetRole(text, catalog, changes));
   }
-  return Apply(changes, IsCharacteristic(key) ? Scope::kTransaction : scope);
+  return Apply(changes, IsTransactionCharacteristic(key) ? Scope::kTransaction : scope);
 }
 
 Status Settings::SetRole(std::string_view role_name, const catalog::Catalog& catalog,
@@ -196,7 +193,7 @@ Status Settings::Apply(const Values& changes, Scope scope) {
 void Settings::ResetAll() {
   State state{current_->session_values, current_->transaction_values};
   const auto is_reset = [](std::string_view key) {
-    return !absl::c_linear_search(kRoleKeys, key) && !IsCharacteristic(key);
+    return !absl::c_linear_search(kRoleKeys, key) && !IsTransactionCharacteristic(key);
   };
   state.session_values.EraseIf(is_reset);
   state.transaction_values.EraseIf(is_reset);
@@ -239,26 +236,32 @@ void Settings::Publish(State state) {
     return *ParseDurationMs(name, get_text(name));
   };
   const std::string level = get_text("client_min_messages");
+  const std::string isolation = get_text("transaction_isolation");
   constexpr std::string_view kLogThresholdName = "log_min_duration_statement";
   state.effective = {
       .time_zone_name = get_text("TimeZone"),
       .time_zone = *types::FindTimeZone(get_text("TimeZone")),
       .extra_float_digits = std::stoi(get_text("extra_float_digits")),
       .interval_style = *ParseIntervalStyle(get_text("IntervalStyle")),
-      .is_public_in_search_path =
-          absl::c_linear_search(*ParseSearchPath(get_text("search_path")), catalog::kSchemaName),
+      .search_path = get_text("search_path"),
       .statement_timeout_ms = get_duration("statement_timeout"),
       .lock_timeout_ms = get_duration("lock_timeout"),
       .idle_in_transaction_timeout_ms = get_duration("idle_in_transaction_session_timeout"),
       .idle_session_timeout_ms = get_duration("idle_session_timeout"),
+      .transaction_timeout_ms = get_duration("transaction_timeout"),
       .min_logged_duration_us = get_text(kLogThresholdName) == "-1"
                                     ? INT64_MAX
                                     : get_duration(kLogThresholdName) * kMicrosecondsPerMillisecond,
       .is_read_only = get_text("transaction_read_only") == "on",
-      .is_repeatable_read = get_text("transaction_isolation") == "repeatable read",
-      .min_severity = level == "error"     ? pgwire::Severity::kError
-                      : level == "warning" ? pgwire::Severity::kWarning
-                                           : pgwire::Severity::kNotice,
+      .is_repeatable_read = isolation == "repeatable read" || isolation == "serializable",
+      .is_serializable = isolation == "serializable",
+      .is_long_reader =
+          get_text("transaction_deferrable") == "on" || get_text("application_name") == "pg_dump",
+      .min_severity = level == "error"             ? pgwire::Severity::kError
+                      : level == "warning"         ? pgwire::Severity::kWarning
+                      : level == "log"             ? pgwire::Severity::kLog
+                      : level.starts_with("debug") ? pgwire::Severity::kDebug
+                                                   : pgwire::Severity::kNotice,
       .role_id = static_cast<catalog::RoleId>(std::stoul(get_text(kRoleIdKey))),
   };
   const size_t capacity =

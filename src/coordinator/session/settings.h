@@ -21,14 +21,17 @@ struct EffectiveSettings {
   types::TimeZone time_zone;
   int extra_float_digits = 1;
   types::IntervalStyle interval_style = types::IntervalStyle::kPostgres;
-  bool is_public_in_search_path = true;
+  std::string search_path;
   int64_t statement_timeout_ms = 0;
   int64_t lock_timeout_ms = 0;
   int64_t idle_in_transaction_timeout_ms = 0;
   int64_t idle_session_timeout_ms = 0;
+  int64_t transaction_timeout_ms = 0;
   int64_t min_logged_duration_us = 0;  // INT64_MAX logs no statement.
   bool is_read_only = false;
-  bool is_repeatable_read = false;
+  bool is_repeatable_read = false;  // Also true for SERIALIZABLE.
+  bool is_serializable = false;
+  bool is_long_reader = false;  // See ExecutionSettings.
   pgwire::Severity min_severity = pgwire::Severity::kNotice;
   catalog::RoleId role_id = 0;
 };
@@ -41,9 +44,13 @@ class Settings {
   using Savepoint = std::shared_ptr<const State>;
 
   // `role` is the authenticated user.
-  Settings(const catalog::Role& role, int64_t max_connections, SessionMemoryPtr memory);
+  Settings(const catalog::Role& role, catalog::ObjectId database_id, int64_t max_connections,
+           SessionMemoryPtr memory);
 
   catalog::RoleId session_role_id() const { return session_role_id_; }
+  catalog::ObjectId database_id() const { return database_id_; }
+  bool skips_triggers() const { return skips_triggers_; }
+  void SkipTriggers() { skips_triggers_ = true; }
   const EffectiveSettings& effective() const { return *effective_; }
   // Rises whenever a value may have changed.
   uint64_t version() const { return version_; }
@@ -107,6 +114,8 @@ class Settings {
   void Publish(State state);
 
   catalog::RoleId session_role_id_;
+  catalog::ObjectId database_id_;
+  bool skips_triggers_ = false;
   SessionMemoryPtr memory_;
   Values defaults_;
   Savepoint committed_;

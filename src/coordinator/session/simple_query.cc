@@ -16,20 +16,20 @@ Task<Status> Session::HandleQuery(std::string_view payload) {
   CompiledStatementPtr statement;
   if (state_.transaction.state() != TransactionBlock::State::kFailed) {
     statement =
-        state_.plan_cache.FindTemplate(query, *state_.catalog, state_.evaluation, literals_);
+        state_.plan_cache.FindTemplate(query, state_.GetCatalogs(), state_.evaluation, literals_);
     if (statement == nullptr && PlanCache::IsLongTemplate(query)) {
-      Task<> compilation = state_.plan_cache.AddLongTemplate(state_.context.loop(),
-                                                             std::string(query), state_.catalog);
+      Task<> compilation = state_.plan_cache.AddLongTemplate(
+          state_.context.loop(), std::string(query), state_.catalog, state_.search_path);
       co_await compilation;
       CO_RETURN_IF_ERROR(cancel_reason_);
       state_.PrepareForStatement();
       statement =
-          state_.plan_cache.FindTemplate(query, *state_.catalog, state_.evaluation, literals_);
+          state_.plan_cache.FindTemplate(query, state_.GetCatalogs(), state_.evaluation, literals_);
     }
   }
   if (statement == nullptr) {
     literals_.clear();
-    statement = state_.plan_cache.Find(query, {}, *state_.catalog);
+    statement = state_.plan_cache.Find(query, {}, state_.GetCatalogs());
     if (statement != nullptr) CO_RETURN_IF_ERROR(CheckNoParameters(*statement));
   }
   if (statement != nullptr) {
@@ -46,6 +46,7 @@ Task<Status> Session::RunParsedStatements(std::string_view query) {
   const bool is_single = statements.size() == 1;
   for (const sql::ParsedStatement& parsed : statements) {
     if (!is_single) state_.transaction.BeginImplicit();
+    UpdateTransactionTimer(/*is_running=*/true);
     const bool is_last = &parsed == &statements.back();
     for (int attempt = 1;; ++attempt) {
       state_.PrepareForStatement();
@@ -78,6 +79,7 @@ Task<Status> Session::RunSimpleStatement(CompiledStatementPtr statement, bool is
   if (is_last && state_.transaction.state() == TransactionBlock::State::kImplicit) {
     CO_RETURN_IF_ERROR(co_await state_.transaction.Commit());
   }
+  RecordStatement(*statement, tag);
   SendCommandTag(tag);
   co_return Status();
 }

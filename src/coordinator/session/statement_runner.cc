@@ -3,13 +3,18 @@
 #include <algorithm>
 
 #include "coordinator/execution/queued_checks.h"
+#include "coordinator/session/backend_functions.h"
 #include "coordinator/session/copy_commands.h"
+#include "coordinator/session/create_table_as.h"
 #include "coordinator/session/cursor_commands.h"
 #include "coordinator/session/explain_analyze.h"
 #include "coordinator/session/lock_commands.h"
+#include "coordinator/session/materialized_views.h"
 #include "coordinator/session/prepare_commands.h"
+#include "coordinator/session/routines/function_calls.h"
 #include "coordinator/session/setting_commands.h"
 #include "coordinator/session/setting_defaults.h"
+#include "coordinator/session/subscription_commands.h"
 #include "coordinator/session/transaction_commands.h"
 #include "coordinator/system/setting_definitions.h"
 #include "sql/ddl/statement.h"
@@ -35,44 +40,6 @@ Task<Result<CommandTag>> RunPlan(SessionContext& session, const CompiledStatemen
   if (row_count.ok()) session.portals.RecordChanges(plan, parameters, *row_count);
   writer.Finish();
   co_return MakePlanTag(plan.command, row_count.ok() ? *row_count : writer.row_count());
-}
-
-Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatement& statement) {
-  if (!statement.node->has_vacuum_stmt()) {
-    CO_RETURN_IF_ERROR(session.CheckWritable(sql::GetDdlCommandTag(*statement.node)));
-  }
-  for (const auto& [name, command] : ListAlteredTables(*statement.node, *session.catalog)) {
-    const catalog::Table* table = session.catalog->FindTable(name);
-    if (table == nullptr || !session.portals.HasCursorOn(table->id())) continue;
-    co_return MakeError(
-        sqlstate::kObjectInUse,
-        "cannot {} \"{}\" because it is being used by active queries in this session", command,
-        name);
-  }
-  session.transaction.MarkQueryRun();
-  const bool may_alter_sequence = statement.node->has_alter_seq_stmt() ||
-                                  statement.node->has_alter_table_stmt() ||
-                                  statement.node->has_rename_stmt();
-  if (may_alter_sequence) {
-    const Timer timeout = session.StartPreparationTimeout();
-    CO_RETURN_IF_ERROR(
-        co_await session.sequence_locks.SyncCounters(session.preparation_cancellation));
-  }
-  CO_ASSIGN_OR_RETURN(DdlResult result,
-                      co_await session.executor.ExecuteDdl(statement, session.role_id(),
-                                                           session.settings.session_role_id()));
-  if (session.executor.is_in_transaction() && may_alter_sequence) {
-    const Timer timeout = session.StartPreparationTimeout();
-    Task<Result<bool>> drain = session.sequence_locks.DrainAlteredSequences(
-        result.altered_sequence_ids, session.preparation_cancellation);
-    CO_ASSIGN_OR_RETURN(const bool is_drained, co_await drain);
-    if (!is_drained) session.executor.RecordUnfinishedDraws(result.altered_sequence_ids);
-  }
-  for (const Error& notice : result.notices) {
-    const bool is_warning = !notice.sqlstate.empty() && notice.sqlstate.starts_with("01");
-    session.SendNotice(is_warning ? pgwire::Severity::kWarning : pgwire::Severity::kNotice, notice);
-  }
-  co_return CommandTag{std::move(result.command_tag)};
 }
 
 Result<CommandTag> ExecuteDiscard(SessionContext& session, const pg_query::DiscardStmt& statement) {
@@ -123,7 +90,7 @@ Task<Result<CommandTag>> RunAfterConfirmation(SessionContext& session,
                                               ResultWriter& writer) {
   CO_RETURN_IF_ERROR(co_await session.WaitUntilServing());
   session.PrepareForStatement();
-  if (!statement.IsCurrent(*session.catalog)) {
+  if (!statement.IsCurrent(session.GetCatalogs())) {
     co_return MakeError(kCatalogChanged, "the catalog has changed");
   }
   co_return co_await RunStatement(session, statement, parameters, writer);
@@ -156,6 +123,20 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
                           NormalizeSettingDefault(session, statement.parsed));
       co_return co_await RunDdl(session, normalized);
     }
+    case pg_query::Node::kCreateFunctionStmt:
+    case pg_query::Node::kAlterFunctionStmt: {
+      CO_ASSIGN_OR_RETURN(const auto normalized,
+                          NormalizeFunctionSettings(session, statement.parsed));
+      co_return co_await RunDdl(session, normalized);
+    }
+    case pg_query::Node::kCreateSubscriptionStmt:
+    case pg_query::Node::kAlterSubscriptionStmt:
+    case pg_query::Node::kDropSubscriptionStmt: {
+      co_return co_await ExecuteSubscriptionCommand(session, statement.parsed);
+    }
+    case pg_query::Node::kDoStmt: {
+      co_return co_await ExecuteDo(session, node.do_stmt());
+    }
     case pg_query::Node::kDiscardStmt: {
       co_return ExecuteDiscard(session, node.discard_stmt());
     }
@@ -177,8 +158,16 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
     case pg_query::Node::kCopyStmt: {
       co_return co_await ExecuteCopy(session, statement.parsed);
     }
+    case pg_query::Node::kRefreshMatViewStmt: {
+      co_return co_await ExecuteRefresh(session, statement.parsed, writer);
+    }
+    case pg_query::Node::kCreateTableAsStmt: {
+      if (node.create_table_as_stmt().objtype() == pg_query::OBJECT_MATVIEW)
+        co_return co_await ExecuteCreateMaterializedView(session, statement.parsed, writer);
+      co_return co_await ExecuteCreateTableAs(session, statement.parsed, writer);
+    }
     case pg_query::Node::kLockStmt: {
-      co_return co_await ExecuteLock(session, statement.parsed, writer);
+      co_return co_await ExecuteLock(session, statement.parsed);
     }
     case pg_query::Node::kUnlistenStmt: {  // LISTEN is refused, so there is never a subscription.
       co_return CommandTag{"UNLISTEN"};
@@ -200,6 +189,47 @@ Status AppendDescription(SessionContext& session, std::span<const sql::ResultCol
 
 }  // namespace
 
+Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatement& statement) {
+  if (!statement.node->has_vacuum_stmt()) {
+    CO_RETURN_IF_ERROR(session.CheckSchemaWritable(sql::GetDdlCommandTag(*statement.node)));
+  }
+  for (const auto& [name, command] :
+       ListAlteredTables(*statement.node, *session.catalog, *session.search_path)) {
+    const catalog::Table* table = session.catalog->FindTable(name);
+    if (table == nullptr || !session.portals.HasCursorOn(table->id())) continue;
+    co_return MakeError(
+        sqlstate::kObjectInUse,
+        "cannot {} \"{}\" because it is being used by active queries in this session", command,
+        table->name());
+  }
+  if (statement.node->has_dropdb_stmt())
+    CO_RETURN_IF_ERROR(co_await WaitUntilDatabaseIsUnused(session, statement.node->dropdb_stmt()));
+  session.transaction.MarkQueryRun();
+  const bool may_alter_sequence = statement.node->has_alter_seq_stmt() ||
+                                  statement.node->has_alter_table_stmt() ||
+                                  statement.node->has_rename_stmt();
+  if (may_alter_sequence) {
+    const Timer timeout = session.StartPreparationTimeout();
+    CO_RETURN_IF_ERROR(
+        co_await session.sequence_locks.SyncCounters(session.preparation_cancellation));
+  }
+  CO_ASSIGN_OR_RETURN(DdlResult result,
+                      co_await session.executor.ExecuteDdl(statement, session.role_id(),
+                                                           session.settings.session_role_id()));
+  if (session.executor.is_in_transaction() && may_alter_sequence) {
+    const Timer timeout = session.StartPreparationTimeout();
+    Task<Result<bool>> drain = session.sequence_locks.DrainAlteredSequences(
+        result.altered_sequence_ids, session.preparation_cancellation);
+    CO_ASSIGN_OR_RETURN(const bool is_drained, co_await drain);
+    if (!is_drained) session.executor.RecordUnfinishedDraws(result.altered_sequence_ids);
+  }
+  for (const Error& notice : result.notices) {
+    const bool is_warning = !notice.sqlstate.empty() && notice.sqlstate.starts_with("01");
+    session.SendNotice(is_warning ? pgwire::Severity::kWarning : pgwire::Severity::kNotice, notice);
+  }
+  co_return CommandTag{std::move(result.command_tag)};
+}
+
 CommandTag MakePlanTag(sql::Command command, uint64_t row_count) {
   switch (command) {
     case sql::Command::kInsert:
@@ -208,6 +238,8 @@ CommandTag MakePlanTag(sql::Command command, uint64_t row_count) {
       return {"UPDATE ", row_count};
     case sql::Command::kDelete:
       return {"DELETE ", row_count};
+    case sql::Command::kMerge:
+      return {"MERGE ", row_count};
     case sql::Command::kExplain:
       return {"EXPLAIN"};
     case sql::Command::kSelect:
@@ -232,11 +264,6 @@ Task<Result<CommandTag>> RunStatement(SessionContext& session, const CompiledSta
 }
 
 Status AuthorizePlan(SessionContext& session, const CompiledStatement& statement) {
-  // Sessions share plans, which are compiled as if the search path had the schema public.
-  const std::string& name = statement.plan().unqualified_relation_name;
-  if (!session.settings.effective().is_public_in_search_path && !name.empty()) {
-    return MakeError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
-  }
   if (!statement.write_name.empty()) RETURN_IF_ERROR(session.CheckWritable(statement.write_name));
   session.transaction.MarkQueryRun();
   session.sequence_locks.Acquire(statement.plan());

@@ -28,4 +28,7 @@ Status CheckNoParameters(const CompiledStatement& statement);
 Status DescribeResult(SessionContext& session, const CompiledStatement& statement,
                       pgwire::FormatCodes formats);
 
+// Runs a statement that edits the catalog.
+Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatement& statement);
+
 }  // namespace kintsugi::coordinator

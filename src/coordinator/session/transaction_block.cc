@@ -19,7 +19,7 @@ Settings::Savepoint TransactionBlock::GetOutermostSettings() const {
 }
 
 void TransactionBlock::BeginImplicit() {
-  if (state_ != State::kNone) return;
+  if (state_ != State::kNone || executor_.is_in_transaction()) return;
   executor_.Begin();
   state_ = State::kImplicit;
 }
@@ -55,6 +55,7 @@ void TransactionBlock::End(bool is_committed) {
   savepoints_.clear();
   state_ = State::kNone;
   has_run_query_ = false;
+  ++ended_count_;
   failed_settings_ = nullptr;
 }
 
@@ -113,7 +114,7 @@ Task<Status> TransactionBlock::RollBackToSavepoint(std::string name) {
   settings_.RollBackTo(savepoints_.back().settings);
   portals_.RollBackToSavepoint(index);
   advisory_locks_.ReleaseTransactionLocks(index + 1);
-  state_ = State::kExplicit;
+  if (state_ == State::kFailed) state_ = State::kExplicit;
   co_return Status();
 }
 

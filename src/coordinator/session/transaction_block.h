@@ -37,6 +37,8 @@ class TransactionBlock {
   State state() const { return state_; }
   bool is_in_block() const { return state_ == State::kExplicit || state_ == State::kFailed; }
   size_t savepoint_count() const { return savepoints_.size(); }
+  // How many transactions have ended, including those of single statements.
+  uint64_t ended_count() const { return ended_count_; }
   pgwire::TransactionStatus GetStatus() const;
 
   // Whether a plan has run in this transaction, after which its characteristics are fixed.
@@ -58,7 +60,7 @@ class TransactionBlock {
   // Applies the effect of an error. Returns the role that was in effect when the error occurred.
   catalog::RoleId Fail();
 
-  // These require is_in_block(), and fail with 3B001 for an unknown name.
+  // These require a transaction, and fail with 3B001 for an unknown name.
   Status CreateSavepoint(std::string name);
   Status ReleaseSavepoint(std::string_view name);
   Task<Status> RollBackToSavepoint(std::string name);
@@ -79,6 +81,7 @@ class TransactionBlock {
   SequenceLocks& sequence_locks_;
   State state_ = State::kNone;
   bool has_run_query_ = false;
+  uint64_t ended_count_ = 0;
   // Set from a failed Commit(), which rolls the settings back, until Fail().
   std::optional<catalog::RoleId> failed_commit_role_id_;
   Settings::Savepoint failed_settings_;  // Set if Fail() has rolled the settings back.

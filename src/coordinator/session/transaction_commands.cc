@@ -55,21 +55,23 @@ Task<Result<CommandTag>> ExecuteEnd(SessionContext& session,
 }
 
 // Appends the ids of the deferrable constraints that have this name.
-Status ResolveConstraints(const catalog::Catalog& catalog, const pg_query::RangeVar& name,
+Status ResolveConstraints(const sql::Catalogs& catalogs, const pg_query::RangeVar& name,
                           bool requires_deferrable, std::vector<catalog::ObjectId>* ids) {
   bool is_found = false;
-  for (const catalog::Table& table : catalog.data().tables()) {
-    const catalog::Constraint* constraint = catalog::FindConstraint(table, name.relname());
-    if (constraint == nullptr) continue;
-    is_found = name.schemaname().empty() || name.schemaname() == catalog::kSchemaName;
-    if (constraint->is_deferrable()) {
-      ids->push_back(constraint->id());
-    } else if (requires_deferrable) {
-      return MakeError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable",
-                       name.relname());
+  for (const catalog::SchemaId schema_id : catalogs.GetNames().ListSchemaIds(name.schemaname())) {
+    for (const catalog::Table& table : catalogs.user.data().tables()) {
+      const catalog::Constraint* constraint = catalog::FindConstraint(table, name.relname());
+      if (constraint == nullptr || table.schema_id() != schema_id) continue;
+      is_found = true;
+      if (constraint->is_deferrable()) {
+        ids->push_back(constraint->id());
+      } else if (requires_deferrable) {
+        return MakeError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable",
+                         name.relname());
+      }
     }
+    if (is_found) return {};
   }
-  if (is_found) return {};
   return MakeError(sqlstate::kUndefinedObject, "constraint \"{}\" does not exist", name.relname());
 }
 
@@ -83,8 +85,8 @@ Task<Result<CommandTag>> ExecuteSetConstraints(SessionContext& session,
   }
   std::vector<catalog::ObjectId> ids;
   for (const pg_query::Node& name : statement.constraints()) {
-    CO_RETURN_IF_ERROR(ResolveConstraints(*session.executor.GetCatalog(), name.range_var(),
-                                          statement.deferred(), &ids));
+    CO_RETURN_IF_ERROR(
+        ResolveConstraints(session.GetCatalogs(), name.range_var(), statement.deferred(), &ids));
   }
   if (!ids.empty() || statement.constraints().empty()) {
     CO_RETURN_IF_ERROR(co_await session.executor.SetConstraints(ids, statement.deferred()));

@@ -59,9 +59,20 @@ std::string_view GetRoleName(const catalog::Catalog& catalog, catalog::RoleId id
 
 Value FormatAccessList(const catalog::Catalog& catalog, const catalog::AccessControl& access,
                        std::string_view object_type) {
-  if (access.grants().empty()) return Value::Null();
-  constexpr std::string_view kCodeOfBit = "arwdDxtXUC";
+  // A new function or database has a grant to PUBLIC, which its default items include too.
+  const bool is_function = object_type == "f";
+  const bool is_database = object_type == "d";
+  bool is_default = access.grants().empty();
+  if (is_function)
+    is_default = access.grants_size() == 1 && access.grants(0).role_id() == catalog::kPublicRoleId;
+  if (is_database) {
+    is_default = catalog::IsSameDefinition(
+        access, catalog::MakeDatabase(0, access.owner_role_id(), 0).access());
+  }
+  if (is_default) return Value::Null();
+  constexpr std::string_view kCodeOfBit = "arwdDxtXUCTc";
   std::vector<Value> items = *ListDefaultItems(catalog, object_type, access.owner_role_id());
+  if (is_function || is_database) items.erase(items.begin());
   for (const catalog::Grant& grant : access.grants()) {
     if (grant.role_id() == access.owner_role_id()) continue;
     std::string codes;

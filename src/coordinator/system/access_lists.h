@@ -3,19 +3,19 @@
 #include <string_view>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "common/status.h"
 #include "types/value.h"
 
 // Privileges as PostgreSQL's arrays of aclitem.
 namespace kintsugi::coordinator {
 
-// The owner of the schema public in pg_namespace. With any other, pg_dump would set the owner.
-inline constexpr catalog::RoleId kDatabaseOwnerRoleId = 6171;
+using catalog::kDatabaseOwnerRoleId;
 
 // Empty for an unknown id.
 std::string_view GetRoleName(const catalog::Catalog& catalog, catalog::RoleId id);
 
-// `object_type` is as for acldefault. Returns NULL if only the owner has privileges.
+// `object_type` is as for acldefault. Returns NULL for the default privileges.
 types::Value FormatAccessList(const catalog::Catalog& catalog, const catalog::AccessControl& access,
                               std::string_view object_type);
 // acldefault.

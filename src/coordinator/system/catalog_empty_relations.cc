@@ -11,7 +11,7 @@ constexpr RelationDefinition kRelations[] = {
     {2607, "pg_conversion", "oid oid, conname name, connamespace oid, conowner oid"},
     {826, "pg_default_acl",
      "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem"},
-    {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
+
     {3466, "pg_event_trigger",
      "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags "
      "_text"},
@@ -25,11 +25,8 @@ constexpr RelationDefinition kRelations[] = {
     {2611, "pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
     {3394, "pg_init_privs",
      "objoid oid, classoid oid, objsubid int4, privtype char, initprivs _aclitem"},
-    {2612, "pg_language",
-     "oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, "
-     "laninline oid, lanvalidator oid, lanacl _aclitem"},
     {2995, "pg_largeobject_metadata", "oid oid, lomowner oid, lomacl _aclitem"},
-    {12038, "pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"},
+
     {2753, "pg_opfamily", "oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid"},
     {6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem"},
     {3350, "pg_partitioned_table",
@@ -50,16 +47,8 @@ constexpr RelationDefinition kRelations[] = {
     {3381, "pg_statistic_ext",
      "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, "
      "stxkeys int2vector, stxkind _char, stxexprs pg_node_tree"},
-    {6100, "pg_subscription",
-     "oid oid, subdbid oid, subname name, subowner oid, subbinary bool, substream bool, "
-     "subtwophasestate char, subdisableonerr bool, subconninfo text, subslotname name, "
-     "subsynccommit text, subpublications _text"},
     {3576, "pg_transform",
      "oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc"},
-    {2620, "pg_trigger",
-     "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, "
-     "tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, "
-     "tgdeferrable bool, tginitdeferred bool"},
     {3602, "pg_ts_config", "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid"},
     {3600, "pg_ts_dict",
      "oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption "

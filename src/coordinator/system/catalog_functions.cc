@@ -5,11 +5,15 @@
 
 #include <algorithm>
 
+#include "catalog/functions.h"
+#include "catalog/global_indexes.h"
 #include "coordinator/system/access_lists.h"
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/relation.h"
+#include "coordinator/system/routine_definitions.h"
 #include "coordinator/system/version.h"
+#include "sql/lexer.h"
 #include "sql/parser.h"
 #include "types/array.h"
 #include "types/io.h"
@@ -65,20 +69,16 @@ Result<Value> GetSessionUser(Arguments, Context context) {
 }
 
 Result<Value> GetCurrentDatabase(Arguments, Context context) {
-  return MakeText(context.config.database_name);
-}
-
-std::vector<std::string_view> GetSearchPath(Context context) {
-  return *ParseSearchPath(*context.settings.GetSetting("search_path"));
+  return MakeText(context.search_path.database_name);
 }
 
 Result<Value> GetCurrentSchema(Arguments, Context context) {
-  const std::vector<std::string_view> path = GetSearchPath(context);
+  const std::vector<std::string>& path = context.search_path.schema_names;
   return path.empty() ? Value::Null() : MakeText(path[0]);
 }
 
 Result<Value> GetCurrentSchemas(Arguments arguments, Context context) {
-  const std::vector<std::string_view> path = GetSearchPath(context);
+  const std::vector<std::string>& path = context.search_path.schema_names;
   std::vector<ValueView> names;
   if (GetFlag(arguments, 0) && std::ranges::count(path, kCatalogSchema.name) == 0) {
     names.push_back(ValueView::Text(kCatalogSchema.name));
@@ -120,15 +120,14 @@ Result<Value> GetVersion(Arguments, Context) {
 Result<Value> FormatTypeName(Arguments arguments, Context) {
   if (arguments[0].is_null()) return Value::Null();
   const types::Oid type = GetOid(arguments[0]);
-  if (types::FindType(type) == nullptr) return MakeText(type == 0 ? "-" : "???");
+  if (type == 0) return MakeText("-");
   const auto modifier = static_cast<int32_t>(arguments[1].is_null() ? -1 : arguments[1].integer());
   return Value::Text(types::FormatType({type, modifier}));
 }
 
 // A pg_node_tree holds the expression's text.
 Result<Value> GetExpression(Arguments arguments, Context context) {
-  return Value::Text(QualifySequenceDefault(
-      context, FormatExpression(context, arguments[0].bytes(), GetFlag(arguments, 2))));
+  return Value::Text(FormatExpression(context, arguments[0].bytes(), GetFlag(arguments, 2)));
 }
 
 Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
@@ -137,7 +136,7 @@ Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
   const int64_t number = arguments.size() > 1 ? arguments[1].integer() : 0;
   if (number == 0)
     return Value::Text(FormatIndex(context, *entry.table, *entry.index, GetFlag(arguments, 2)));
-  const int64_t included_number = number - entry.index->keys_size();
+  const int64_t included_number = number - std::ssize(catalog::GetDeclaredKeys(*entry.index));
   if (number < 0 || included_number > entry.index->included_column_ids_size()) return MakeText("");
   if (included_number <= 0) {
     return Value::Text(FormatIndexKey(context, *entry.table, entry.index->keys(number - 1),
@@ -149,23 +148,27 @@ Result<Value> GetIndexDefinition(Arguments arguments, Context context) {
 
 Result<Value> GetConstraintDefinition(Arguments arguments, Context context) {
   const catalog::TableConstraint entry = context.catalog.FindConstraint(GetOid(arguments[0]));
-  if (entry.constraint == nullptr) return Value::Null();
+  if (entry.constraint == nullptr)
+    return MakeTextOrNull(FormatDomainCheck(context, GetOid(arguments[0]), GetFlag(arguments, 1)));
   return Value::Text(
       FormatConstraint(context, *entry.table, *entry.constraint, GetFlag(arguments, 1)));
 }
 
 Result<Value> GetViewDefinition(Arguments arguments, Context context) {
   ASSIGN_OR_RETURN(const types::Oid id, ResolveNameOrOid(arguments[0], context));
-  const catalog::Table* view = context.catalog.FindView(id);
-  return view == nullptr ? Value::Null() : Value::Text(FormatView(context, *view));
+  const catalog::Table* view = context.catalog.FindTableOrView(id);
+  if (view == nullptr || (!view->has_query() && !view->has_materialized_query()))
+    return Value::Null();
+  ASSIGN_OR_RETURN(std::string query, FormatView(context, *view));
+  return Value::Text(std::move(query));
 }
 
 Result<Value> GetRuleDefinition(Arguments arguments, Context context) {
   const catalog::Table* view = context.catalog.FindView(GetOid(arguments[0]));
   if (view == nullptr) return Value::Null();
-  return Value::Text(
-      fmt::format("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO public.{} DO INSTEAD {}",
-                  types::QuoteIdentifier(view->name()), FormatView(context, *view)));
+  ASSIGN_OR_RETURN(const std::string query, FormatView(context, *view));
+  return Value::Text(fmt::format("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {} DO INSTEAD {}",
+                                 FormatQualifiedName(context, *view), query));
 }
 
 Result<Value> GetUserById(Arguments arguments, Context context) {
@@ -185,7 +188,7 @@ Result<Value> GetSerialSequence(Arguments arguments, Context context) {
   }
   for (const catalog::Sequence& sequence : context.catalog.data().sequences()) {
     if (sequence.owner_table_id() == id && sequence.owner_column_id() == column->id()) {
-      return Value::Text("public." + types::QuoteIdentifier(sequence.name()));
+      return Value::Text(FormatQualifiedName(context, sequence));
     }
   }
   return Value::Null();
@@ -195,17 +198,41 @@ Result<Value> GetSerialSequence(Arguments arguments, Context context) {
 Result<Value> GetObjectDescription(Arguments arguments, Context context) {
   const types::Oid id = GetOid(arguments[0]);
   const catalog::Catalog& catalog = context.catalog;
-  if (id == kPublicSchema.oid) return MakeText(kPublicSchemaComment);
+  if (const auto* schema = catalog::FindSchema(catalog.data(), catalog::GetSchemaId(id)))
+    return MakeTextOrNull(schema->comment());
+  if (const auto* type = sql::FindUserType(catalog.definitions(), id);
+      type != nullptr && !types::IsUserArray(id))
+    return MakeTextOrNull(type->comment());
+  for (const catalog::Extension& extension : catalog.data().extensions()) {
+    if (extension.id() == id) return MakeTextOrNull(extension.comment());
+  }
   if (const auto* table = catalog.FindTableOrView(id)) return MakeTextOrNull(table->comment());
+  if (const auto* function = catalog::FindFunction(catalog.data(), id))
+    return MakeTextOrNull(function->comment());
   if (const auto* sequence = catalog.FindSequence(id)) return MakeTextOrNull(sequence->comment());
   if (const auto* index = catalog.FindIndex(id).index) return MakeTextOrNull(index->comment());
   const catalog::Constraint* constraint = catalog.FindConstraint(id).constraint;
   return constraint == nullptr ? Value::Null() : MakeTextOrNull(constraint->comment());
 }
 
+// `database` is a name or an OID.
+const catalog::Database* FindDatabase(ValueView database, Context context) {
+  const catalog::CatalogData& data = context.catalog.data();
+  if (database.storage_class() == types::StorageClass::kText)
+    return catalog::FindDatabase(data, database.bytes(), context.config.database_name);
+  const auto match = std::ranges::find_if(data.databases(), [&](const auto& other) {
+    return catalog::GetDatabaseOid(other.id()) == GetOid(database);
+  });
+  return match != data.databases().end() ? &*match : nullptr;
+}
+
+Result<Value> GetSharedObjectDescription(Arguments arguments, Context context) {
+  const catalog::Database* database = FindDatabase(arguments[0], context);
+  return database == nullptr ? Value::Null() : MakeTextOrNull(database->comment());
+}
+
 Result<Value> GetColumnDescription(Arguments arguments, Context context) {
-  if (arguments[1].integer() == 0 && GetOid(arguments[0]) != kPublicSchema.oid &&
-      context.catalog.FindConstraint(GetOid(arguments[0])).constraint == nullptr) {
+  if (arguments[1].integer() == 0 && FormatRelationName(context, GetOid(arguments[0]))) {
     return GetObjectDescription(arguments, context);
   }
   const catalog::Table* table = context.catalog.FindTableOrView(GetOid(arguments[0]));
@@ -219,12 +246,15 @@ Result<Value> IsTableVisible(Arguments arguments, Context context) {
   if (const Relation* relation = FindSystemRelation(id)) {
     return Value::Boolean(relation->schema.oid == kCatalogSchema.oid);
   }
-  return FormatRelationName(context, id) ? Value::Boolean(context.is_public_in_search_path)
-                                         : Value::Null();
+  const std::optional<std::string> name = FormatRelationName(context, id);
+  return name ? Value::Boolean(ParseQualifiedName(*name)->size() == 1) : Value::Null();
 }
 
 Result<Value> IsTypeVisible(Arguments arguments, Context) {
-  return types::FindType(GetOid(arguments[0])) != nullptr ? Value::Boolean(true) : Value::Null();
+  const std::string name = types::FormatType(GetOid(arguments[0]));
+  if (name == "???") return Value::Null();
+  return Value::Boolean(std::ranges::none_of(
+      sql::ReadTokens(name), [](const sql::Token& token) { return token.IsSymbol('.'); }));
 }
 
 // Privileges.
@@ -234,8 +264,10 @@ Result<Value> GetDefaultAccessList(Arguments arguments, Context context) {
 }
 
 Result<uint32_t> ParsePrivilege(const std::string& name, uint32_t valid_privileges) {
+  const std::string keyword = absl::AsciiStrToUpper(name);
   catalog::Privilege privilege = catalog::PRIVILEGE_NONE;
-  if (catalog::Privilege_Parse("PRIVILEGE_" + absl::AsciiStrToUpper(name), &privilege) &&
+  if (catalog::Privilege_Parse("PRIVILEGE_" + (keyword == "TEMP" ? "TEMPORARY" : keyword),
+                               &privilege) &&
       (privilege & valid_privileges) != 0) {
     return static_cast<uint32_t>(privilege);
   }
@@ -286,22 +318,38 @@ Result<Value> HasTablePrivilege(Arguments arguments, Context context) {
   if (const auto* table = context.catalog.FindTableOrView(id)) access = &table->access();
   if (const auto* sequence = context.catalog.FindSequence(id)) access = &sequence->access();
   if (access == nullptr && FindSystemRelation(id) == nullptr) return Value::Null();
-  return HasAnyPrivilege(context, role_id, access, arguments[1].bytes(), ~kSchemaPrivileges,
-                         catalog::PRIVILEGE_SELECT);
+  return HasAnyPrivilege(context, role_id, access, arguments[1].bytes(),
+                         catalog::PRIVILEGE_USAGE - 1, catalog::PRIVILEGE_SELECT);
+}
+
+Result<Value> HasDatabasePrivilege(Arguments arguments, Context context) {
+  ASSIGN_OR_RETURN(const catalog::RoleId role_id, TakeRoleArgument(&arguments, context));
+  if (const catalog::Database* database = FindDatabase(arguments[0], context)) {
+    return HasAnyPrivilege(
+        context, role_id, &database->access(), arguments[1].bytes(),
+        catalog::PRIVILEGE_CREATE | catalog::PRIVILEGE_TEMPORARY | catalog::PRIVILEGE_CONNECT, 0);
+  }
+  if (arguments[0].storage_class() != types::StorageClass::kText) return Value::Null();
+  return MakeError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist",
+                   arguments[0].bytes());
 }
 
 Result<Value> HasSchemaPrivilege(Arguments arguments, Context context) {
   ASSIGN_OR_RETURN(const catalog::RoleId role_id, TakeRoleArgument(&arguments, context));
   const bool is_name = arguments[0].storage_class() == types::StorageClass::kText;
   ASSIGN_OR_RETURN(const types::Oid id,
-                   is_name ? ResolveSchemaName(types::QuoteIdentifier(arguments[0].bytes()))
-                           : Result<types::Oid>(GetOid(arguments[0])));
-  if (std::ranges::count(kSchemas, id, &Schema::oid) == 0) return Value::Null();
-  return HasAnyPrivilege(
-      context, role_id, id == kPublicSchema.oid ? &context.catalog.data().schema_access() : nullptr,
-      arguments[1].bytes(), kSchemaPrivileges,
-      context.catalog.IsSuperuser(role_id) ? kSchemaPrivileges
-                                           : uint32_t{catalog::PRIVILEGE_USAGE});
+                   is_name
+                       ? ResolveSchemaName(context, types::QuoteIdentifier(arguments[0].bytes()))
+                       : Result<types::Oid>(GetOid(arguments[0])));
+  const catalog::Schema* schema =
+      catalog::FindSchema(context.catalog.data(), catalog::GetSchemaId(id));
+  if (schema == nullptr && catalog::FindSystemSchema(id) == nullptr) return Value::Null();
+  catalog::AccessControl access;
+  if (schema != nullptr) access = catalog::GetSchemaAccess(context.catalog.data(), *schema);
+  return HasAnyPrivilege(context, role_id, schema != nullptr ? &access : nullptr,
+                         arguments[1].bytes(), kSchemaPrivileges,
+                         context.catalog.IsSuperuser(role_id) ? kSchemaPrivileges
+                                                              : uint32_t{catalog::PRIVILEGE_USAGE});
 }
 
 // Conversions of the reg* types.
@@ -320,15 +368,21 @@ Result<Value> WriteRegclass(Arguments arguments, Context context) {
   return FormatOid(arguments[0], FormatRelationName(context, GetOid(arguments[0])));
 }
 
-Result<Value> ReadRegnamespace(Arguments arguments, Context) {
-  return MakeOid(ResolveSchemaName(arguments[0].bytes()));
+Result<Value> ReadRegnamespace(Arguments arguments, Context context) {
+  return MakeOid(ResolveSchemaName(context, arguments[0].bytes()));
 }
 
-Result<Value> WriteRegnamespace(Arguments arguments, Context) {
-  for (const Schema& schema : kSchemas) {
-    if (schema.oid == GetOid(arguments[0])) return MakeText(schema.name);
-  }
+Result<Value> WriteRegnamespace(Arguments arguments, Context context) {
+  const std::string_view name =
+      context.GetNames().GetSchemaName(catalog::GetSchemaId(GetOid(arguments[0])));
+  if (!name.empty()) return Value::Text(types::QuoteIdentifier(name));
   return FormatOid(arguments[0], std::nullopt);
+}
+
+Result<Value> ConvertToRegnamespace(Arguments arguments, Context context) {
+  Result<Value> oid = ReadRegnamespace(arguments, context);
+  if (oid.status().HasCode(sqlstate::kInvalidSchemaName)) return Value::Null();
+  return oid;
 }
 
 Result<Value> ReadRegrole(Arguments arguments, Context context) {
@@ -345,7 +399,40 @@ Result<Value> ReadRegproc(Arguments arguments, Context) {
   return MakeOid(ResolveFunctionName(arguments[0].bytes()));
 }
 
-Result<Value> WriteRegproc(Arguments arguments, Context) {
+template <std::string (*Format)(Context, const catalog::Function&)>
+Result<Value> GetFunctionText(Arguments arguments, Context context) {
+  const auto* function = catalog::FindFunction(context.catalog.data(), GetOid(arguments[0]));
+  if (function != nullptr) return Value::Text(Format(context, *function));
+  if (GetOid(arguments[0]) >= catalog::kFirstObjectId) return Value::Null();
+  return sql::MakeUnsupportedError("the definition of a built-in function");
+}
+
+Result<Value> IsFunctionVisible(Arguments arguments, Context context) {
+  const auto* function = catalog::FindFunction(context.catalog.data(), GetOid(arguments[0]));
+  if (function == nullptr)
+    return GetOid(arguments[0]) < catalog::kFirstObjectId ? Value::Boolean(true) : Value::Null();
+  for (const catalog::Function* other : context.GetNames().FindFunctions("", function->name())) {
+    if (catalog::ListInputTypes(*other) == catalog::ListInputTypes(*function))
+      return Value::Boolean(other->id() == function->id());
+  }
+  return Value::Boolean(false);
+}
+
+Result<Value> GetTriggerDefinition(Arguments arguments, Context context) {
+  for (const catalog::Table& table : catalog::ListVisibleTables(context.catalog.data())) {
+    for (const catalog::Trigger& trigger : table.triggers()) {
+      if (trigger.id() != GetOid(arguments[0])) continue;
+      ASSIGN_OR_RETURN(std::string definition, FormatTrigger(context, table, trigger));
+      return Value::Text(std::move(definition));
+    }
+  }
+  return Value::Null();
+}
+
+Result<Value> WriteRegproc(Arguments arguments, Context context) {
+  if (const auto* function = catalog::FindFunction(context.catalog.data(), GetOid(arguments[0]))) {
+    return Value::Text(FormatFunctionName(context, *function));
+  }
   if (GetOid(arguments[0]) == kArrayInputFunctionOid) return MakeText("array_in");
   return FormatOid(arguments[0], std::nullopt);
 }
@@ -385,6 +472,8 @@ constexpr CatalogFunction kFunctions[] = {
     {"current_setting", "text text;text text bool", GetCurrentSetting},
     {"current_user", "name", GetCurrentUser},
     {"format_type", "text oid int4", FormatTypeName, /*is_strict=*/false},
+    {"has_database_privilege",
+     "bool text text;bool oid text;bool name text text;bool name oid text", HasDatabasePrivilege},
     {"has_schema_privilege", "bool text text;bool oid text;bool name text text;bool name oid text",
      HasSchemaPrivilege},
     {"has_table_privilege", "bool text text;bool oid text;bool name text text;bool name oid text",
@@ -393,14 +482,19 @@ constexpr CatalogFunction kFunctions[] = {
     {"pg_backend_pid", "int4", GetBackendPid},
     {"pg_client_encoding", "name", GetClientEncoding},
     {"pg_encoding_to_char", "name int4", GetEncodingName},
+    {"pg_function_is_visible", "bool oid", IsFunctionVisible},
     {"pg_get_constraintdef", "text oid;text oid bool", GetConstraintDefinition},
     {"pg_get_expr", "text pg_node_tree oid;text pg_node_tree oid bool", GetExpression},
+    {"pg_get_function_arguments", "text oid", GetFunctionText<FormatArguments>},
+    {"pg_get_function_identity_arguments", "text oid", GetFunctionText<FormatIdentityArguments>},
+    {"pg_get_function_result", "text oid", GetFunctionText<FormatResult>},
+    {"pg_get_function_sqlbody", "text oid", GetNull},
     {"pg_get_indexdef", "text oid;text oid int4 bool", GetIndexDefinition},
     {"pg_get_partkeydef", "text oid", GetNull},
     {"pg_get_ruledef", "text oid;text oid bool", GetRuleDefinition},
     {"pg_get_serial_sequence", "text text text", GetSerialSequence},
     {"pg_get_statisticsobjdef_columns", "text oid", GetNull},
-    {"pg_get_triggerdef", "text oid;text oid bool", GetNull},
+    {"pg_get_triggerdef", "text oid;text oid bool", GetTriggerDefinition},
     {"pg_get_userbyid", "name oid", GetUserById},
     {"pg_get_viewdef", "text oid;text oid bool;text oid int4;text text;text text bool",
      GetViewDefinition},
@@ -419,8 +513,9 @@ constexpr CatalogFunction kFunctions[] = {
     {"regrolein", "", ReadRegrole},
     {"regroleout", "", WriteRegrole},
     {"session_user", "name", GetSessionUser},
-    {"shobj_description", "text oid name", GetNull},
+    {"shobj_description", "text oid name", GetSharedObjectDescription},
     {"to_regclass", "regclass text", ConvertToRegclass},
+    {"to_regnamespace", "regnamespace text", ConvertToRegnamespace},
     {"to_regtype", "regtype text", ConvertToRegtype},
     {"version", "text", GetVersion},
 };

@@ -1,7 +1,9 @@
 // The views of the schema kintsugi.
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 
+#include "catalog/global_indexes.h"
 #include "coordinator/execution/dropped_groups.h"
 #include "coordinator/system/relation.h"
 #include "metadata/snapshot.h"
@@ -12,10 +14,6 @@ namespace {
 
 using metadata::Snapshot;
 
-Cell MakeTimestamp(int64_t unix_time_us) {
-  return KeepIf(unix_time_us != 0, types::ConvertUnixToTimestamp(unix_time_us));
-}
-
 void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.nodes.Visit([&](const metadata::Node& node) {
     const bool is_worker = node.role == NodeRole::kWorker;
@@ -25,7 +23,8 @@ void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
               node.id == snapshot.primary_node_id, node.address,
               absl::AsciiStrToLower(metadata::Membership_Name(node.membership)), node.is_stopping,
               disk == nullptr ? Cell(nullptr) : Cell(disk->free_bytes), node.incarnation,
-              std::ranges::count(snapshot.voter_names, node.name) != 0});
+              std::ranges::count(snapshot.voter_names, node.name) != 0, KeepIfNotEmpty(node.zone),
+              KeepIfNotEmpty(node.release_name)});
   });
 }
 
@@ -34,13 +33,37 @@ bool IsListed(const Snapshot& snapshot, const metadata::Shard& shard) {
   return !IsShardDropped(snapshot, shard) || !snapshot.DescribeUnavailability(shard).empty();
 }
 
+void ReadDatabases(const Snapshot& snapshot, RowBuilder& rows) {
+  const catalog::CatalogData& data = snapshot.catalog->data();
+  std::map<uint32_t, uint64_t> sizes;
+  snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    const auto tables = snapshot.catalog->GetGroupTables(shard.colocation_id);
+    if (tables.empty() || !shard.IsRouted()) return;
+    const catalog::Schema* schema = catalog::FindSchema(data, tables[0]->schema_id());
+    if (schema != nullptr) sizes[schema->database_id()] += snapshot.GetShardSize(shard.id);
+  });
+  for (const catalog::Database& database : data.databases()) {
+    rows.Add({catalog::GetDatabaseOid(database.id()), sizes[database.id()]});
+  }
+}
+
 void ReadShards(const Snapshot& snapshot, RowBuilder& rows) {
+  // Shifted into the range of int8.
+  absl::flat_hash_map<ShardId, int64_t> min_hashes;
+  snapshot.groups.Visit([&](const metadata::Group& group) {
+    const metadata::ShardMap& map = group.shard_map;
+    for (uint32_t index = 0; index < map.shard_count(); ++index) {
+      min_hashes[map.GetShardId(index)] =
+          static_cast<int64_t>(map.GetRange(index).first ^ uint64_t{1} << 63);
+    }
+  });
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
     if (!IsListed(snapshot, shard)) return;
     const std::string reason = snapshot.DescribeUnavailability(shard);
     rows.Add({shard.id, shard.colocation_id, shard.GetActiveCount(),
               snapshot.GetShardSize(shard.id), shard.IsDistrusted(), reason.empty(),
-              KeepIfNotEmpty(reason)});
+              KeepIfNotEmpty(reason), int{shard.placement_count}, shard.is_damaged,
+              shard.IsRouted() ? Cell(min_hashes.at(shard.id)) : Cell(nullptr)});
   });
 }
 
@@ -57,6 +80,14 @@ void ReadPlacements(const Snapshot& snapshot, RowBuilder& rows) {
       rows.Add({shard.id, snapshot.GetNodeName(node_id), "inactive", shard.epoch, false, false,
                 false, nullptr});
     }
+  });
+}
+
+void ReadWitnesses(const Snapshot& snapshot, RowBuilder& rows) {
+  snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    if (!shard.members.HasWitness() || !IsListed(snapshot, shard)) return;
+    const Witness& witness = shard.members.witness();
+    rows.Add({shard.id, snapshot.GetNodeName(witness.node_id), witness.appointment_epoch});
   });
 }
 
@@ -93,7 +124,7 @@ void ReadIndexBuilds(const Snapshot& snapshot, RowBuilder& rows) {
 }
 
 void ReadTables(const SystemContext& context, RowBuilder& rows) {
-  for (const catalog::Table& table : context.catalog.data().tables()) {
+  for (const catalog::Table& table : catalog::ListVisibleTables(context.catalog.data())) {
     const catalog::Column* column = catalog::FindColumn(table, table.distribution_column_id());
     const catalog::ColocationGroup* group = context.catalog.FindGroup(table.colocation_id());
     const catalog::Column* expiry_column = catalog::FindColumn(table, table.expiry().column_id());
@@ -104,7 +135,9 @@ void ReadTables(const SystemContext& context, RowBuilder& rows) {
               KeepIf(group != nullptr, table.colocation_id()),
               group == nullptr ? Cell(nullptr) : Cell(group->shard_count()),
               expiry_column == nullptr ? Cell(nullptr) : Cell(expiry_column->name()),
-              KeepIfNotEmpty(table.expiry().age())});
+              KeepIfNotEmpty(table.expiry().age()),
+              group == nullptr ? Cell(nullptr) : Cell(catalog::GetPlacementCount(*group)),
+              context.GetSchemaName(table)});
   }
 }
 
@@ -122,16 +155,24 @@ void ReadSequences(const SystemContext& context, const Snapshot& snapshot, RowBu
 constexpr RelationDefinition kRelations[] = {
     {13100, "nodes",
      "node_name text, role text, rack text, is_up bool, is_primary bool, address text, "
-     "membership text, is_stopping bool, free_disk_bytes int8, incarnation int8, is_voter bool",
+     "membership text, is_stopping bool, free_disk_bytes int8, incarnation int8, is_voter bool, "
+     "zone text, release_name text",
      nullptr, ReadNodes},
     {13101, "shards",
      "shard_id int8, colocation_id int4, active_placement_count int4, size_bytes int8, "
-     "is_distrusted bool, is_available bool, unavailable_reason text",
+     "is_distrusted bool, is_available bool, unavailable_reason text, placement_count int4, "
+     "is_damaged bool, min_hash int8",
      nullptr, ReadShards},
     {13102, "placements",
      "shard_id int8, node_name text, state text, epoch int8, is_leader bool, is_distrusted bool, "
      "is_available bool, unavailable_reason text",
      nullptr, ReadPlacements},
+    {kShardStatisticsOid, "shard_statistics",
+     "shard_id int8, read_count int8, write_count int8, hottest_key text, hottest_key_share "
+     "float8"},
+    {13186, "databases", "database_oid oid, size_bytes int8", nullptr, ReadDatabases},
+    {13150, "witnesses", "shard_id int8, node_name text, appointment_epoch int8", nullptr,
+     ReadWitnesses},
     {13103, "repairs",
      "repair_id int8, shard_id int8, source_node_name text, target_node_name text, phase text, "
      "bytes_copied int8, bytes_total int8, cutover_wait_ms float8, started_at timestamptz, "
@@ -143,7 +184,7 @@ constexpr RelationDefinition kRelations[] = {
      nullptr, ReadLocks},
     {13105, "tables",
      "table_name text, kind text, distribution_column text, colocation_id int4, shard_count int4, "
-     "expire_column text, expire_after interval",
+     "expire_column text, expire_after interval, placement_count int4, schema_name text",
      ReadTables},
     {.oid = kSequenceValuesOid,
      .name = "sequences",

@@ -3,8 +3,12 @@
 
 #include <algorithm>
 
+#include "catalog/global_indexes.h"
+#include "coordinator/system/access_lists.h"
 #include "coordinator/system/object_definitions.h"
 #include "coordinator/system/relation.h"
+#include "sql/catalog_types.h"
+#include "sql/stored_names.h"
 #include "sql/tree/table_layout.h"
 
 namespace kintsugi::coordinator {
@@ -27,8 +31,9 @@ bool HasAnyPrivilege(const SystemContext& context, const catalog::AccessControl&
 // Includes views.
 std::vector<const Table*> ListVisibleTables(const SystemContext& context) {
   std::vector<const Table*> tables;
-  for (const Table& table : context.catalog.data().tables()) {
-    if (HasAnyPrivilege(context, table.access())) tables.push_back(&table);
+  for (const Table& table : catalog::ListVisibleTables(context.catalog.data())) {
+    if (!table.has_materialized_query() && HasAnyPrivilege(context, table.access()))
+      tables.push_back(&table);
   }
   for (const Table& view : context.catalog.data().views()) {
     if (HasAnyPrivilege(context, view.access())) tables.push_back(&view);
@@ -69,19 +74,25 @@ Cell GetDatetimePrecision(types::Type type) {
 }
 
 void ReadSchemata(const SystemContext& context, RowBuilder& rows) {
-  for (const Schema& schema : kSchemas) {
-    rows.Add({context.config.database_name, schema.name, context.config.admin_user});
+  for (const catalog::Schema& schema : context.catalog.data().schemas()) {
+    if (!HasAnyPrivilege(context, catalog::GetSchemaAccess(context.catalog.data(), schema)))
+      continue;
+    rows.Add({context.search_path.database_name, schema.name(),
+              GetRoleName(context.catalog, schema.access().owner_role_id())});
+  }
+  for (const Schema& schema : catalog::kSystemSchemas) {
+    rows.Add({context.search_path.database_name, schema.name, context.config.admin_user});
   }
 }
 
 void ReadTables(const SystemContext& context, RowBuilder& rows) {
   for (const Table* table : ListVisibleTables(context)) {
-    rows.Add({context.config.database_name, kPublicSchema.name, table->name(),
+    rows.Add({context.search_path.database_name, context.GetSchemaName(*table), table->name(),
               table->has_query() ? "VIEW" : "BASE TABLE", table->has_query() ? "NO" : "YES"});
   }
   for (const Relation& relation : GetSystemRelations()) {
     if (relation.schema.oid == kKintsugiSchema.oid) continue;
-    rows.Add({context.config.database_name, relation.schema.name, relation.definition.name,
+    rows.Add({context.search_path.database_name, relation.schema.name, relation.definition.name,
               relation.schema.oid == kCatalogSchema.oid ? "BASE TABLE" : "VIEW", "NO"});
   }
 }
@@ -91,33 +102,69 @@ void ReadViews(const SystemContext& context, RowBuilder& rows) {
     if (!view->has_query()) continue;
     const bool is_owner =
         context.catalog.HasPrivilegesOfRole(context.role_id, view->access().owner_role_id());
-    rows.Add(
-        {context.config.database_name, view->name(), KeepIf(is_owner, FormatView(context, *view))});
+    rows.Add({context.search_path.database_name, context.GetSchemaName(*view), view->name(),
+              KeepIfNotEmpty(is_owner ? FormatViewOrEmpty(context, *view) : "")});
   }
 }
 
-void AddColumn(const std::string& database, std::string_view schema, std::string_view table_name,
+void AddColumn(const SystemContext& context, std::string_view schema, std::string_view table_name,
                const catalog::Column& column, bool is_updatable, RowBuilder& rows) {
   const types::Type type = sql::GetColumnType(column);
   const types::TypeInfo& info = types::GetTypeInfo(type.oid);
   const NumericTraits numeric = GetNumericTraits(type);
-  const bool has_length = info.category == types::Category::kString && type.typmod >= 0;
+  const bool is_string = info.category == types::Category::kString;
+  const bool has_length =
+      (is_string || info.category == types::Category::kBitString) && type.typmod >= 0;
+  const bool is_array = info.category == types::Category::kArray;
   const bool is_identity = column.identity() != catalog::IDENTITY_NONE;
+  const catalog::UserType* domain = sql::FindUserType(context.catalog.definitions(), type.domain);
+  std::string type_name = info.name;
+  std::string_view type_schema = kCatalogSchema.name;
+  if (const catalog::UserType* definition =
+          sql::FindUserType(context.catalog.definitions(), type.oid)) {
+    type_name = (is_array ? "_" : "") + definition->name();
+    type_schema = context.GetSchemaName(*definition);
+  } else if (sql::HasStoredName(type.oid)) {
+    type_schema = context.GetSchemaName(*context.GetNames().FindExtension("citext"));
+  }
+  const std::string& database = context.search_path.database_name;
+  const std::string expression =
+      sql::ExpandStoredNames(GetDefaultSource(column), context.catalog, context.search_path);
   rows.Add(
-      {database, schema, table_name, column.name(), column.id(),
-       KeepIfNotEmpty(GetDefaultSource(column)), column.is_not_null() ? "NO" : "YES",
-       info.category == types::Category::kArray ? "ARRAY" : info.display_name.c_str(),
-       KeepIf(has_length, type.typmod - kModifierOffset), numeric.precision, numeric.radix,
-       numeric.scale, GetDatetimePrecision(type), database, info.name, is_identity ? "YES" : "NO",
+      {database,
+       schema,
+       table_name,
+       column.name(),
+       column.id(),
+       KeepIf(!column.has_generation(), KeepIfNotEmpty(expression)),
+       column.is_not_null() || (domain != nullptr && domain->domain().value().is_not_null())
+           ? "NO"
+           : "YES",
+       is_array                             ? "ARRAY"
+       : type_schema != kCatalogSchema.name ? "USER-DEFINED"
+                                            : info.display_name.c_str(),
+       KeepIf(has_length, type.typmod - (is_string ? kModifierOffset : 0)),
+       numeric.precision,
+       numeric.radix,
+       numeric.scale,
+       GetDatetimePrecision(type),
+       domain != nullptr ? Cell(context.GetSchemaName(*domain)) : Cell(nullptr),
+       domain != nullptr ? Cell(domain->name()) : Cell(nullptr),
+       database,
+       type_schema,
+       type_name,
+       is_identity ? "YES" : "NO",
        KeepIf(is_identity, column.identity() == catalog::IDENTITY_ALWAYS ? "ALWAYS" : "BY DEFAULT"),
+       column.has_generation() ? "ALWAYS" : "NEVER",
+       KeepIf(column.has_generation(), expression),
        is_updatable ? "YES" : "NO"});
 }
 
 void ReadColumns(const SystemContext& context, RowBuilder& rows) {
-  const std::string& database = context.config.database_name;
   for (const Table* table : ListVisibleTables(context)) {
     for (const catalog::Column& column : table->columns()) {
-      AddColumn(database, kPublicSchema.name, table->name(), column, !table->has_query(), rows);
+      AddColumn(context, context.GetSchemaName(*table), table->name(), column, !table->has_query(),
+                rows);
     }
   }
   for (const Relation& relation : GetSystemRelations()) {
@@ -128,7 +175,7 @@ void ReadColumns(const SystemContext& context, RowBuilder& rows) {
       column.set_name(declared.name);
       column.set_type_oid(declared.type.oid);
       column.set_type_modifier(declared.type.typmod);
-      AddColumn(database, relation.schema.name, relation.definition.name, column,
+      AddColumn(context, relation.schema.name, relation.definition.name, column,
                 /*is_updatable=*/false, rows);
     }
   }
@@ -137,18 +184,20 @@ void ReadColumns(const SystemContext& context, RowBuilder& rows) {
 void ReadTableConstraints(const SystemContext& context, RowBuilder& rows) {
   // Indexed by ConstraintKind.
   constexpr const char* kKindNames[] = {"CHECK", "PRIMARY KEY", "UNIQUE", "FOREIGN KEY"};
-  const std::string& database = context.config.database_name;
+  const std::string& database = context.search_path.database_name;
   for (const Table* table : ListVisibleTables(context)) {
     for (const Constraint& constraint : table->constraints()) {
-      rows.Add({database, constraint.name(), database, table->name(), kKindNames[constraint.kind()],
+      rows.Add({database, context.GetSchemaName(*table), constraint.name(), database,
+                context.GetSchemaName(*table), table->name(), kKindNames[constraint.kind()],
                 constraint.is_deferrable() ? "YES" : "NO",
                 constraint.is_initially_deferred() ? "YES" : "NO"});
     }
     for (const catalog::Column& column : table->columns()) {
       if (!column.is_not_null() || table->has_query()) continue;
-      rows.Add({database,
-                fmt::format("{}_{}_{}_not_null", kPublicSchema.oid, table->id(), column.id()),
-                database, table->name(), "CHECK", "NO", "NO"});
+      rows.Add({database, context.GetSchemaName(*table),
+                fmt::format("{}_{}_{}_not_null", catalog::GetSchemaOid(table->schema_id()),
+                            table->id(), column.id()),
+                database, context.GetSchemaName(*table), table->name(), "CHECK", "NO", "NO"});
     }
   }
 }
@@ -164,12 +213,13 @@ Cell GetReferencedPosition(const SystemContext& context, const Constraint& const
 }
 
 void ReadKeyColumns(const SystemContext& context, RowBuilder& rows) {
-  const std::string& database = context.config.database_name;
+  const std::string& database = context.search_path.database_name;
   for (const Table* table : ListVisibleTables(context)) {
     for (const Constraint& constraint : table->constraints()) {
       if (constraint.kind() == catalog::CONSTRAINT_CHECK) continue;
       for (int i = 0; i < constraint.column_ids_size(); ++i) {
-        rows.Add({database, constraint.name(), database, table->name(),
+        rows.Add({database, context.GetSchemaName(*table), constraint.name(), database,
+                  context.GetSchemaName(*table), table->name(),
                   catalog::FindColumn(*table, constraint.column_ids(i))->name(), i + 1,
                   GetReferencedPosition(context, constraint, i)});
       }
@@ -178,14 +228,15 @@ void ReadKeyColumns(const SystemContext& context, RowBuilder& rows) {
 }
 
 void ReadConstraintColumns(const SystemContext& context, RowBuilder& rows) {
-  const std::string& database = context.config.database_name;
+  const std::string& database = context.search_path.database_name;
   for (const Table* table : ListVisibleTables(context)) {
     for (const Constraint& constraint : table->constraints()) {
       const Table* referenced = context.catalog.FindTable(constraint.referenced_table_id());
       const Table& used = referenced != nullptr ? *referenced : *table;
       for (const catalog::ColumnId id :
            referenced != nullptr ? constraint.referenced_column_ids() : constraint.column_ids()) {
-        rows.Add({database, used.name(), catalog::FindColumn(used, id)->name(), database,
+        rows.Add({database, context.GetSchemaName(used), used.name(),
+                  catalog::FindColumn(used, id)->name(), database, context.GetSchemaName(*table),
                   constraint.name()});
       }
     }
@@ -193,12 +244,13 @@ void ReadConstraintColumns(const SystemContext& context, RowBuilder& rows) {
 }
 
 void ReadReferentialConstraints(const SystemContext& context, RowBuilder& rows) {
-  const std::string& database = context.config.database_name;
+  const std::string& database = context.search_path.database_name;
   for (const Table* table : ListVisibleTables(context)) {
     for (const Constraint& constraint : table->constraints()) {
       if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
       const catalog::Index* key = context.catalog.FindIndex(constraint.index_id()).index;
-      rows.Add({database, constraint.name(), database,
+      rows.Add({database, context.GetSchemaName(*table), constraint.name(), database,
+                context.GetSchemaName(*context.catalog.FindTable(constraint.referenced_table_id())),
                 key != nullptr && key->constraint_id() != 0 ? Cell(key->name()) : Cell(nullptr),
                 constraint.is_match_full() ? "FULL" : "NONE", GetActionName(constraint.on_update()),
                 GetActionName(constraint.on_delete())});
@@ -211,10 +263,11 @@ void ReadSequences(const SystemContext& context, RowBuilder& rows) {
     if (!HasAnyPrivilege(context, sequence.access())) continue;
     if (IsIdentitySequence(sequence, context.catalog)) continue;
     const NumericTraits numeric = GetNumericTraits(sequence.type_oid());
-    rows.Add({context.config.database_name, sequence.name(), types::FormatType(sequence.type_oid()),
-              numeric.precision, numeric.radix, numeric.scale, std::to_string(sequence.start()),
-              std::to_string(sequence.minimum()), std::to_string(sequence.maximum()),
-              std::to_string(sequence.increment()), sequence.is_cyclic() ? "YES" : "NO"});
+    rows.Add({context.search_path.database_name, context.GetSchemaName(sequence), sequence.name(),
+              types::FormatType(sequence.type_oid()), numeric.precision, numeric.radix,
+              numeric.scale, std::to_string(sequence.start()), std::to_string(sequence.minimum()),
+              std::to_string(sequence.maximum()), std::to_string(sequence.increment()),
+              sequence.is_cyclic() ? "YES" : "NO"});
   }
 }
 
@@ -229,37 +282,37 @@ constexpr RelationDefinition kRelations[] = {
      "ordinal_position int4, column_default varchar, is_nullable varchar, data_type varchar, "
      "character_maximum_length int4, numeric_precision int4, numeric_precision_radix int4, "
      "numeric_scale int4, datetime_precision int4, collation_name name=null, "
-     "domain_name name=null, udt_catalog name, udt_schema name=pg_catalog, udt_name name, "
-     "is_identity varchar, identity_generation varchar, is_generated varchar=NEVER, "
-     "generation_expression varchar=null, is_updatable varchar",
+     "domain_schema name, domain_name name, udt_catalog name, udt_schema name, udt_name name, "
+     "is_identity varchar, identity_generation varchar, is_generated varchar, "
+     "generation_expression varchar, is_updatable varchar",
      ReadColumns},
     {13203, "table_constraints",
-     "constraint_catalog name, constraint_schema name=public, constraint_name name, "
-     "table_catalog name, table_schema name=public, table_name name, constraint_type varchar, "
+     "constraint_catalog name, constraint_schema name, constraint_name name, "
+     "table_catalog name, table_schema name, table_name name, constraint_type varchar, "
      "is_deferrable varchar, initially_deferred varchar, enforced varchar=YES",
      ReadTableConstraints},
     {13204, "key_column_usage",
-     "constraint_catalog name, constraint_schema name=public, constraint_name name, "
-     "table_catalog name, table_schema name=public, table_name name, column_name name, "
+     "constraint_catalog name, constraint_schema name, constraint_name name, "
+     "table_catalog name, table_schema name, table_name name, column_name name, "
      "ordinal_position int4, position_in_unique_constraint int4",
      ReadKeyColumns},
     {13205, "constraint_column_usage",
-     "table_catalog name, table_schema name=public, table_name name, column_name name, "
-     "constraint_catalog name, constraint_schema name=public, constraint_name name",
+     "table_catalog name, table_schema name, table_name name, column_name name, "
+     "constraint_catalog name, constraint_schema name, constraint_name name",
      ReadConstraintColumns},
     {13206, "referential_constraints",
-     "constraint_catalog name, constraint_schema name=public, constraint_name name, "
-     "unique_constraint_catalog name, unique_constraint_schema name=public, "
+     "constraint_catalog name, constraint_schema name, constraint_name name, "
+     "unique_constraint_catalog name, unique_constraint_schema name, "
      "unique_constraint_name name, match_option varchar, update_rule varchar, delete_rule varchar",
      ReadReferentialConstraints},
     {13207, "sequences",
-     "sequence_catalog name, sequence_schema name=public, sequence_name name, data_type varchar, "
+     "sequence_catalog name, sequence_schema name, sequence_name name, data_type varchar, "
      "numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, "
      "start_value varchar, minimum_value varchar, maximum_value varchar, increment varchar, "
      "cycle_option varchar",
      ReadSequences},
     {13208, "views",
-     "table_catalog name, table_schema name=public, table_name name, view_definition varchar, "
+     "table_catalog name, table_schema name, table_name name, view_definition varchar, "
      "check_option varchar=NONE, is_updatable varchar=NO, is_insertable_into varchar=NO",
      ReadViews},
 };

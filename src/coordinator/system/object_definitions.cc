@@ -5,10 +5,14 @@
 
 #include <vector>
 
+#include "catalog/global_indexes.h"
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/pretty_expression.h"
 #include "coordinator/system/setting_definitions.h"
+#include "coordinator/system/system_catalog.h"
+#include "sql/compiler.h"
 #include "sql/lexer.h"
+#include "sql/stored_names.h"
 #include "sql/view_query.h"
 #include "types/io.h"
 
@@ -40,7 +44,8 @@ std::string FormatForeignKey(const SystemContext& context, const catalog::Table&
   KINTSUGI_CHECK(referenced != nullptr);
   std::string text =
       fmt::format("FOREIGN KEY {} REFERENCES {}{}", FormatColumns(table, constraint.column_ids()),
-                  FormatUserRelationName(context, referenced->name()),
+                  sql::FormatRelationName(context.catalog, context.search_path,
+                                          referenced->schema_id(), referenced->name()),
                   FormatColumns(*referenced, constraint.referenced_column_ids()));
   if (constraint.is_match_full()) text.append(" MATCH FULL");
   if (constraint.on_update() != catalog::ACTION_NO_ACTION) {
@@ -97,12 +102,20 @@ types::Oid GetCollationOid(types::Oid type) {
 }
 
 std::string_view GetStorageCode(types::Oid type) {
-  if (type == types::oid::kNumeric) return "m";
+  if (type == types::oid::kNumeric || type == types::oid::kInet || type == types::oid::kCidr)
+    return "m";
   return types::GetTypeInfo(type).length < 0 ? "x" : "p";
 }
 
 std::string GetDefaultSource(const catalog::Column& column) {
   if (column.identity() != catalog::IDENTITY_NONE) return {};
+  if (column.has_generation()) return column.generation().source();
+  // nextval(('name'::text)::regclass) keeps the name as it was written.
+  if (column.sequence_id() != 0 && !column.default_value().source().starts_with("nextval((")) {
+    return fmt::format("nextval({})", sql::StoredName{sql::StoredName::Kind::kRelation,
+                                                      std::to_string(column.sequence_id())}
+                                          .Format());
+  }
   std::string source =
       FormatConstants(column.default_value().source(), types::IntervalStyle::kPostgres);
   if (!source.starts_with('\'')) return source;
@@ -115,21 +128,11 @@ std::string GetDefaultSource(const catalog::Column& column) {
   return source + "::" + types::FormatType(type);
 }
 
-std::string QualifySequenceDefault(const SystemContext& context, std::string_view source) {
-  constexpr std::string_view kPrefix = "nextval(";
-  std::string text(source);
-  // nextval(('name'::text)::regclass) keeps the name as it was written.
-  if (!context.is_public_in_search_path && text.starts_with(kPrefix) &&
-      text[kPrefix.size()] != '(') {
-    text.insert(text.find('\'') + 1, "public.");
-  }
-  return text;
-}
-
 std::string FormatExpression(const SystemContext& context, std::string_view source,
                              bool is_pretty) {
   const std::string text =
-      FormatConstants(source, *ParseIntervalStyle(*context.settings.GetSetting("IntervalStyle")));
+      FormatConstants(sql::ExpandStoredNames(source, context.catalog, context.search_path),
+                      *ParseIntervalStyle(*context.settings.GetSetting("IntervalStyle")));
   return is_pretty ? RemoveParentheses(text) : text;
 }
 
@@ -147,19 +150,30 @@ std::string FormatIndexKey(const SystemContext& context, const catalog::Table& t
 std::string FormatIndex(const SystemContext& context, const catalog::Table& table,
                         const catalog::Index& index, bool is_pretty) {
   std::vector<std::string> keys;
-  for (const catalog::IndexKey& key : index.keys()) {
-    std::string& text = keys.emplace_back(FormatIndexKey(context, table, key, is_pretty));
-    if (key.is_descending()) text.append(" DESC");
-    if (key.is_nulls_first() != key.is_descending()) {
-      text.append(key.is_nulls_first() ? " NULLS FIRST" : " NULLS LAST");
+  for (const catalog::IndexKey* key : catalog::GetDeclaredKeys(index)) {
+    std::string& text = keys.emplace_back(FormatIndexKey(context, table, *key, is_pretty));
+    if (key->operator_class() == "jsonb_path_ops") text.append(" jsonb_path_ops");
+    if (key->operator_class() == "gin_trgm_ops")
+      text += " " +
+              FormatExpression(
+                  context,
+                  sql::StoredName{sql::StoredName::Kind::kMember, "pg_trgm.gin_trgm_ops"}.Format(),
+                  is_pretty);
+    if (key->is_descending()) text.append(" DESC");
+    if (key->is_nulls_first() != key->is_descending()) {
+      text.append(key->is_nulls_first() ? " NULLS FIRST" : " NULLS LAST");
     }
   }
   std::string text =
-      fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({}){}",
-                  index.is_unique() ? "UNIQUE " : "", types::QuoteIdentifier(index.name()),
-                  is_pretty && context.is_public_in_search_path ? "" : "public.",
-                  types::QuoteIdentifier(table.name()), fmt::join(keys, ", "),
+      fmt::format("CREATE {}INDEX {} ON {} {}USING {} ({}){}", index.is_unique() ? "UNIQUE " : "",
+                  types::QuoteIdentifier(index.name()),
+                  is_pretty ? sql::FormatRelationName(context.catalog, context.search_path,
+                                                      table.schema_id(), table.name())
+                            : FormatQualifiedName(context, table),
+                  index.has_global_option() ? catalog::kGlobalIndexComment : "",
+                  index.is_inverted() ? "gin" : "btree", fmt::join(keys, ", "),
                   FormatIncludedColumns(table, &index));
+  if (index.are_nulls_equal()) text += " NULLS NOT DISTINCT";
   const std::string& predicate = index.predicate().source();
   if (predicate.empty()) return text;
   return fmt::format("{} WHERE {}", text, FormatExpression(context, predicate, is_pretty));
@@ -174,14 +188,32 @@ std::string FormatConstraint(const SystemContext& context, const catalog::Table&
   } else if (constraint.kind() == catalog::CONSTRAINT_FOREIGN_KEY) {
     text = FormatForeignKey(context, table, constraint);
   } else {
-    text = fmt::format(
-        "{} {}{}", constraint.kind() == catalog::CONSTRAINT_UNIQUE ? "UNIQUE" : "PRIMARY KEY",
-        FormatColumns(table, constraint.column_ids()),
-        FormatIncludedColumns(table, catalog::FindIndex(table, constraint.index_id())));
+    const catalog::Index* index = catalog::FindIndex(table, constraint.index_id());
+    text = fmt::format("{} {}{}",
+                       constraint.kind() == catalog::CONSTRAINT_PRIMARY_KEY ? "PRIMARY KEY"
+                       : index->are_nulls_equal() ? "UNIQUE NULLS NOT DISTINCT"
+                                                  : "UNIQUE",
+                       FormatColumns(table, constraint.column_ids()),
+                       FormatIncludedColumns(table, index));
   }
   if (constraint.is_deferrable()) text += " DEFERRABLE";
   if (constraint.is_initially_deferred()) text += " INITIALLY DEFERRED";
   return constraint.is_not_valid() ? text + " NOT VALID" : text;
+}
+
+std::string FormatDomainCheck(const SystemContext& context, catalog::ObjectId check_id,
+                              bool is_pretty) {
+  for (const catalog::UserType& type : context.catalog.data().types()) {
+    for (const catalog::Constraint& check : type.domain().checks()) {
+      if (check.id() != check_id) continue;
+      std::string source = check.check().source();
+      for (const sql::Token& token : sql::ReadTokens(check.check().source())) {
+        if (token.IsKeyword("value")) source.replace(token.offset, token.text.size(), "VALUE");
+      }
+      return fmt::format("CHECK ({})", FormatExpression(context, source, is_pretty));
+    }
+  }
+  return {};
 }
 
 bool IsIdentitySequence(const catalog::Sequence& sequence, const catalog::Catalog& catalog) {
@@ -192,9 +224,16 @@ bool IsIdentitySequence(const catalog::Sequence& sequence, const catalog::Catalo
          column->sequence_id() == sequence.id();
 }
 
-std::string FormatView(const SystemContext& context, const catalog::Table& view) {
-  return fmt::format(
-      " {};", sql::FormatViewDefinition(context.catalog, view, !context.is_public_in_search_path));
+Result<std::string> FormatView(const SystemContext& context, const catalog::Table& view) {
+  ASSIGN_OR_RETURN(
+      const std::string query,
+      sql::FormatViewDefinition(view, {context.catalog, GetSystemCatalog(), context.search_path}));
+  return fmt::format(" {};", query);
+}
+
+std::string FormatViewOrEmpty(const SystemContext& context, const catalog::Table& view) {
+  Result<std::string> query = FormatView(context, view);
+  return query.ok() ? *std::move(query) : "";
 }
 
 std::string_view GetActionName(catalog::ReferentialAction action) {

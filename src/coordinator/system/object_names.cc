@@ -52,21 +52,6 @@ Result<std::string> ParseSimpleName(std::string_view text) {
   return std::move(names[0]);
 }
 
-std::optional<types::Oid> FindUserRelation(const catalog::Catalog& catalog, std::string_view name) {
-  if (const catalog::Table* table = catalog.FindTable(name)) return table->id();
-  if (const catalog::Table* view = catalog.FindView(name)) return view->id();
-  if (const catalog::Index* index = catalog.FindIndex(name).index) return index->id();
-  if (const catalog::Sequence* sequence = catalog.FindSequence(name)) return sequence->id();
-  return std::nullopt;
-}
-
-std::string_view FindUserRelationName(const catalog::Catalog& catalog, types::Oid oid) {
-  if (const catalog::Table* table = catalog.FindTableOrView(oid)) return table->name();
-  if (const catalog::Index* index = catalog.FindIndex(oid).index) return index->name();
-  if (const catalog::Sequence* sequence = catalog.FindSequence(oid)) return sequence->name();
-  return {};
-}
-
 }  // namespace
 
 Result<std::vector<std::string>> ParseQualifiedName(std::string_view text) {
@@ -82,8 +67,8 @@ Result<std::vector<std::string>> ParseQualifiedName(std::string_view text) {
   return MakeError(sqlstate::kInvalidName, "invalid name syntax");
 }
 
-Result<std::vector<std::string_view>> ParseSearchPath(std::string_view text) {
-  std::vector<std::string_view> schemas;
+Result<std::vector<std::string>> ParseSearchPath(std::string_view text) {
+  std::vector<std::string> schemas;
   std::string_view remainder = text;
   SkipSpaces(remainder);
   if (remainder.empty()) return schemas;
@@ -92,10 +77,7 @@ Result<std::vector<std::string_view>> ParseSearchPath(std::string_view text) {
     const size_t previous_size = remainder.size();
     const std::string name = ReadIdentifier(remainder, ',');
     if (remainder.size() == previous_size) break;
-    const Schema* schema = std::ranges::find(kSchemas, name, &Schema::name);
-    if (schema != std::end(kSchemas) && std::ranges::count(schemas, name) == 0) {
-      schemas.push_back(schema->name);
-    }
+    schemas.push_back(name);
     SkipSpaces(remainder);
     if (remainder.empty()) return schemas;
     if (remainder[0] != ',') break;
@@ -113,9 +95,9 @@ Result<types::Oid> ResolveRelationName(const SystemContext& context, std::string
   const std::string_view schema = is_qualified ? names[names.size() - 2] : kCatalogSchema.name;
   if (const Relation* relation = FindSystemRelation(schema, name)) return relation->definition.oid;
   if (schema == kCatalogSchema.name && name == "pg_authid") return kRoleClassOid;
-  if (is_qualified ? schema == kPublicSchema.name : context.is_public_in_search_path) {
-    if (const auto oid = FindUserRelation(context.catalog, name)) return *oid;
-  }
+  if (const types::Oid oid =
+          context.GetNames().FindRelationId(context.catalog, is_qualified ? schema : "", name))
+    return oid;
   return MakeError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist",
                    is_qualified ? schema : "", is_qualified ? "." : "", name);
 }
@@ -127,12 +109,11 @@ Result<types::Oid> ResolveRoleName(const catalog::Catalog& catalog, std::string_
   return MakeError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
 }
 
-Result<types::Oid> ResolveSchemaName(std::string_view text) {
+Result<types::Oid> ResolveSchemaName(const SystemContext& context, std::string_view text) {
   if (const auto oid = ParseOid(text)) return *oid;
   ASSIGN_OR_RETURN(const std::string name, ParseSimpleName(text));
-  for (const Schema& schema : kSchemas) {
-    if (schema.name == name) return schema.oid;
-  }
+  if (const auto ids = context.GetNames().ListSchemaIds(name); !ids.empty())
+    return catalog::GetSchemaOid(ids[0]);
   return MakeError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name);
 }
 
@@ -149,13 +130,16 @@ std::optional<std::string> FormatRelationName(const SystemContext& context, type
     if (relation->schema.oid == kCatalogSchema.oid) return std::string(relation->definition.name);
     return fmt::format("{}.{}", relation->schema.name, relation->definition.name);
   }
-  const std::string_view name = FindUserRelationName(context.catalog, oid);
-  if (name.empty()) return std::nullopt;
-  return FormatUserRelationName(context, name);
-}
-
-std::string FormatUserRelationName(const SystemContext& context, std::string_view name) {
-  return (context.is_public_in_search_path ? "" : "public.") + types::QuoteIdentifier(name);
+  const auto format = [&](const auto& owner, const std::string& name) {
+    return sql::FormatRelationName(context.catalog, context.search_path, owner.schema_id(), name);
+  };
+  if (const auto* table = context.catalog.FindTableOrView(oid))
+    return format(*table, table->name());
+  if (const auto* sequence = context.catalog.FindSequence(oid))
+    return format(*sequence, sequence->name());
+  if (const auto [table, index] = context.catalog.FindIndex(oid); index != nullptr)
+    return format(*table, index->name());
+  return std::nullopt;
 }
 
 }  // namespace kintsugi::coordinator

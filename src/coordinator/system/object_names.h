@@ -8,6 +8,7 @@
 #include "catalog/catalog.h"
 #include "common/status.h"
 #include "coordinator/system/system_context.h"
+#include "sql/catalog_types.h"
 #include "types/type.h"
 
 // Conversions between object names and OIDs, for the reg* types.
@@ -19,17 +20,20 @@ inline constexpr types::Oid kArrayInputFunctionOid = 750;
 // Splits a dotted name, and unquotes or folds each part. Fails with 42602.
 Result<std::vector<std::string>> ParseQualifiedName(std::string_view text);
 
-// The existing schemas that a value of search_path names, in order. Fails with 22023.
-Result<std::vector<std::string_view>> ParseSearchPath(std::string_view text);
+// The names in a value of search_path. Fails with 22023.
+Result<std::vector<std::string>> ParseSearchPath(std::string_view text);
 
 // These accept a name or a number, and fail with PostgreSQL's error for an unknown name.
 Result<types::Oid> ResolveRelationName(const SystemContext& context, std::string_view text);
 Result<types::Oid> ResolveRoleName(const catalog::Catalog& catalog, std::string_view text);
-Result<types::Oid> ResolveSchemaName(std::string_view text);
+Result<types::Oid> ResolveSchemaName(const SystemContext& context, std::string_view text);
 Result<types::Oid> ResolveFunctionName(std::string_view text);
 
 // The quoted name, with its schema unless the search path finds it.
 std::optional<std::string> FormatRelationName(const SystemContext& context, types::Oid oid);
-std::string FormatUserRelationName(const SystemContext& context, std::string_view name);
+std::string FormatQualifiedName(const SystemContext& context, const auto& relation) {
+  return sql::FormatObjectName(context.GetNames(), relation.schema_id(), relation.name(),
+                               /*is_visible=*/false);
+}
 
 }  // namespace kintsugi::coordinator

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "types/context.h"
 #include "types/io.h"
 #include "types/row.h"
 
@@ -37,9 +38,11 @@ std::vector<Relation> BuildRelations() {
   };
   add(GetCatalogObjectRelations(), kCatalogSchema);
   add(GetCatalogServerRelations(), kCatalogSchema);
+  add(GetCatalogTypeRelations(), kCatalogSchema);
   add(GetCatalogDependencyRelations(), kCatalogSchema);
   add(GetCatalogFunctionRelations(), kCatalogSchema);
   add(GetEmptyCatalogRelations(), kCatalogSchema);
+  add(GetSubscriptionRelations(), kCatalogSchema);
   add(GetInformationSchemaRelations(), kInformationSchema);
   add(GetClusterRelations(), kKintsugiSchema);
   return relations;
@@ -75,6 +78,10 @@ void RowBuilder::Add(std::initializer_list<Cell> cells) {
   }
   KINTSUGI_CHECK(cell == cells.end());
   ++batch_.row_count;
+}
+
+Cell MakeTimestamp(int64_t unix_time_us) {
+  return KeepIf(unix_time_us != 0, types::ConvertUnixToTimestamp(unix_time_us));
 }
 
 }  // namespace kintsugi::coordinator

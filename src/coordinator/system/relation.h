@@ -21,24 +21,27 @@ struct Snapshot;
 
 namespace kintsugi::coordinator {
 
-struct Schema {
-  types::Oid oid = 0;
-  std::string_view name;
-};
-inline constexpr Schema kCatalogSchema = {11, "pg_catalog"};
-inline constexpr Schema kPublicSchema = {2200, "public"};
-inline constexpr Schema kInformationSchema = {13000, "information_schema"};
-inline constexpr Schema kKintsugiSchema = {13001, "kintsugi"};
-inline constexpr Schema kSchemas[] = {kCatalogSchema, kPublicSchema, kInformationSchema,
-                                      kKintsugiSchema};
+using Schema = catalog::SystemSchema;
+using catalog::kCatalogSchema;
+using catalog::kInformationSchema;
+using catalog::kKintsugiSchema;
 
 // Of pg_stat_activity, whose rows the session collects.
 inline constexpr types::Oid kActivityRelationOid = 12222;
 // Of pg_locks, to whose advisory locks the session adds the other waits.
 inline constexpr types::Oid kLocksRelationOid = 12073;
+// Of pg_stat_statements, kintsugi.shard_statistics and pg_stat_user_tables, whose rows the session
+// collects too.
+inline constexpr types::Oid kStatementStatisticsOid = 13180;
+inline constexpr types::Oid kShardStatisticsOid = 13181;
+inline constexpr types::Oid kTableStatisticsOid = 13185;
 
+inline constexpr types::Oid kTypeOid = 1247;
 inline constexpr types::Oid kClassOid = 1259;
+inline constexpr types::Oid kExtensionOid = 3079;
 inline constexpr types::Oid kConstraintOid = 2606;
+inline constexpr types::Oid kFunctionOid = 1255;
+inline constexpr types::Oid kTriggerOid = 2620;
 inline constexpr types::Oid kNamespaceOid = 2615;
 inline constexpr types::Oid kSequenceValuesOid = 13160;
 
@@ -64,8 +67,10 @@ std::span<const RelationDefinition> GetEmptyCatalogRelations();
 std::span<const RelationDefinition> GetCatalogFunctionRelations();
 std::span<const RelationDefinition> GetCatalogObjectRelations();
 std::span<const RelationDefinition> GetCatalogServerRelations();
+std::span<const RelationDefinition> GetCatalogTypeRelations();
 std::span<const RelationDefinition> GetInformationSchemaRelations();
 std::span<const RelationDefinition> GetClusterRelations();
+std::span<const RelationDefinition> GetSubscriptionRelations();
 
 struct Relation {
   RelationDefinition definition;
@@ -97,6 +102,8 @@ struct Cell {
 // Returns NULL unless `is_present`.
 inline Cell KeepIf(bool is_present, Cell cell) { return is_present ? cell : Cell(nullptr); }
 inline Cell KeepIfNotEmpty(std::string_view text) { return KeepIf(!text.empty(), text); }
+// Returns NULL for 0.
+Cell MakeTimestamp(int64_t unix_time_us);
 
 class RowBuilder {
  public:

@@ -160,9 +160,9 @@ Result<std::string> NormalizeIntervalStyle(const Definition&, std::string_view v
   return ConvertToLowerCase(value);
 }
 
-// Names resolve in pg_catalog and then, if the path has it, in public.
+// Names resolve in pg_catalog and then, in the users' schemas of the path.
 Result<std::string> NormalizeSearchPath(const Definition& definition, std::string_view value) {
-  ASSIGN_OR_RETURN(const std::vector<std::string_view> schemas, ParseSearchPath(value));
+  ASSIGN_OR_RETURN(const std::vector<std::string> schemas, ParseSearchPath(value));
   const auto contains = [&](std::string_view name) {
     return std::find(schemas.begin(), schemas.end(), name) != schemas.end();
   };
@@ -173,15 +173,8 @@ Result<std::string> NormalizeSearchPath(const Definition& definition, std::strin
 }
 
 Result<std::string> NormalizeIsolation(const Definition& definition, std::string_view value) {
-  ASSIGN_OR_RETURN(std::string level, NormalizeChoice(definition, value,
-                                                      {"read uncommitted", "read committed",
-                                                       "repeatable read", "serializable"}));
-  if (level != "serializable") return level;
-  return Error{
-      .sqlstate = std::string(sqlstate::kFeatureNotSupported),
-      .message = fmt::format("isolation level {} is not supported", absl::AsciiStrToUpper(level)),
-      .hint =
-          "Use REPEATABLE READ to read, or READ COMMITTED with SELECT ... FOR UPDATE to write."};
+  return NormalizeChoice(definition, value,
+                         {"read uncommitted", "read committed", "repeatable read", "serializable"});
 }
 
 Result<std::string> NormalizeMessageLevel(const Definition& definition, std::string_view value) {
@@ -210,6 +203,7 @@ constexpr Definition kDefinitions[] = {
     {"default_statistics_target", "100", NormalizeInteger<1, 10000>},
     {"default_table_access_method", "heap", NormalizeFixed},
     {"default_tablespace", "", NormalizeFixed},
+    {"default_text_search_config", "pg_catalog.english", NormalizeFixed},
     {"default_transaction_deferrable", "off", NormalizeBoolean},
     {"default_transaction_isolation", "read committed", NormalizeIsolation},
     {"default_transaction_read_only", "off", NormalizeBoolean, true},
@@ -256,6 +250,7 @@ constexpr Definition kDefinitions[] = {
     {"transaction_deferrable", "off", NormalizeBoolean},
     {"transaction_isolation", "read committed", NormalizeIsolation},
     {"transaction_read_only", "off", NormalizeBoolean},
+    {"transaction_timeout", "0", NormalizeDuration},
     {"transform_null_equals", "off", NormalizeFixed},
     {"vacuum_cost_delay", "0", NormalizeDuration},
     {"work_mem", "4MB", NormalizeMemorySize},

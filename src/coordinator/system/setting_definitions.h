@@ -26,6 +26,12 @@ std::span<const SettingDefinition> GetSettingDefinitions();
 // Ignores case. Returns null for an unknown name.
 const SettingDefinition* FindSettingDefinition(std::string_view name);
 
+// Whether the parameter belongs to one transaction, and has a default_ twin. `name` is canonical.
+inline bool IsTransactionCharacteristic(std::string_view name) {
+  return name == "transaction_isolation" || name == "transaction_read_only" ||
+         name == "transaction_deferrable";
+}
+
 // These fail with 22023 and a message that names the parameter.
 Result<bool> ParseBooleanSetting(std::string_view name, std::string_view value);
 Result<types::IntervalStyle> ParseIntervalStyle(std::string_view value);

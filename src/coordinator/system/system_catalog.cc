@@ -9,6 +9,7 @@
 #include "coordinator/system/relation.h"
 #include "io/future.h"
 #include "metadata/snapshot.h"
+#include "sql/catalog_types.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -34,6 +35,15 @@ class BuiltInCatalog final : public sql::SystemCatalog {
         {.result_columns = {{"", oid::kTimestamptz}},
          .host_function = std::string(kClockFunction),
          .is_volatile = true});
+    for (const auto& [type, column] : {std::pair(oid::kName, "datname"), {oid::kOid, "oid"}}) {
+      Add(kCatalogSchema.name, "pg_database_size",
+          {.arguments = {{"", type}},
+           .result_columns = {{"", oid::kInt8}},
+           .expression = fmt::format("(SELECT s.size_bytes FROM kintsugi.databases s JOIN "
+                                     "pg_catalog.pg_database d ON d.oid = s.database_oid "
+                                     "WHERE d.{} = $1)",
+                                     column)});
+    }
     // No table is a partition, so the set is always empty.
     Add(kCatalogSchema.name, "pg_partition_ancestors",
         {.arguments = {{"partitionid", oid::kRegclass}},
@@ -101,7 +111,8 @@ class BuiltInCatalog final : public sql::SystemCatalog {
                 {"distribution_column", oid::kText},
                 {"distribution_type", oid::kText, "'hash'"},
                 {"colocate_with", oid::kText, "'default'"},
-                {"shard_count", oid::kInt4, "NULL"}});
+                {"shard_count", oid::kInt4, "NULL"},
+                {"placement_count", oid::kInt4, "NULL"}});
     AddRoutine("create_reference_table", SessionRoutine::kDistributeTable, oid::kVoid,
                {{"table_name", oid::kUnknown}});
     AddRoutine("set_config", SessionRoutine::kSetConfig, oid::kText,
@@ -115,6 +126,10 @@ class BuiltInCatalog final : public sql::SystemCatalog {
     AddRoutine("pg_cancel_backend", SessionRoutine::kSignalBackend, oid::kBool, {{"", oid::kInt4}});
     AddRoutine("pg_terminate_backend", SessionRoutine::kSignalBackend, oid::kBool,
                {{"pid", oid::kInt4}, {"timeout", oid::kInt8, "0"}});
+    AddRoutine("pg_blocking_pids", SessionRoutine::kListBlockingPids, oid::kInt4Array,
+               {{"", oid::kInt4}});
+    AddRoutine("pg_stat_statements_reset", SessionRoutine::kResetStatements, oid::kVoid, {});
+    AddRoutine("pg_stat_reset", SessionRoutine::kResetTraffic, oid::kVoid, {});
     AddRoutine("pg_sleep", SessionRoutine::kSleep, oid::kVoid, {{"", oid::kFloat8}});
   }
 
@@ -171,6 +186,10 @@ Task<Result<RowBatch>> ReadSystemRows(uint32_t relation_id, SystemContext contex
                                       LoopContext& loop_context) {
   const Relation* relation = FindSystemRelation(relation_id);
   KINTSUGI_CHECK(relation != nullptr);
+  if (relation->definition.name == "pg_shadow" &&
+      !catalog::IsSuperuser(context.catalog.data(), context.role_id)) {
+    co_return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for view pg_shadow");
+  }
   if (relation->definition.read_latest != nullptr) {
     const auto result = co_await loop_context.metadata().ProposeBarrier();
     if (!result.ok()) {
@@ -213,6 +232,7 @@ Result<types::Value> CallHostFunction(std::string_view name,
   if (function->is_strict && std::any_of(arguments.begin(), arguments.end(), is_null)) {
     return types::Value::Null();
   }
+  const sql::CatalogTypeScope scope(context.GetNames());
   return function->evaluate(arguments, context);
 }
 

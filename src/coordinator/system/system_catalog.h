@@ -29,6 +29,9 @@ enum class SessionRoutine : uint32_t {
   kSignalBackend,     // pg_cancel_backend and pg_terminate_backend
   kSleep,
   kAdvisoryUnlockAll,
+  kListBlockingPids,
+  kResetStatements,
+  kResetTraffic,
   kFirstAdvisoryFunction = 32,  // Plus a mask of advisory_flag.
   kFirstAdminFunction = 48,
 };

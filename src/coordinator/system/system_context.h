@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "common/config.h"
 #include "common/status.h"
 
@@ -23,13 +24,18 @@ class SettingSource {
 
 // What system relations and catalog functions read. It is constant during a statement.
 struct SystemContext {
-  const catalog::Catalog& catalog;
+  catalog::NameResolver GetNames() const { return {catalog.definitions(), search_path}; }
+  std::string_view GetSchemaName(const auto& object) const {
+    return GetNames().GetSchemaName(object.schema_id());
+  }
+
+  const catalog::Catalog& catalog;  // The view of the session's database.
   const NodeConfig& config;
   const SettingSource& settings;
   catalog::RoleId role_id = 0;
   catalog::RoleId session_role_id = 0;
   int32_t process_id = 0;
-  bool is_public_in_search_path = true;
+  const catalog::SearchPath& search_path;
 };
 
 }  // namespace kintsugi::coordinator

@@ -73,6 +73,7 @@ void RedirectRestores(PrimaryContext& context) {
         if (!policy.CanReceive(state, target_id, state.GetShardSize(shard_id))) continue;
         Command command;
         command.mutable_shard_restore()->set_is_redirection(true);
+        command.mutable_shard_restore()->set_keeps_witness(true);
         LossAcceptance& target = *command.mutable_shard_restore()->mutable_target();
         target.set_shard_id(shard_id);
         target.set_expected_epoch(shard.epoch);

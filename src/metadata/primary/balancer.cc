@@ -22,21 +22,34 @@ constexpr int kMaxSwapsPerWorker = 16;
 constexpr int64_t kPlacementsPerPromotion = 48;
 // A smaller shortfall than this fraction of the mean is not worth copies.
 constexpr int64_t kShortfallDivisor = 16;
-constexpr uint64_t kMaxRackMoves = 1024;
+constexpr uint64_t kMaxSeparatingMoves = 1024;
+constexpr int kMaxEvictionsPerWorker = 16;
+// The workers of a zone or rack return one by one. The first must not get copies of the shards that
+// the others can catch up from the log.
+constexpr int64_t kReturnIntervalUs = 30 * kMicrosecondsPerSecond;
 // Each catch-up takes a core, and these are not urgent, so large shards return one at a time.
 constexpr uint64_t kMaxReturningBytes = 32 << 20;
 constexpr int64_t kAnyDifference = -(int64_t{1} << 40);
 
 }  // namespace
 
-void Balancer::OnApplied(const Changes& changes) {
+void Balancer::OnApplied(const Snapshot& previous, const Changes& changes) {
   has_changes_ |=
       !changes.shard_ids.empty() || !changes.node_ids.empty() || context_.state().is_rebalancing;
   may_have_returned_workers_ |= !changes.node_ids.empty();
   for (NodeId id : changes.node_ids) {
     const Node& node = *context_.state().FindNode(id);
-    if (node.role == NodeRole::kWorker && !node.is_up) absent_worker_ids_.insert(id);
+    if (node.role != NodeRole::kWorker) continue;
+    if (!node.is_up) absent_worker_ids_.insert(id);
+    if (const Node* before = previous.FindNode(id);
+        node.is_up && before != nullptr && !before->is_up) {
+      returning_until_us_ = context_.GetTimeUs() + kReturnIntervalUs;
+    }
   }
+  may_have_surplus_placements_ |= std::ranges::any_of(changes.shard_ids, [this](ShardId id) {
+    const Shard* shard = context_.state().FindShard(id);
+    return shard != nullptr && shard->GetActiveCount() > shard->placement_count;
+  });
 }
 
 void Balancer::RecordAbsentWorkers() {
@@ -91,9 +104,9 @@ std::vector<NodeId> Balancer::ListUsableWorkers() {
 }
 
 bool Balancer::IsSettled(const Shard& shard) const {
-  if (!shard.HasAllPlacements() || shard.is_unconfirmed || shard.repair_id != 0 ||
+  if (!shard.members.HasFollower() || shard.is_unconfirmed || shard.repair_id != 0 ||
       shard.is_swap_requested || shard.evicted_node_id != 0 ||
-      decided_shard_ids_.contains(shard.id)) {
+      shard.split_role != SplitRole::kNone || decided_shard_ids_.contains(shard.id)) {
     return false;
   }
   auto is_serving = [&](const Member& placement) {
@@ -103,16 +116,27 @@ bool Balancer::IsSettled(const Shard& shard) const {
   return std::ranges::all_of(shard.members.placements(), is_serving);
 }
 
+NodeId Balancer::ChooseSuccessor(const Shard& shard) {
+  const auto compute_rank = [&](const Member& follower) {
+    const NodeId id = follower.node_id;
+    return std::tuple(
+        context_.suspects.contains(id) || context_.partly_unreachable_ids.contains(id),
+        context_.state().FindNode(id)->membership != MEMBER,
+        load_model_.IsLoaded(id, context_.GetTimeUs()), loads_[id].leader_count);
+  };
+  const std::span<const Member> followers = shard.members.followers();
+  return std::ranges::min_element(followers, {}, compute_rank)->node_id;
+}
+
 NodeId Balancer::ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min_difference) {
   const State& state = context_.state();
-  const NodeId staying_id = shard.members.ListPeers(leaving_id).leader().node_id;
-  const Node& leaving = *state.FindNode(leaving_id);
-  bool spans_racks = leaving.rack != state.FindNode(staying_id)->rack;
-  return context_.GetPolicy().ChooseTarget(
+  const PlacementPolicy& policy = context_.GetPolicy();
+  const int overlap = policy.GetOverlap(leaving_id, shard.members.ListPeers(leaving_id));
+  return policy.ChooseTarget(
       state, loads_,
       {.shard = shard,
-       .source_id = staying_id,
-       .requires_other_rack = spans_racks && leaving.membership == MEMBER,
+       .leaving_id = leaving_id,
+       .max_overlap = state.FindNode(leaving_id)->membership == MEMBER ? overlap : INT32_MAX,
        .max_placement_count = loads_[leaving_id].placement_count - min_difference,
        .sharing = &*sharing_});
 }
@@ -125,8 +149,9 @@ std::optional<Balancer::Move> Balancer::ChooseMove(MoveCandidates& candidates, N
     for (; !shards.empty(); shards.pop_back()) {
       const NodeId target_id = ChooseTarget(*shards.back(), leaving_id, min_difference);
       if (target_id == 0) continue;
-      const std::pair cost{sharing_->GetPairCost(staying_id, target_id),
-                           -sharing_->GetPairCost(staying_id, leaving_id)};
+      const Members peers = shards.back()->members.ListPeers(leaving_id);
+      const std::pair cost{sharing_->GetCost(target_id, peers),
+                           -sharing_->GetCost(leaving_id, peers)};
       if (cost < min_cost) best = {staying_id, target_id};
       min_cost = std::min(min_cost, cost);
       break;
@@ -147,7 +172,7 @@ void Balancer::RequestMove(const Shard& shard, NodeId follower_id, NodeId target
 
 void Balancer::RequestSwap(const Shard& shard) {
   decided_shard_ids_.insert(shard.id);
-  const NodeId follower_id = shard.members.successor().node_id;
+  const NodeId follower_id = ChooseSuccessor(shard);
   if (context_.suspects.contains(follower_id) || !context_.CheckReachable(follower_id) ||
       promotion_counts_[follower_id]++ >
           loads_[follower_id].placement_count / kPlacementsPerPromotion) {
@@ -157,11 +182,11 @@ void Balancer::RequestSwap(const Shard& shard) {
   // Counting a postponed swap would cause others that undo it, in every round.
   --loads_[shard.leader().node_id].leader_count;
   ++loads_[follower_id].leader_count;
-  ProposeSwap(shard);
+  ticket_ = context_.Propose(MakeSwapCommand(shard, follower_id));
 }
 
 bool Balancer::ReplaceUnreachableFollower(const Shard& shard) {
-  const NodeId follower_id = shard.members.successor().node_id;
+  const NodeId follower_id = ChooseSuccessor(shard);
   if (context_.CheckReachable(follower_id)) {
     unreachable_since_us_.erase(follower_id);
     return false;
@@ -170,30 +195,56 @@ bool Balancer::ReplaceUnreachableFollower(const Shard& shard) {
   const int64_t since_us = unreachable_since_us_.try_emplace(follower_id, now_us).first->second;
   if (now_us - since_us < GetReachabilityTimeoutUs(context_.config)) return false;
   const NodeId target_id = context_.GetPolicy().ChooseTarget(
-      context_.state(), loads_, {.shard = shard, .source_id = shard.leader().node_id});
+      context_.state(), loads_, {.shard = shard, .leaving_id = follower_id});
   if (target_id == 0 || !context_.CheckReachable(target_id)) return false;
   RequestMove(shard, follower_id, target_id);
   has_postponed_swap_ = true;
   return true;
 }
 
-void Balancer::ReplacePartlyUnreachableLeaders() {
-  for (const NodeId node_id : context_.partly_unreachable_ids) {
-    for (const ShardId id : context_.index.GetShardIds(node_id)) {
-      const Shard& shard = *context_.state().FindShard(id);
-      if (shard.leader().node_id == node_id && IsSettled(shard) &&
-          context_.GetPolicy().CanReceive(context_.state(), shard.members.successor().node_id, 0)) {
-        RequestSwap(shard);
-      }
+void Balancer::MoveLeadershipsAway(NodeId node_id) {
+  for (const ShardId id : context_.index.GetShardIds(node_id)) {
+    const Shard& shard = *context_.state().FindShard(id);
+    if (shard.leader().node_id == node_id && IsSettled(shard) &&
+        context_.GetPolicy().CanReceive(context_.state(), ChooseSuccessor(shard), 0)) {
+      RequestSwap(shard);
     }
   }
 }
 
-void Balancer::ProposeSwap(const Shard& shard) {
-  Command command;
-  command.mutable_swap_request()->set_shard_id(shard.id);
-  command.mutable_swap_request()->set_node_id(shard.leader().node_id);
-  ticket_ = context_.Propose(std::move(command));
+// The leader stays, since it is in one of the best spread pairs of any three placements.
+void Balancer::RemoveSurplusPlacements() {
+  if (!std::exchange(may_have_surplus_placements_, false)) return;
+  const State& state = context_.state();
+  std::map<NodeId, int> eviction_counts;  // By leader.
+  state.shards.Visit([&](const Shard& shard) {
+    if (shard.GetActiveCount() <= shard.placement_count) return;
+    may_have_surplus_placements_ = true;
+    if (!IsSettled(shard) || ++eviction_counts[shard.leader().node_id] > kMaxEvictionsPerWorker) {
+      return;
+    }
+    Members followers = shard.members.ListPeers(shard.leader().node_id);
+    std::ranges::sort(followers.placements(), {}, [&](const Member& follower) {
+      return std::tuple(state.FindNode(follower.node_id)->membership != MEMBER,
+                        context_.suspects.contains(follower.node_id),
+                        loads_[follower.node_id].placement_count);
+    });
+    const NodeId id =
+        context_.GetPolicy().ChooseReplacedPlacement(shard, followers.placements(), 0);
+    const Members peers = shard.members.ListPeers(id);
+    if (std::ranges::any_of(peers.placements(), [&](const Member& peer) {
+          return context_.IsAboutToFail(peer.node_id);
+        })) {
+      return;
+    }
+    decided_shard_ids_.insert(shard.id);
+    --loads_[id].placement_count;
+    Command command;
+    command.mutable_eviction()->set_shard_id(shard.id);
+    command.mutable_eviction()->set_node_id(id);
+    command.mutable_eviction()->set_expected_epoch(shard.epoch);
+    ticket_ = context_.Propose(std::move(command));
+  });
 }
 
 // Only a follower can move, so a leader first swaps roles and moves in a later round.
@@ -203,14 +254,15 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
   const auto& shard_ids = context_.index.GetShardIds(node_id);
   uint64_t pending_count = std::count_if(shard_ids.begin(), shard_ids.end(), [&](ShardId id) {
     const Shard& shard = *state.FindShard(id);
-    return shard.members.IsFollower(node_id) ? shard.repair_id != 0 : shard.is_swap_requested;
+    if (!shard.members.IsFollower(node_id)) return shard.is_swap_requested;
+    return shard.repair_id != 0 && state.repairs.Find(shard.repair_id)->replaced_node_id == node_id;
   });
   MoveCandidates candidates;
   for (ShardId id : shard_ids) {
     const Shard& shard = *state.FindShard(id);
     const bool has_role =
         swaps_leaders ? shard.leader().node_id == node_id : shard.members.IsFollower(node_id);
-    if (has_role && IsSettled(shard)) {
+    if (has_role && IsMovable(shard)) {
       candidates[shard.members.ListPeers(node_id).leader().node_id].push_back(&shard);
     }
   }
@@ -221,8 +273,8 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
     const auto [staying_id, target_id] = *move;
     const Shard& shard = *candidates[staying_id].back();
     candidates[staying_id].pop_back();
-    sharing_->AddPair(staying_id, node_id, -1);
-    sharing_->AddPair(staying_id, target_id, +1);
+    sharing_->AddPlacement(node_id, shard.members.ListPeers(node_id), -1);
+    sharing_->AddPlacement(target_id, shard.members.ListPeers(node_id), +1);
     if (!swaps_leaders) {
       RequestMove(shard, node_id, target_id);
       continue;
@@ -237,7 +289,7 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
   return pending_count > 0;
 }
 
-// The substitute must be the follower. The other placement's log also reaches further back.
+// The substitute must be a follower. The other placements' logs also reach further back.
 bool Balancer::ReturnDisplacedPlacements() {
   if (!std::exchange(may_have_returned_workers_, false)) return false;
   const State& state = context_.state();
@@ -259,7 +311,7 @@ bool Balancer::ReturnDisplacedPlacements() {
     may_have_returned_workers_ = true;
     if (shard.repair_id != 0 || shard.is_swap_requested) add_pending(shard);
     // Until the worker has reported the placement, its free space is that of an earlier process.
-    if (IsSettled(shard) && state.FindInactivePlacement(shard.id, node_id) != nullptr &&
+    if (IsMovable(shard) && state.FindInactivePlacement(shard.id, node_id) != nullptr &&
         context_.GetPolicy().CanReceive(state, node_id, 0) &&
         context_.GetPolicy().CanTakeBack(state, node_id, shard.id)) {
       movable_shards.push_back(&shard);
@@ -273,44 +325,51 @@ bool Balancer::ReturnDisplacedPlacements() {
       continue;
     }
     add_pending(*shard);
-    if (shard->leader().node_id == shard->substitute_node_id) {
+    // After two losses, another placement than the substitute may be in the worker's zone or rack.
+    Members candidates = shard->members.ListPeers(shard->substitute_node_id);
+    if (shard->IsActiveOn(shard->substitute_node_id))
+      candidates.AddPlacement({shard->substitute_node_id});
+    const NodeId leaving_id = context_.GetPolicy().ChooseReplacedPlacement(
+        *shard, candidates.placements(), shard->displaced_node_id);
+    if (shard->leader().node_id == leaving_id) {
       RequestSwap(*shard);
     } else {
-      RequestMove(*shard, shard->substitute_node_id, shard->displaced_node_id);
+      RequestMove(*shard, leaving_id, shard->displaced_node_id);
     }
   }
   return !pending_by_worker.empty();
 }
 
 // Runs in every round, because free space and suspicions change without a change of the state.
-bool Balancer::SeparateRacks() {
+bool Balancer::SeparatePlacements() {
   const State& state = context_.state();
   const PlacementPolicy& policy = context_.GetPolicy();
-  std::set<std::string_view> receiving_racks;
-  for (NodeId id : policy.worker_ids()) {
-    if (policy.CanReceive(state, id, 0)) receiving_racks.insert(state.FindNode(id)->rack);
-  }
+  const std::vector<NodeId> rack_worker_ids = policy.ListReceivingRacks(state);
+  const bool are_workers_returning = context_.GetTimeUs() < returning_until_us_;
   uint64_t pending_count = 0;
   state.shards.Visit([&](const Shard& shard) {
-    if (pending_count >= kMaxRackMoves || !shard.HasAllPlacements()) return;
-    const Node& leader = *state.FindNode(shard.leader().node_id);
-    for (const Member& member : shard.members.followers()) {
-      const Node& follower = *state.FindNode(member.node_id);
-      const bool shares_machine = !policy.CanShareShard(state, leader.id, follower.id);
-      if (!shares_machine && (leader.rack != follower.rack ||
-                              receiving_racks.size() == receiving_racks.count(leader.rack))) {
-        continue;
-      }
-      if (!IsSettled(shard)) {
+    if (pending_count >= kMaxSeparatingMoves || !shard.HasAllPlacements() ||
+        (are_workers_returning && shard.displaced_node_id != 0)) {
+      return;
+    }
+    for (const Member& follower : shard.members.followers()) {
+      const Members peers = shard.members.ListPeers(follower.node_id);
+      const int overlap = policy.GetOverlap(follower.node_id, peers);
+      const bool shares_machine = !policy.CanShareShard(follower.node_id, peers);
+      if (!shares_machine && !policy.HasLowerOverlap(rack_worker_ids, peers, overlap)) continue;
+      if (!IsMovable(shard)) {
         pending_count += shard.repair_id != 0;
         return;
       }
-      NodeId target_id = policy.ChooseTarget(
-          state, loads_,
-          {.shard = shard, .source_id = leader.id, .requires_other_rack = !shares_machine});
+      NodeId target_id =
+          policy.ChooseTarget(state, loads_,
+                              {.shard = shard,
+                               .leaving_id = follower.node_id,
+                               .max_overlap = shares_machine ? INT32_MAX : overlap - 1});
       if (target_id == 0) continue;
-      RequestMove(shard, follower.id, target_id);
+      RequestMove(shard, follower.node_id, target_id);
       ++pending_count;
+      return;
     }
   });
   return pending_count > 0;
@@ -349,12 +408,11 @@ void Balancer::BalanceLeaders() {
     for (ShardId id : context_.index.GetShardIds(node_id)) {
       if (swap_count >= kMaxSwapsPerWorker || loads_[node_id].leader_count < min_count + 2) break;
       const Shard& shard = *state.FindShard(id);
-      if (shard.leader().node_id == node_id &&
-          loads_[node_id].leader_count >=
-              loads_[shard.members.successor().node_id].leader_count + 2 &&
-          IsSettled(shard) &&
-          state.FindNode(shard.members.successor().node_id)->membership == MEMBER &&
-          !load_model_.IsLoaded(shard.members.successor().node_id, context_.GetTimeUs())) {
+      if (shard.leader().node_id != node_id || !shard.members.HasFollower()) continue;
+      const NodeId successor_id = ChooseSuccessor(shard);
+      if (loads_[node_id].leader_count >= loads_[successor_id].leader_count + 2 &&
+          IsSettled(shard) && state.FindNode(successor_id)->membership == MEMBER &&
+          !load_model_.IsLoaded(successor_id, context_.GetTimeUs())) {
         RequestSwap(shard);
         ++swap_count;
       }
@@ -379,14 +437,18 @@ void Balancer::ShedLoad() {
   const auto find_follower = [&](NodeId leader_id, ShardId shard_id) -> NodeId {
     const Shard* shard = state.FindShard(shard_id);
     if (shard == nullptr || shard->leader().node_id != leader_id || !IsSettled(*shard)) return 0;
-    const NodeId id = shard->members.successor().node_id;
+    const std::span<const Member> followers = shard->members.followers();
+    const NodeId id = std::ranges::min_element(followers, {}, [&](const Member& follower) {
+                        return context_.index.loads()[follower.node_id].pressure;
+                      })->node_id;
     // Workers on one machine wait for the same cores.
     if (GetHost(*state.FindNode(id)) == GetHost(*state.FindNode(leader_id))) return {};
     return context_.GetPolicy().CanReceive(state, id, 0) && context_.CheckReachable(id) ? id
                                                                                         : NodeId();
   };
   for (const ShardId id : load_model_.ChooseSwaps(now_us, find_follower)) {
-    ProposeSwap(*state.FindShard(id));
+    const Shard& shard = *state.FindShard(id);
+    ticket_ = context_.Propose(MakeSwapCommand(shard, find_follower(shard.leader().node_id, id)));
   }
 }
 
@@ -401,6 +463,9 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   const int64_t now_us = context_.GetTimeUs();
   if (are_repairs_pending) repairing_at_us_ = now_us;
   if (context_.config.balance_leaders) ShedLoad();
+  const int64_t chronic_count = std::ranges::count_if(
+      context_.suspects, [](const auto& entry) { return entry.second.is_chronic; });
+  has_changes_ |= std::exchange(chronic_count_, chronic_count) < chronic_count;
   const bool has_work =
       has_changes_ || has_postponed_swap_ || !context_.partly_unreachable_ids.empty();
   if (now_us - ran_at_us_ < (has_work ? kRoundIntervalUs : kIdleRoundIntervalUs) ||
@@ -415,7 +480,12 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   decided_shard_ids_.clear();
   promotion_counts_.clear();
   RecordAbsentWorkers();
-  ReplacePartlyUnreachableLeaders();
+  for (const NodeId id : context_.partly_unreachable_ids) MoveLeadershipsAway(id);
+  // A swap needs no copy, so it relieves a slow worker long before its drain ends.
+  for (const auto& [id, verdict] : context_.suspects) {
+    if (verdict.is_chronic) MoveLeadershipsAway(id);
+  }
+  RemoveSurplusPlacements();
   for (bool swaps_leaders : {false, true}) {
     state.nodes.Visit([&](const Node& node) {
       if (node.membership == DRAINING || context_.GetVerdict(node.id).is_chronic) {
@@ -424,7 +494,7 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
     });
   }
   has_changes_ = now_us - repairing_at_us_ < kQuietPeriodUs;
-  if (has_changes_ || ReturnDisplacedPlacements() || SeparateRacks()) return;
+  if (has_changes_ || ReturnDisplacedPlacements() || SeparatePlacements()) return;
   if (!state.is_rebalancing && CheckReturnedWorkers()) {
     KINTSUGI_PROBE("metadata.automatic_rebalance");
     LOG_INFO("starting a rebalance, because a returned worker is short of placements");

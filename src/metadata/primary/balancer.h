@@ -11,21 +11,21 @@
 namespace kintsugi::metadata {
 
 // Requests moves and leader swaps, a few per worker at a time. It empties draining and chronically
-// slow workers, gives returned workers their displaced placements back, separates placements that
-// share a rack or a machine, evens out placement counts while a rebalance lasts, and evens out
-// leader counts. It starts a rebalance itself if a returned worker stays short of placements. It
-// moves leaderships away from overloaded workers. All but that and draining wait until repairs have
-// finished.
+// slow workers, gives returned workers their displaced placements back, removes surplus placements,
+// separates placements that share a zone, a rack or a machine, evens out placement counts while a
+// rebalance lasts, and evens out leader counts. It starts a rebalance itself if a returned worker
+// stays short of placements. It moves leaderships away from overloaded workers. All but that and
+// draining wait until repairs have finished.
 class Balancer {
  public:
   explicit Balancer(PrimaryContext& context) : context_(context) {}
 
-  void OnApplied(const Changes& changes);
+  void OnApplied(const Snapshot& previous, const Changes& changes);
   void HandleLoadReport(NodeId id, const rpc::LoadReport& report);
   void Tick(bool are_repairs_pending, bool are_moves_pending);
 
  private:
-  // Shards that could leave one worker, by the worker of their other placement.
+  // Shards that could leave one worker, by the worker of their first other placement.
   using MoveCandidates = std::map<NodeId, std::vector<const Shard*>>;
   struct Move {
     NodeId staying_id = 0;
@@ -34,10 +34,11 @@ class Balancer {
 
   // These return whether they have work in progress.
   bool ReturnDisplacedPlacements();
-  bool SeparateRacks();
+  bool SeparatePlacements();
   bool BalancePlacements(bool are_moves_pending);
   void BalanceLeaders();
   void ShedLoad();
+  void RemoveSurplusPlacements();
   // A rebalance waits for a recent suspect, which can probably take placements again in a moment.
   bool HasUnbalancedSuspect();
   void RecordAbsentWorkers();
@@ -49,8 +50,14 @@ class Balancer {
   // Moves placements off a worker, to targets with at least `min_difference` fewer.
   bool MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leaders);
 
-  // Whether both placements are up and confirmed, and nothing else is changing the shard.
+  // Whether it has a follower, all active placements are up and confirmed, and nothing else is
+  // changing the shard.
   bool IsSettled(const Shard& shard) const;
+  bool IsMovable(const Shard& shard) const {
+    return shard.GetActiveCount() == shard.placement_count && IsSettled(shard);
+  }
+  // Returns the follower that should lead after a swap: a usable one that leads the fewest shards.
+  NodeId ChooseSuccessor(const Shard& shard);
   NodeId ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min_difference);
   // Returns the move that evens out sharing_ most, for the last candidate of its staying_id. Drops
   // candidates that have no target.
@@ -63,9 +70,8 @@ class Balancer {
   // For a leader that must leave: replaces a follower that a coordinator has not reached for too
   // long, and which therefore cannot lead. Returns whether it requested that move.
   bool ReplaceUnreachableFollower(const Shard& shard);
-  // Swaps the leaders that some coordinators cannot reach with followers that all can.
-  void ReplacePartlyUnreachableLeaders();
-  void ProposeSwap(const Shard& shard);
+  // Swaps the worker's leaders with healthy followers that all coordinators reach.
+  void MoveLeadershipsAway(NodeId node_id);
   std::vector<NodeId> ListUsableWorkers();
 
   PrimaryContext& context_;
@@ -77,10 +83,13 @@ class Balancer {
   std::map<NodeId, int64_t> unreachable_since_us_;  // Of followers, while swaps are postponed.
   LoadModel load_model_;
   int64_t shed_at_us_ = 0;
+  int64_t chronic_count_ = 0;  // Of the suspects, at the last tick.
   PrimaryContext::Ticket ticket_ = 0;
   bool has_changes_ = true;
   bool has_postponed_swap_ = false;
   bool may_have_returned_workers_ = true;
+  bool may_have_surplus_placements_ = true;
+  int64_t returning_until_us_ = 0;  // Until then, more absent workers are expected back.
   int64_t ran_at_us_ = 0;
   int64_t repairing_at_us_ = 0;
 };

@@ -10,10 +10,14 @@ PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
       suspicions(registry.AddCounter("kintsugi_agreed_suspicions_total",
                                      "Times that a worker became suspected.")),
       shards_degraded(
-          registry.AddGauge("kintsugi_shards_degraded", "Shards with only one active placement.")),
+          registry.AddGauge("kintsugi_shards_degraded",
+                            "Shards with fewer active placements than their placement_count.")),
+      shards_without_witness(
+          registry.AddGauge("kintsugi_shards_without_witness",
+                            "Shards with only one active placement and no witness.")),
       degraded_shard_time_ms(
           registry.AddCounter("kintsugi_degraded_shard_milliseconds_total",
-                              "Time with only one active placement, summed over all shards.")),
+                              "Time with too few active placements, summed over all shards.")),
       shards_unavailable(registry.AddGauge(
           "kintsugi_shards_unavailable",
           "Shards whose active placements are all on workers that are down, or distrusted.")),
@@ -32,8 +36,9 @@ PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
                                            "Coordinator sessions whose lease lapsed.")) {}
 
 void PrimaryMetrics::ClearGauges() {
-  for (Metric* gauge : {&is_primary, &workers_down, &workers_suspected, &shards_degraded,
-                        &shards_unavailable, &repairs_queued, &repairs_running}) {
+  for (Metric* gauge :
+       {&is_primary, &workers_down, &workers_suspected, &shards_degraded, &shards_without_witness,
+        &shards_unavailable, &repairs_queued, &repairs_running}) {
     gauge->Set(0);
   }
 }

@@ -10,6 +10,7 @@
 #include "io/event_loop.h"
 #include "metadata/coordinator_message.pb.h"
 #include "metadata/placement.h"
+#include "metadata/primary/feed_history.h"
 #include "metadata/primary/reachability_tracker.h"
 #include "metadata/primary/shard_index.h"
 #include "metadata/replicated_log.h"
@@ -26,6 +27,7 @@ struct PrimaryMetrics {
   Metric& workers_suspected;
   Metric& suspicions;
   Metric& shards_degraded;
+  Metric& shards_without_witness;
   Metric& degraded_shard_time_ms;
   Metric& shards_unavailable;
   Metric& repairs_queued;
@@ -65,6 +67,11 @@ struct PrimaryContext {
   bool NeedsReplacement(NodeId id) const {
     return GetVerdict(id).is_chronic || stalled_ids.contains(id);
   }
+  // Whether a suspect is likely to lose its active placements soon.
+  bool IsAboutToFail(NodeId id) const {
+    const health::Verdict verdict = GetVerdict(id);
+    return verdict.is_recent || verdict.is_activation_postponed || stalled_ids.contains(id);
+  }
   const PlacementPolicy& GetPolicy() {
     if (policy) return *policy;
     std::set<NodeId> excluded_ids = stalled_ids;
@@ -77,6 +84,7 @@ struct PrimaryContext {
   ReplicatedLog& log;
   PrimaryMetrics& metrics;
   health::Arbiter& arbiter;
+  const FeedHistory& feed_history;
   // Delivers at once if `to` is this coordinator.
   Sender send;
 

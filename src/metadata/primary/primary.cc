@@ -12,18 +12,16 @@ namespace {
 
 // Time for renewals that an election delayed.
 constexpr int64_t kTakeoverGraceUs = 500 * kMicrosecondsPerMillisecond;
-// How long the plain tables' shard waits for a worker in a second rack.
-constexpr int64_t kSecondRackTimeoutUs = kMicrosecondsPerSecond;
+// How long the plain tables' shard waits for workers in other racks.
+constexpr int64_t kOtherRacksTimeoutUs = kMicrosecondsPerSecond;
 // The primary accepts no command during a transfer, which may fail.
 constexpr int64_t kTransferRetryIntervalUs = 5 * kMicrosecondsPerSecond;
+// Successive failovers must not starve the repairs.
+constexpr int64_t kMaxYieldTimeUs = 500 * kMicrosecondsPerMillisecond;
+// The gauges need a scan of all shards, which takes 5 ms for 64,000.
+constexpr int64_t kGaugeIntervalUsPerShard = 15;
 // Smaller changes of free space are not worth a new snapshot on every coordinator.
 constexpr uint64_t kFreeDiskResolutionBytes = 8 << 20;
-
-template <typename T>
-void SortAndDeduplicate(std::vector<T>& values) {
-  std::sort(values.begin(), values.end());
-  values.erase(std::unique(values.begin(), values.end()), values.end());
-}
 
 }  // namespace
 
@@ -37,10 +35,18 @@ void UpdateSessionClocks(const Snapshot& snapshot, int64_t now_us, SessionClocks
 
 Primary::Primary(EventLoop& loop, const NodeConfig& config, ReplicatedLog& log,
                  PrimaryMetrics& metrics, const SessionClocks& session_clocks,
-                 health::Arbiter& arbiter, PrimaryContext::Sender send)
+                 health::Arbiter& arbiter, const FeedHistory& feed_history,
+                 PrimaryContext::Sender send)
     : term_(log.raft().term()),
       session_clocks_(session_clocks),
-      context_{loop, config, log, metrics, arbiter, std::move(send), loop.GetMonotonicTimeUs()},
+      context_{loop,
+               config,
+               log,
+               metrics,
+               arbiter,
+               feed_history,
+               std::move(send),
+               loop.GetMonotonicTimeUs()},
       suspicions_(context_),
       workers_(context_, suspicions_, [this](NodeId id, const rpc::WorkerMessage& message) {
         HandleWorkerMessage(id, message);
@@ -48,9 +54,9 @@ Primary::Primary(EventLoop& loop, const NodeConfig& config, ReplicatedLog& log,
 
 Primary::~Primary() { context_.metrics.ClearGauges(); }
 
-void Primary::Start(SnapshotPtr snapshot, AdminPassword& admin_password) {
+void Primary::Start(SnapshotPtr snapshot, ShardIndex index, AdminPassword& admin_password) {
   snapshot_ = std::move(snapshot);
-  context_.index.Build(*snapshot_);
+  context_.index = std::move(index);
   context_.metrics.is_primary.Set(1);
   const Node* node = snapshot_->FindNode(context_.config.name);
   NodeId node_id = node != nullptr ? node->id : NodeId();
@@ -62,9 +68,12 @@ void Primary::Start(SnapshotPtr snapshot, AdminPassword& admin_password) {
       bootstrap.add_coordinator_addresses(coordinator.address);
       if (coordinator.name == context_.config.name) node_id = bootstrap.coordinator_names_size();
     }
+    bootstrap.set_cluster_version(GetSupportedVersions().max);
     bootstrap.set_cluster_id(context_.loop.GetRandom() | 1);
     *bootstrap.mutable_catalog() = catalog::MakeInitialCatalog(
         context_.config.admin_user, admin_password.make_verifier(bootstrap.cluster_id()));
+    bootstrap.mutable_catalog()->mutable_groups(0)->set_placement_count(
+        context_.config.default_placement_count);
     context_.Propose(std::move(command));
   }
   Command command;
@@ -73,18 +82,15 @@ void Primary::Start(SnapshotPtr snapshot, AdminPassword& admin_password) {
   takeover_ticket_ = context_.Propose(std::move(command));
 }
 
-void Primary::OnApplied(SnapshotPtr snapshot, Changes changes) {
+void Primary::OnApplied(SnapshotPtr snapshot, const Changes& changes,
+                        std::span<const ShardChange> shard_changes) {
   const SnapshotPtr previous = std::exchange(snapshot_, std::move(snapshot));
   context_.applied_count += changes.primary_command_count;
-  SortAndDeduplicate(changes.shard_ids);
-  SortAndDeduplicate(changes.node_ids);
-  SortAndDeduplicate(changes.repair_ids);
-  SortAndDeduplicate(changes.group_ids);
   if (!changes.node_ids.empty()) context_.policy.reset();
   are_gauges_stale_ |= !changes.node_ids.empty() || !changes.shard_ids.empty();
 
-  context_.index.Update(*previous, *snapshot_, changes.shard_ids);
-  workers_.OnApplied(*previous, changes);
+  context_.index.Update(*previous, *snapshot_, shard_changes);
+  workers_.OnApplied(*previous, changes, shard_changes);
   if (!planner_ && context_.IsApplied(takeover_ticket_)) {
     planner_.emplace(context_);
     scheduler_.emplace(context_);
@@ -93,7 +99,7 @@ void Primary::OnApplied(SnapshotPtr snapshot, Changes changes) {
   if (planner_) {
     planner_->OnApplied(*previous, changes);
     scheduler_->OnApplied(*previous, changes);
-    balancer_->OnApplied(changes);
+    balancer_->OnApplied(*previous, changes);
   }
   if (!changes.node_ids.empty()) PlacePlainShard();
   if (!changes.node_ids.empty()) UpdateSuspicions();
@@ -116,7 +122,8 @@ void Primary::LogPlacementEvents(const Changes& changes) {
       Lane::kBulk,
       [snapshot = snapshot_, events = changes.placement_events] {
         for (const Changes::PlacementEvent& event : events) {
-          KINTSUGI_LOG(event.state == "distrusted" ? LogLevel::kError : LogLevel::kInfo,
+          KINTSUGI_LOG(event.state == "distrusted" || event.state == "diverged" ? LogLevel::kError
+                                                                                : LogLevel::kInfo,
                        "placement changed", "shard_id", event.shard_id, "worker",
                        snapshot->GetNodeName(event.node_id), "state", event.state, "epoch",
                        event.epoch, "reason", event.reason);
@@ -159,13 +166,19 @@ void Primary::Tick() {
   zone_publisher_.Tick();
   SuperviseProgress();
   PlacePlainShard();
-  if (!planner_) return;
+  if (!planner_ || IsYieldingToFailover()) return;
+  planned_at_us_ = context_.GetTimeUs();
   planner_->Tick();
   scheduler_->Tick();
   balancer_->Tick(planner_->is_busy(), scheduler_->has_tasks());
   if (context_.reachability.UpdateProbedWorkers(context_.GetTimeUs())) {
     UpdateClusterReport(/*is_forced=*/false);
   }
+}
+
+bool Primary::IsYieldingToFailover() const {
+  return workers_.gate().IsLargeFailoverRunning() &&
+         context_.GetTimeUs() - planned_at_us_ < kMaxYieldTimeUs;
 }
 
 void Primary::ExpireSessions() {
@@ -195,14 +208,19 @@ void Primary::PlacePlainShard() {
   const State& state = context_.state();
   const Shard* shard = state.FindShard(kPlainShardId);
   if (shard == nullptr || shard->epoch != 0 || !context_.IsApplied(plain_shard_ticket_)) return;
-  Result<GroupPlacement> placement =
-      context_.GetPolicy().PlaceGroup(state, catalog::kPlainColocationId, 1);
+  Result<GroupPlacement> placement = context_.GetPolicy().PlaceGroup(
+      state, catalog::kPlainColocationId, 1, shard->placement_count);
   if (!placement.ok()) return;
   if (first_worker_at_us_ == 0) first_worker_at_us_ = context_.GetTimeUs();
-  const Node* follower = state.FindNode(placement->follower_node_ids(0));
-  bool spans_racks =
-      follower != nullptr && follower->rack != state.FindNode(placement->leader_node_ids(0))->rack;
-  if (!spans_racks && context_.GetTimeUs() - first_worker_at_us_ < kSecondRackTimeoutUs) return;
+  std::set<Node::RackKey> racks;
+  for (const auto* ids : {&placement->leader_node_ids(), &placement->follower_node_ids(),
+                          &placement->second_follower_node_ids()}) {
+    if (!ids->empty() && ids->at(0) != 0) racks.insert(state.FindNode(ids->at(0))->GetRackKey());
+  }
+  if (racks.size() < shard->placement_count &&
+      context_.GetTimeUs() - first_worker_at_us_ < kOtherRacksTimeoutUs) {
+    return;
+  }
   Command command;
   *command.mutable_plain_placement() = *std::move(placement);
   plain_shard_ticket_ = context_.Propose(std::move(command));
@@ -310,20 +328,28 @@ void Primary::UpdateGauges() {
   const State& state = context_.state();
   int64_t down_count = 0;
   int64_t unavailable_count = 0;
+  int64_t unwitnessed_count = 0;
   state.nodes.Visit([&](const Node& node) {
     down_count += node.role == NodeRole::kWorker && node.membership != REMOVED && !node.is_up;
   });
   state.shards.Visit([&](const Shard& shard) {
+    unwitnessed_count += shard.GetActiveCount() == 1 && !shard.members.HasWitness();
     unavailable_count += !state.DescribeUnavailability(shard).empty();
   });
   context_.metrics.workers_down.Set(down_count);
+  context_.metrics.shards_without_witness.Set(unwitnessed_count);
   context_.metrics.shards_unavailable.Set(unavailable_count);
   context_.metrics.shards_degraded.Set(static_cast<int64_t>(planner_->degraded_count()));
 }
 
 void Primary::BroadcastState() {
   UpdateClusterReport(/*is_forced=*/true);
-  if (planner_ && std::exchange(are_gauges_stale_, false)) UpdateGauges();
+  if (planner_ && context_.GetTimeUs() >= next_gauge_time_us_ && !IsYieldingToFailover() &&
+      std::exchange(are_gauges_stale_, false)) {
+    UpdateGauges();
+    next_gauge_time_us_ =
+        context_.GetTimeUs() + kGaugeIntervalUsPerShard * std::ssize(snapshot_->shards);
+  }
   if (new_observations_.ByteSizeLong() == 0) return;
   are_gauges_stale_ |= !new_observations_.faults().empty();
   CoordinatorMessage message;

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "metadata/admin_password.h"
@@ -32,12 +33,13 @@ class Primary {
  public:
   Primary(EventLoop& loop, const NodeConfig& config, ReplicatedLog& log, PrimaryMetrics& metrics,
           const SessionClocks& session_clocks, health::Arbiter& arbiter,
-          PrimaryContext::Sender send);
+          const FeedHistory& feed_history, PrimaryContext::Sender send);
   ~Primary();
 
-  // `snapshot` is a copy of the log's state, here and in OnApplied.
-  void Start(SnapshotPtr snapshot, AdminPassword& admin_password);
-  void OnApplied(SnapshotPtr snapshot, Changes changes);
+  // `snapshot` is a copy of the log's state, here and in OnApplied. `index` describes it.
+  void Start(SnapshotPtr snapshot, ShardIndex index, AdminPassword& admin_password);
+  void OnApplied(SnapshotPtr snapshot, const Changes& changes,
+                 std::span<const ShardChange> shard_changes);
   void Tick();
   // Call it after each update of the arbiter.
   void UpdateSuspicions();
@@ -76,6 +78,8 @@ class Primary {
   void PlacePlainShard();
   void LogPlacementEvents(const Changes& changes);
   void UpdateGauges();
+  // Whether work that no request waits for must leave the loop to a large failover.
+  bool IsYieldingToFailover() const;
 
   const consensus::Term term_;
   const SessionClocks& session_clocks_;
@@ -98,8 +102,10 @@ class Primary {
   std::map<SessionId, LogIndex> expiring_sessions_;  // With the renewal that was outlived.
   int64_t first_worker_at_us_ = 0;
   int64_t next_transfer_time_us_ = 0;
+  int64_t planned_at_us_ = context_.started_at_us;
   PrimaryContext::Ticket plain_shard_ticket_ = 0;
   bool are_gauges_stale_ = true;
+  int64_t next_gauge_time_us_ = 0;
 };
 
 }  // namespace kintsugi::metadata

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <map>
 #include <set>
@@ -26,6 +28,11 @@ class ProposalGate {
   void Submit(const Node& proposer, rpc::WorkerMessage& message);
   void Tick();
   void OnShardsChanged(std::span<const ShardId> shard_ids);
+  // Whether many removals are being committed or just have been, so that their shards may not serve
+  // yet.
+  bool IsLargeFailoverRunning() const {
+    return large_failover_ticket_ != 0 || context_.GetTimeUs() < large_failover_end_us_;
+  }
 
  private:
   struct Accuser {
@@ -40,16 +47,21 @@ class ProposalGate {
     WorkerEvent event;
   };
 
-  // Returns the placement that `proposal` removes because of its silence, or 0.
-  NodeId FindAccused(const rpc::ShardProposal& proposal) const;
+  // Returns the placements that `proposal` removes because of their silence.
+  Members ListAccused(const rpc::ShardProposal& proposal) const;
+  bool HasLiveMember(const Members& accused) const;
   bool SeemsAlive(NodeId id) const;
   bool IsSuspicious(const Accuser& accuser) const;
+  void AppointWitness(rpc::ShardProposal& proposal);
+  // Requires a valid `proposal`.
   void Admit(rpc::ShardProposal proposal, WorkerEvent& event);
   void ReleaseProposals(Accuser& accuser);
   void Propose(WorkerEvent event);
 
   PrimaryContext& context_;
-  std::set<ShardId> pending_shard_ids_;
+  absl::flat_hash_set<ShardId> pending_shard_ids_;
+  PrimaryContext::Ticket large_failover_ticket_ = 0;  // Zero once it is applied.
+  int64_t large_failover_end_us_ = 0;
   std::map<NodeId, Accuser> accusers_;
   std::deque<DelayedEvent> delayed_events_;
 };

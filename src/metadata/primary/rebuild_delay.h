@@ -23,9 +23,16 @@ inline int64_t ComputeGraceUs(const PrimaryContext& context, ShardId id) {
   return ComputeRebuildDelayUs(context, id, /*copy_time_factor=*/1.0 / 16);
 }
 
-// For a deactivated placement that follows the log.
+// For a deactivated placement that follows the log. Starting a catch-up costs as much as copying a
+// small shard, so hundreds that would end within seconds only burden the slow worker and the
+// primary. Those placements wait for the grace period instead, and rejoin if the worker recovers.
 inline int64_t ComputeMaxFollowTimeUs(const PrimaryContext& context, ShardId id) {
-  return ComputeRebuildDelayUs(context, id, /*copy_time_factor=*/4);
+  constexpr int64_t kMinBulkFollowTimeUs = 5 * kMicrosecondsPerSecond;
+  constexpr size_t kMinBulkPlacementCount = 128;
+  const int64_t time_us = ComputeRebuildDelayUs(context, id, /*copy_time_factor=*/4);
+  const NodeId lost_id = context.state().FindShard(id)->former_node_ids[0];
+  const bool is_bulk = context.index.GetShardIds(lost_id).size() >= kMinBulkPlacementCount;
+  return is_bulk && time_us < kMinBulkFollowTimeUs ? 0 : time_us;
 }
 
 }  // namespace kintsugi::metadata

@@ -1,8 +1,11 @@
 #include "metadata/primary/repair_planner.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "metadata/primary/rebuild_delay.h"
 #include "metadata/primary/repair_scheduler.h"
 
@@ -11,13 +14,43 @@ namespace {
 
 constexpr int kMaxPlansPerTick = 2048;
 constexpr int64_t kGracePollIntervalUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kGracePollIntervalUsPerShard = 80;
 constexpr int64_t kFirstRetryDelayUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int kMaxRetryDoublings = 5;
 constexpr int kMaxTargetFailureCount = 2;
 // A placement that returns within this time has so little to replay that it skips the queue.
 constexpr int64_t kMaxRejoinAbsenceUs = 2 * kMicrosecondsPerSecond;
+// Thousands at once overload the primary, and make a worker that has just recovered relapse.
+constexpr size_t kMaxUnqueuedRejoinCount = 512;
 // Free disk space changes without a change of the state.
 constexpr int64_t kUnparkIntervalUs = 5 * kMicrosecondsPerSecond;
+// A smaller gain is not worth a new leader's cold cache.
+const ShrinkableLimit<uint64_t> kMinSwapGainBytes("repair.min_swap_gain_bytes", 32 << 20, 0);
+constexpr int64_t kSwapTimeoutUs = 2 * kMicrosecondsPerSecond;
+
+bool IsDegraded(const Shard* shard) {
+  return shard != nullptr && shard->epoch != 0 && !shard->HasAllPlacements();
+}
+
+// A placement on a slow or quarantined worker is better than none. Returns 0 if there is no such
+// target.
+NodeId ChooseSuspectedTarget(PrimaryContext& context, const Shard& shard) {
+  const PlacementPolicy& policy = context.GetPolicy();
+  const WorkerLoads& loads = context.index.loads();
+  NodeId best_id;
+  std::pair<int, int64_t> best_rank{INT32_MAX, 0};
+  for (const auto& [id, verdict] : context.suspects) {
+    if (context.IsAboutToFail(id) ||
+        !policy.IsValidTarget(context.state(), loads, {.shard = shard, .ignores_suspicion = true},
+                              id)) {
+      continue;
+    }
+    const std::pair<int, int64_t> rank{policy.GetOverlap(id, shard.members),
+                                       loads[id].placement_count};
+    if (rank < best_rank) std::tie(best_id, best_rank) = std::tie(id, rank);
+  }
+  return best_id;
+}
 
 }  // namespace
 
@@ -31,9 +64,17 @@ Command MakeRepairCommand(const Shard& shard, NodeId target_id, RepairMode mode)
   return command;
 }
 
+Command MakeSwapCommand(const Shard& shard, NodeId successor_id) {
+  Command command;
+  command.mutable_swap_request()->set_shard_id(shard.id);
+  command.mutable_swap_request()->set_node_id(shard.leader().node_id);
+  command.mutable_swap_request()->set_successor_node_id(successor_id);
+  return command;
+}
+
 RepairPlanner::RepairPlanner(PrimaryContext& context) : context_(context) {
   context.state().shards.Visit([&](const Shard& shard) {
-    if (shard.GetActiveCount() == 1) UpdateNeed(shard.id, nullptr);
+    if (IsDegraded(&shard)) UpdateNeed(shard.id, nullptr);
   });
 }
 
@@ -47,18 +88,22 @@ void RepairPlanner::Schedule(ShardId id, Need& need, int64_t due_at_us) {
 
 void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
   const Shard* shard = context_.state().FindShard(id);
-  const bool is_degraded = shard != nullptr && shard->GetActiveCount() == 1;
+  const bool is_degraded = IsDegraded(shard);
   if (!is_degraded && !needs_.contains(id)) return;
   const int64_t now_us = context_.GetTimeUs();
   AccumulateDegradedTime();
-  auto [entry, is_new] = needs_.try_emplace(id, Need{.degraded_at_us = now_us});
+  const auto entry = needs_.try_emplace(id, Need{.degraded_at_us = now_us}).first;
   Need& need = entry->second;
-  if (is_new && previous != nullptr) {
+  if (previous != nullptr && shard != nullptr &&
+      previous->GetActiveCount() > shard->GetActiveCount()) {
+    need.degraded_at_us = now_us;
     need.evicted_id = previous->evicted_node_id;
-    const NodeId lost_id = shard->former_node_ids[0];
-    if (lost_id != 0 && lost_id != need.evicted_id) {
-      context_.arbiter.RecordLostPlacement(lost_id, now_us);
-      awaiting_shard_ids_[lost_id].insert(id);
+    need.needs_copy = false;
+    need.retry_at_us = need.target_failure_count = 0;  // The loss has ended the shard's repair.
+    for (const Member& placement : previous->members.placements()) {
+      if (shard->IsActiveOn(placement.node_id) || placement.node_id == need.evicted_id) continue;
+      context_.arbiter.RecordLostPlacement(placement.node_id, now_us);
+      awaiting_shard_ids_[placement.node_id].insert(id);
       need.may_rejoin = true;
     }
   }
@@ -70,6 +115,7 @@ void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
   bool needs_plan = is_degraded && shard->repair_id == 0;
   Schedule(id, need, needs_plan ? std::max(now_us, need.retry_at_us) : 0);
   if (is_degraded) return;
+  SetSource(need, 0, 0);
   needs_.erase(entry);
   context_.rejoining_shard_ids.erase(id);
 }
@@ -81,6 +127,8 @@ void RepairPlanner::AccumulateDegradedTime() {
 }
 
 void RepairPlanner::HandleWorkerMessage(NodeId node_id) {
+  // The polls suffice for a worker that is only to follow the log.
+  if (context_.GetVerdict(node_id).is_activation_postponed) return;
   const auto awaiting = awaiting_shard_ids_.extract(node_id);
   if (awaiting.empty()) return;
   for (ShardId id : awaiting.mapped()) {
@@ -127,12 +175,46 @@ NodeId RepairPlanner::FindReturnedPlacement(const Shard& shard, const Need& need
         id == need.failed_target_id && need.target_failure_count >= kMaxTargetFailureCount;
     if (id != 0 && id != need.evicted_id && !has_failed && MayFollowLog(id, shard.id, need) &&
         context_.GetHeardTimeUs(id) > need.degraded_at_us &&
-        context_.GetPolicy().CanShareShard(context_.state(), id, shard.leader().node_id) &&
+        context_.GetPolicy().CanShareShard(id, shard.members) &&
         context_.GetPolicy().CanTakeBack(context_.state(), id, shard.id)) {
       return id;
     }
   }
   return 0;
+}
+
+void RepairPlanner::SetSource(Need& need, NodeId source_id, uint64_t size_bytes) {
+  outgoing_bytes_[std::exchange(need.source_id, source_id)] -= need.source_bytes;
+  outgoing_bytes_[source_id] += need.source_bytes = size_bytes;
+}
+
+bool RepairPlanner::BalanceSource(const Shard& shard, Need& need) {
+  const int64_t now_us = context_.GetTimeUs();
+  const NodeId leader_id = shard.leader().node_id;
+  const NodeId follower_id = shard.members.successor().node_id;
+  if (now_us < need.swap_deadline_us && need.source_id == follower_id) return true;
+  const uint64_t size_bytes = context_.state().GetShardSize(shard.id);
+  SetSource(need, leader_id, size_bytes);
+  if (follower_id == 0 || need.swap_deadline_us != 0 || size_bytes < kMinSwapGainBytes ||
+      outgoing_bytes_[follower_id] + size_bytes + kMinSwapGainBytes >= outgoing_bytes_[leader_id] ||
+      !context_.GetPolicy().CanReceive(context_.state(), follower_id, 0) ||
+      !context_.CheckReachable(follower_id)) {
+    return false;
+  }
+  KINTSUGI_PROBE("repair.source_swapped");
+  need.swap_deadline_us = now_us + kSwapTimeoutUs;
+  SetSource(need, follower_id, size_bytes);
+  context_.Propose(MakeSwapCommand(shard, follower_id));
+  return true;
+}
+
+void RepairPlanner::RefreshActiveBytes() {
+  if (context_.GetTimeUs() < active_bytes_expire_at_us_) return;
+  active_bytes_expire_at_us_ = context_.GetTimeUs() + kUnparkIntervalUs;
+  const WorkerLoads loads = PlacementPolicy::ComputeLoads(context_.state());
+  for (NodeId id : context_.GetPolicy().worker_ids()) {
+    context_.index.loads()[id].active_bytes = loads[id].active_bytes;
+  }
 }
 
 void RepairPlanner::Plan(const Shard& shard, Need& need) {
@@ -145,9 +227,11 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
     return;
   }
   NodeId target_id = FindReturnedPlacement(shard, need);
-  const NodeId lost_id = shard.former_node_ids[0];
-  const bool is_absence_short = target_id == lost_id && need.may_rejoin &&
+  // Of two missing placements, the one that was lost first is replaced first.
+  const NodeId lost_id = shard.former_node_ids[shard.placement_count - shard.GetActiveCount() - 1];
+  const bool is_absence_short = target_id == shard.former_node_ids[0] && need.may_rejoin &&
                                 need.target_failure_count == 0 &&
+                                context_.rejoining_shard_ids.size() < kMaxUnqueuedRejoinCount &&
                                 now_us - need.degraded_at_us < kMaxRejoinAbsenceUs;
   // One that waits for its activation must not keep the source's other shards waiting.
   if (target_id != 0 && !need.needs_copy &&
@@ -164,14 +248,21 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
     const int64_t grace_end_us = lost_at_us + ComputeGraceUs(context_, shard.id);
     if (now_us < grace_end_us) {
       awaiting_shard_ids_[lost_id].insert(shard.id);
-      return Schedule(shard.id, need, std::min(grace_end_us, now_us + kGracePollIntervalUs));
+      const int64_t interval_us =
+          std::max(kGracePollIntervalUs, kGracePollIntervalUsPerShard * std::ssize(needs_));
+      return Schedule(shard.id, need, std::min(grace_end_us, now_us + interval_us));
     }
   }
   if (target_id == 0) {
-    NodeId excluded_id = need.target_failure_count > 0 ? need.failed_target_id : lost_id;
-    target_id = context_.GetPolicy().ChooseTarget(
-        state, context_.index.loads(),
-        {.shard = shard, .source_id = source.id, .excluded_id = excluded_id});
+    if (shard.members.HasFollower()) RefreshActiveBytes();
+    NodeId excluded_id =
+        need.target_failure_count > 0 ? need.failed_target_id : shard.former_node_ids[0];
+    target_id = context_.GetPolicy().ChooseTarget(state, context_.index.loads(),
+                                                  {.shard = shard, .excluded_id = excluded_id});
+    if (target_id == 0) target_id = ChooseSuspectedTarget(context_, shard);
+    if (target_id != 0 && BalanceSource(shard, need)) {
+      return Schedule(shard.id, need, need.swap_deadline_us);
+    }
   }
   if (target_id == 0) {
     parked_shard_ids_.insert(shard.id);

@@ -8,10 +8,12 @@
 namespace kintsugi::metadata {
 
 Command MakeRepairCommand(const Shard& shard, NodeId target_id, RepairMode mode);
+Command MakeSwapCommand(const Shard& shard, NodeId successor_id);
 
-// Decides when and where each shard with one active placement gets its second, and queues the
-// repair. A former placement whose worker answers is chosen at once, even if that is suspected,
-// because it can catch up from the log. Any other target is chosen only after a grace period.
+// Decides when and where each degraded shard, which has fewer active placements than its
+// placement_count, gets the next one, and queues the repair. A former placement whose worker
+// answers is chosen at once, even if that is suspected, because it can catch up from the log. Any
+// other target is chosen only after a grace period.
 class RepairPlanner {
  public:
   explicit RepairPlanner(PrimaryContext& context);
@@ -30,8 +32,8 @@ class RepairPlanner {
 
  private:
   struct Need {
-    int64_t degraded_at_us = 0;
-    int64_t due_at_us = 0;  // Its key in schedule_, or 0.
+    int64_t degraded_at_us = 0;  // Of the latest loss.
+    int64_t due_at_us = 0;       // Its key in schedule_, or 0.
     int64_t retry_at_us = 0;
     NodeId evicted_id = 0;    // The placement that an operator deactivated.
     bool may_rejoin = false;  // This primary saw the failure, so it knows the absence's length.
@@ -43,12 +45,21 @@ class RepairPlanner {
     // The target of a proposed request, which the loads include until it is applied.
     NodeId requested_id = 0;
     uint64_t requested_bytes = 0;
+    // What outgoing_bytes_ includes for this shard.
+    NodeId source_id = 0;
+    uint64_t source_bytes = 0;
+    int64_t swap_deadline_us = 0;  // Set once it has requested a swap.
   };
 
   void UpdateNeed(ShardId id, const Shard* previous);
   void RecordFailure(const Repair& repair);
   void Schedule(ShardId id, Need& need, int64_t due_at_us);
   void Plan(const Shard& shard, Need& need);
+  // Only a leader sends copies, so it swaps roles with a follower that has far fewer bytes to send.
+  // Returns whether the repair must wait for that.
+  bool BalanceSource(const Shard& shard, Need& need);
+  void SetSource(Need& need, NodeId source_id, uint64_t size_bytes);
+  void RefreshActiveBytes();
   bool MayFollowLog(NodeId id, ShardId shard_id, const Need& need) const;
   NodeId FindReturnedPlacement(const Shard& shard, const Need& need);
   void CancelCopiesFor(NodeId returned_id);
@@ -64,6 +75,8 @@ class RepairPlanner {
   // Shards in their grace period, by the worker that they lost. It may list others too.
   std::map<NodeId, std::set<ShardId>> awaiting_shard_ids_;
   int64_t accumulated_until_ms_ = 0;
+  std::map<NodeId, uint64_t> outgoing_bytes_;  // Of the planned copies, by source.
+  int64_t active_bytes_expire_at_us_ = 0;
 };
 
 }  // namespace kintsugi::metadata

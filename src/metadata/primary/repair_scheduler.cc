@@ -13,6 +13,11 @@ namespace kintsugi::metadata {
 namespace {
 
 constexpr int64_t kCheckIntervalUs = 250 * kMicrosecondsPerMillisecond;
+// Of the primary's loop, for which the writes of degraded shards wait.
+constexpr double kMaxLoopUtilization = 0.7;
+// Each report of a coordinator retries the postponed cutovers, and a slow rack has thousands.
+constexpr int64_t kMaxUnpacedCutoverCount = 128;
+constexpr int64_t kRetryDelayUsPerCutover = 25;
 // A worker that only reconnects to the primary must not cost a long copy.
 constexpr int64_t kWorkerLossTimeoutUs = 2 * kMicrosecondsPerSecond;
 // In addition to the session lease, for which a dead coordinator still counts as live.
@@ -85,6 +90,7 @@ void RepairScheduler::MarkStarted(Task& task) {
 void RepairScheduler::OccupySlots(const Task& task) {
   workers_[task.source_id].running_target_ids.insert(task.target_id);
   ++workers_[task.target_id].target_count;
+  workers_[task.source_id].third_placement_count += task.priority == Priority::kThirdPlacement;
 }
 
 void RepairScheduler::ProposeStart(RepairId id) {
@@ -96,9 +102,11 @@ void RepairScheduler::ProposeStart(RepairId id) {
 void RepairScheduler::UpdateTask(RepairId id) {
   const Repair* repair = context_.state().repairs.Find(id);
   if (repair == nullptr || repair->has_ended()) return FinishTask(id, repair);
+  const bool has_follower = context_.state().FindShard(repair->shard_id)->members.HasFollower();
   const Priority priority = repair->is_manual               ? Priority::kManual
-                            : repair->replaced_node_id == 0 ? Priority::kRepair
-                                                            : Priority::kMove;
+                            : repair->replaced_node_id != 0 ? Priority::kMove
+                            : has_follower                  ? Priority::kThirdPlacement
+                                                            : Priority::kSecondPlacement;
   auto [entry, is_new] = tasks_.try_emplace(id);
   Task& task = entry->second;
   if (is_new) {
@@ -146,6 +154,7 @@ void RepairScheduler::FinishTask(RepairId id, const Repair* repair) {
     target_ids.erase(target_ids.find(task.target_id));
     WorkerState& target = workers_[task.target_id];
     --target.target_count;
+    workers_[task.source_id].third_placement_count -= task.priority == Priority::kThirdPlacement;
     startable_source_ids_.insert(task.source_id);
     startable_source_ids_.insert(target.waiting_source_ids.begin(),
                                  target.waiting_source_ids.end());
@@ -166,8 +175,12 @@ bool RepairScheduler::TryStartTask(NodeId source_id) {
   for (const auto& [planned_id, queue] : source.queues) {
     const QueueKey& key = *queue.begin();
     NodeId target_id = planned_id;
-    if (key.first == Priority::kRepair && tasks_.at(key.second).size_bytes >= kMinLargeShardBytes) {
-      if (source.running_target_ids.size() >= (concurrency + 1) / 2) continue;
+    const bool is_second = key.first == Priority::kSecondPlacement;
+    if ((is_second || key.first == Priority::kThirdPlacement) &&
+        tasks_.at(key.second).size_bytes >= kMinLargeShardBytes) {
+      // A sole placement does not wait for third placements that started before it was needed.
+      const uint64_t ignored_count = is_second ? source.third_placement_count : 0;
+      if (source.running_target_ids.size() - ignored_count >= (concurrency + 1) / 2) continue;
       if (const NodeId id = ChooseRedirection(key.second); id != 0) target_id = id;
     }
     const std::tuple rank{key.first, source.running_target_ids.count(target_id), key.second};
@@ -200,10 +213,13 @@ NodeId RepairScheduler::ChooseRedirection(RepairId id) {
   const Repair* repair = state.repairs.Find(id);
   if (repair == nullptr || repair->has_ended()) return {};
   const Task& task = tasks_.at(id);
-  const auto& former_ids = state.FindShard(repair->shard_id)->former_node_ids;
+  const Shard& shard = *state.FindShard(repair->shard_id);
+  const auto& former_ids = shard.former_node_ids;
   // A former placement may need no copy.
   if (std::ranges::count(former_ids, task.target_id) != 0) return {};
   const PlacementPolicy& policy = context_.GetPolicy();
+  const PlacementPolicy::TargetQuery query{
+      .shard = shard, .max_overlap = policy.GetOverlap(task.target_id, shard.members)};
   NodeId best_id;
   // The planned target's count includes this shard.
   int64_t best_cost = ComputeTargetCost(task.target_id) - 1 - kRedirectionMargin;
@@ -211,8 +227,7 @@ NodeId RepairScheduler::ChooseRedirection(RepairId id) {
     const int64_t cost = ComputeTargetCost(node_id);
     if (cost < best_cost && workers_[node_id].target_count < context_.GetRepairConcurrency() &&
         !failed_target_ids_.contains(node_id) && std::ranges::count(former_ids, node_id) == 0 &&
-        policy.CanReceive(state, node_id,
-                          task.size_bytes + context_.index.loads()[node_id].incoming_bytes)) {
+        policy.IsValidTarget(state, context_.index.loads(), query, node_id)) {
       best_id = node_id;
       best_cost = cost;
     }
@@ -246,14 +261,15 @@ void RepairScheduler::OnApplied(const Snapshot& previous, const Changes& changes
 
 void RepairScheduler::StartQueuedTasks() {
   // A shard has only one possible source, so the longest queue decides when the restore ends.
-  // Sources that have only moves get what remains of the quota.
-  std::priority_queue<std::tuple<bool, uint64_t, NodeId>> sources;
+  // Sources that have only less urgent tasks get what remains of the quota.
+  std::priority_queue<std::tuple<int, uint64_t, NodeId>> sources;
   const auto add_source = [&](NodeId id) {
     const WorkerState& source = workers_[id];
-    const bool has_repair = std::ranges::any_of(source.queues, [](const auto& entry) {
-      return entry.second.begin()->first != Priority::kMove;
-    });
-    sources.emplace(has_repair, source.queued_count, id);
+    Priority priority = Priority::kMove;
+    for (const auto& [target_id, queue] : source.queues) {
+      priority = std::clamp(queue.begin()->first, Priority::kSecondPlacement, priority);
+    }
+    sources.emplace(-static_cast<int>(priority), source.queued_count, id);
   };
   if (!start_quota_.is_exhausted()) {
     for (const NodeId id : std::exchange(startable_source_ids_, {})) add_source(id);
@@ -331,6 +347,11 @@ bool RepairScheduler::TryStartCutover(RepairId id, int64_t& ready_at_us) {
 }
 
 void RepairScheduler::RetryPostponedCutovers() {
+  const int64_t now_us = context_.GetTimeUs();
+  const int64_t count = std::ssize(postponed_cutovers_);
+  if (count > kMaxUnpacedCutoverCount && now_us - retried_at_us_ < count * kRetryDelayUsPerCutover)
+    return;
+  retried_at_us_ = now_us;
   for (auto next = postponed_cutovers_.begin(); next != postponed_cutovers_.end();) {
     next = TryStartCutover(next->first, next->second) ? postponed_cutovers_.erase(next)
                                                       : std::next(next);
@@ -367,11 +388,16 @@ bool RepairScheduler::HasTargetStayedSlow(RepairId id, Task& task) {
 
 void RepairScheduler::Tick() {
   RetryPostponedCutovers();
+  const double utilization = context_.loop.MeasureUtilization();
   if (tasks_.empty()) {
     start_quota_ = {};
     failed_target_ids_.clear();
   } else if (start_quota_.is_exhausted()) {
-    start_quota_.AdjustLimit(context_.loop.GetRunnableThreadsPerCore() > 1);
+    // This machine's run queue tells the workers' load only if they all share it.
+    const bool is_machine_saturated =
+        context_.arbiter.ring().has_one_machine() && context_.loop.GetRunnableThreadsPerCore() > 1;
+    start_quota_.AdjustLimit(is_machine_saturated || utilization > kMaxLoopUtilization ||
+                             context_.arbiter.client_load().AreSessionsExhausted());
     StartQueuedTasks();
   } else {
     start_quota_.ResetUsage();

@@ -39,13 +39,13 @@ class RepairScheduler {
   bool has_tasks() const { return !tasks_.empty(); }
 
  private:
-  enum class Priority { kManual, kRepair, kMove };
+  enum class Priority { kManual, kSecondPlacement, kThirdPlacement, kMove };
   using QueueKey = std::pair<Priority, RepairId>;
 
   struct Task {
     NodeId source_id = 0;
     NodeId target_id = 0;
-    Priority priority = Priority::kRepair;
+    Priority priority = Priority::kSecondPlacement;
     uint64_t size_bytes = 0;
     uint64_t reported_bytes = 0;
     bool is_started = false;
@@ -62,6 +62,7 @@ class RepairScheduler {
     uint64_t queued_count = 0;                    // In `queues`.
     int64_t early_cutovers_until_us = 0;
     uint64_t target_count = 0;
+    uint64_t third_placement_count = 0;  // In `running_target_ids`.
   };
 
   void UpdateTask(RepairId id);
@@ -94,6 +95,7 @@ class RepairScheduler {
   // Since there were no tasks. They are idle, and would attract every redirection.
   std::set<NodeId> failed_target_ids_;
   std::map<RepairId, int64_t> postponed_cutovers_;  // With the time at which each became ready.
+  int64_t retried_at_us_ = 0;
   std::set<std::pair<LogIndex, RepairId>> unacknowledged_cutovers_;
   size_t running_count_ = 0;
   StartQuota start_quota_;

@@ -10,7 +10,6 @@ using LogEnd = std::pair<Epoch, Lsn>;
 // A running worker may first wait for a silent former primary.
 constexpr int64_t kReportTimeoutUs = 3 * kMicrosecondsPerSecond;
 constexpr int64_t kDecisionIntervalUs = 200 * kMicrosecondsPerMillisecond;
-constexpr size_t kMaxHolderCount = 2;
 
 // Returns nothing, which is less than any end, if the worker has no copy.
 std::optional<LogEnd> FindLogEnd(const Inventories::Inventory& inventory, ShardId shard_id) {
@@ -22,14 +21,14 @@ std::optional<LogEnd> FindLogEnd(const Inventories::Inventory& inventory, ShardI
 // What the workers of a shard's active placements have reported.
 struct ActiveReports {
   std::optional<LogEnd> newest_end;
-  NodeId newer_node_id = 0;  // Of the placement whose log ends after its peer's.
+  NodeId newer_node_id = 0;  // Of the placement with the newest log, if another's is older.
   bool is_any_absent = false;
   bool is_any_deleted = false;
 };
 
 ActiveReports SummarizeActiveReports(const Shard& shard, const Inventories& inventories) {
   ActiveReports reports;
-  NodeId newest_node_id = shard.leader().node_id;
+  NodeId newest_node_id = 0;
   for (const Member& placement : shard.members.placements()) {
     const auto found = inventories.by_node_id.find(placement.node_id);
     if (found == inventories.by_node_id.end()) {
@@ -37,10 +36,9 @@ ActiveReports SummarizeActiveReports(const Shard& shard, const Inventories& inve
       continue;
     }
     const std::optional<LogEnd> end = FindLogEnd(found->second, shard.id);
-    if (placement != shard.leader() && !reports.is_any_absent && end != reports.newest_end) {
-      if (end > reports.newest_end) newest_node_id = placement.node_id;
-      reports.newer_node_id = newest_node_id;
-    }
+    const bool is_first = newest_node_id == 0;
+    if (is_first || end > reports.newest_end) newest_node_id = placement.node_id;
+    if (!is_first && end != reports.newest_end) reports.newer_node_id = newest_node_id;
     reports.newest_end = std::max(reports.newest_end, end);
     reports.is_any_deleted |= !end;
   }
@@ -54,15 +52,15 @@ bool HasUnlistedCopy(const Shard& shard, const Inventories& inventories) {
 }
 
 // Returns the workers whose logs end after `min_end`, newest first.
-std::vector<NodeId> ListNewerHolders(ShardId shard_id, const std::optional<LogEnd>& min_end,
+std::vector<NodeId> ListNewerHolders(const Shard& shard, const std::optional<LogEnd>& min_end,
                                      const Inventories& inventories) {
   std::vector<std::pair<LogEnd, NodeId>> holders;
   for (const auto& [node_id, inventory] : inventories.by_node_id) {
-    const std::optional<LogEnd> end = FindLogEnd(inventory, shard_id);
+    const std::optional<LogEnd> end = FindLogEnd(inventory, shard.id);
     if (end > min_end) holders.emplace_back(*end, node_id);
   }
   std::ranges::sort(holders, std::greater());
-  holders.resize(std::min(holders.size(), kMaxHolderCount));
+  holders.resize(std::min<size_t>(holders.size(), shard.placement_count));
   std::vector<NodeId> node_ids;
   node_ids.reserve(holders.size());
   for (const auto& [end, node_id] : holders) node_ids.push_back(node_id);
@@ -84,7 +82,7 @@ std::optional<ShardConfirmation> DecideConfirmation(const Snapshot& state, const
   const bool has_lost_entries = state.loss_recovery.has_lost_entries();
   const ActiveReports active = SummarizeActiveReports(shard, inventories);
   const std::vector<NodeId> holder_ids =
-      has_lost_entries ? ListNewerHolders(shard.id, active.newest_end, inventories)
+      has_lost_entries ? ListNewerHolders(shard, active.newest_end, inventories)
                        : std::vector<NodeId>();
   ShardConfirmation confirmation;
   confirmation.set_shard_id(shard.id);

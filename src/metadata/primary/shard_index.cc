@@ -4,7 +4,7 @@
 
 namespace kintsugi::metadata {
 
-InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard) {
+InvolvedNodes ListCopyHolders(const Snapshot& snapshot, const Shard* shard) {
   InvolvedNodes ids;
   if (shard == nullptr) return ids;
   for (const Member& placement : shard->members.placements()) ids.push_back(placement.node_id);
@@ -13,6 +13,28 @@ InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard) {
     ids.push_back(shard->displaced_node_id);
   }
   return ids;
+}
+
+InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard) {
+  InvolvedNodes ids = ListCopyHolders(snapshot, shard);
+  if (shard != nullptr && shard->members.HasWitness() &&
+      !absl::c_linear_search(ids, shard->members.witness().node_id)) {
+    ids.push_back(shard->members.witness().node_id);
+  }
+  return ids;
+}
+
+std::vector<ShardChange> ListShardChanges(const Snapshot& previous, const Snapshot& current,
+                                          std::span<const ShardId> shard_ids) {
+  std::vector<ShardChange> changes;
+  changes.reserve(shard_ids.size());
+  for (const ShardId id : shard_ids) {
+    const Shard* previous_shard = previous.FindShard(id);
+    const Shard* shard = current.FindShard(id);
+    changes.push_back({id, previous_shard, shard, ListInvolvedNodes(previous, previous_shard),
+                       ListInvolvedNodes(current, shard)});
+  }
+  return changes;
 }
 
 void ShardIndex::AddNodes(const Snapshot& snapshot) {
@@ -28,8 +50,9 @@ void ShardIndex::AddLoad(const Snapshot& snapshot, const Shard* shard, int delta
   for (const Member& placement : planned.placements()) {
     loads_[placement.node_id].placement_count += delta;
   }
-  const Member leader = shard->is_swap_requested ? shard->members.successor() : shard->leader();
-  loads_[leader.node_id].leader_count += delta;
+  NodeId leader_id = shard->is_swap_requested ? shard->successor_node_id : shard->leader().node_id;
+  if (leader_id == 0) leader_id = shard->members.successor().node_id;
+  loads_[leader_id].leader_count += delta;
 }
 
 void ShardIndex::Build(const Snapshot& snapshot) {
@@ -43,13 +66,11 @@ void ShardIndex::Build(const Snapshot& snapshot) {
 }
 
 void ShardIndex::Update(const Snapshot& previous, const Snapshot& current,
-                        std::span<const ShardId> shard_ids) {
+                        std::span<const ShardChange> changes) {
   AddNodes(current);
-  for (ShardId shard_id : shard_ids) {
-    AddLoad(previous, previous.FindShard(shard_id), -1);
-    AddLoad(current, current.FindShard(shard_id), +1);
-    InvolvedNodes old_ids = ListInvolvedNodes(previous, previous.FindShard(shard_id));
-    InvolvedNodes new_ids = ListInvolvedNodes(current, current.FindShard(shard_id));
+  for (const auto& [shard_id, previous_shard, shard, old_ids, new_ids] : changes) {
+    AddLoad(previous, previous_shard, -1);
+    AddLoad(current, shard, +1);
     for (NodeId id : old_ids) {
       if (!absl::c_linear_search(new_ids, id)) shard_ids_[id].erase(shard_id);
     }

@@ -15,15 +15,29 @@ namespace kintsugi::metadata {
 // target.
 using InvolvedNodes = absl::InlinedVector<NodeId, 6>;
 // `shard` may be null.
+InvolvedNodes ListCopyHolders(const Snapshot& snapshot, const Shard* shard);
+// The same, with the witness.
 InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard);
+
+// One shard in two successive snapshots, which must outlive it.
+struct ShardChange {
+  ShardId id = 0;
+  const Shard* previous = nullptr;  // Null if it is new.
+  const Shard* current = nullptr;   // Null if it was erased.
+  // See ListInvolvedNodes.
+  InvolvedNodes previous_node_ids;
+  InvolvedNodes current_node_ids;
+};
+// `shard_ids` has no duplicates.
+std::vector<ShardChange> ListShardChanges(const Snapshot& previous, const Snapshot& current,
+                                          std::span<const ShardId> shard_ids);
 
 // Shards by worker, maintained in time proportional to the changes.
 class ShardIndex {
  public:
   void Build(const Snapshot& snapshot);
-  // `shard_ids` has no duplicates.
   void Update(const Snapshot& previous, const Snapshot& current,
-              std::span<const ShardId> shard_ids);
+              std::span<const ShardChange> changes);
 
   // The shards in which the worker is involved.
   const absl::btree_set<ShardId>& GetShardIds(NodeId id) const { return shard_ids_[id]; }

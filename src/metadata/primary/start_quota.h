@@ -21,8 +21,8 @@ class StartQuota {
   bool is_exhausted() const { return used_count_ >= limit_; }
 
   // Begins a tick after one that exhausted its quota.
-  void AdjustLimit(bool is_machine_saturated) {
-    limit_ = is_machine_saturated ? std::max(limit_ / 2, kMinLimit) : limit_ + 2;
+  void AdjustLimit(bool is_saturated) {
+    limit_ = is_saturated ? std::max(limit_ / 2, kMinLimit) : limit_ + 2;
     used_count_ = 0;
   }
   // Begins a tick after any other.

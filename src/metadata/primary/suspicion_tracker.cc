@@ -8,19 +8,42 @@ namespace kintsugi::metadata {
 SuspicionTracker::Outcome SuspicionTracker::Update() {
   const health::Arbiter& arbiter = context_.arbiter;
   const int64_t timeout_us = arbiter.ComputePeerTimeoutUs();
-  Outcome outcome{.is_changed = std::exchange(peer_timeout_us_, timeout_us) != timeout_us};
+  Outcome outcome{.is_changed = verdicts_.peer_timeout_us() != timeout_us};
+  verdicts_.set_peer_timeout_us(timeout_us);
   if (context_.suspects == arbiter.suspects()) return outcome;
   const health::Suspects previous = std::exchange(context_.suspects, arbiter.suspects());
   for (const auto& [id, verdict] : previous) {
-    if (context_.suspects.contains(id)) continue;
-    LOG_INFO("worker is no longer suspected", "worker", context_.state().GetNodeName(id));
+    if (!context_.suspects.contains(id)) {
+      LOG_INFO("worker is no longer suspected", "worker", context_.state().GetNodeName(id));
+    } else if (!verdict.is_activation_postponed ||
+               context_.GetVerdict(id).is_activation_postponed) {
+      continue;
+    }
     outcome.recovered_ids.push_back(id);
   }
   LogChanges(previous);
-  outcome.is_changed = true;
+  outcome.is_changed |= UpdateVerdicts();
   context_.policy.reset();
   context_.metrics.workers_suspected.Set(std::ssize(context_.suspects));
   return outcome;
+}
+
+bool SuspicionTracker::UpdateVerdicts() {
+  rpc::HealthConfig verdicts;
+  verdicts.set_peer_timeout_us(verdicts_.peer_timeout_us());
+  std::vector<NodeId> stalled_ids;
+  for (const auto& [id, verdict] : context_.suspects) {
+    if (verdict.has_stalled) stalled_ids.push_back(id);
+    if (verdict.is_activation_postponed) verdicts.add_postponed_node_ids(id);
+    if (verdict.is_deactivated) verdicts.add_deactivated_node_ids(id);
+    if (verdict.is_confirmed) verdicts.add_confirmed_node_ids(id);
+    if (verdict.is_silent) verdicts.add_silent_node_ids(id);
+  }
+  const bool is_changed = verdicts.SerializeAsString() != verdicts_.SerializeAsString() ||
+                          stalled_ids != stalled_suspect_ids_;
+  verdicts_ = std::move(verdicts);
+  stalled_suspect_ids_ = std::move(stalled_ids);
+  return is_changed;
 }
 
 void SuspicionTracker::LogChanges(const health::Suspects& previous) const {
@@ -52,7 +75,7 @@ void SuspicionTracker::LogChanges(const health::Suspects& previous) const {
 }
 
 rpc::HealthConfig SuspicionTracker::MakeHealthConfig(NodeId worker_id) const {
-  rpc::HealthConfig config;
+  rpc::HealthConfig config = verdicts_;
   for (const NodeId id : context_.arbiter.ring().GetObserverIds(worker_id)) {
     const Node& node = *context_.state().FindNode(id);
     rpc::NodeState& observer = *config.add_observers();
@@ -60,13 +83,7 @@ rpc::HealthConfig SuspicionTracker::MakeHealthConfig(NodeId worker_id) const {
     observer.set_incarnation(node.incarnation);
     observer.set_address(node.address);
   }
-  for (const auto& [id, verdict] : context_.suspects) {
-    if (id == worker_id) config.set_is_suspected(verdict.has_stalled);
-    if (verdict.is_activation_postponed) config.add_postponed_node_ids(id);
-    if (verdict.is_deactivated) config.add_deactivated_node_ids(id);
-    if (verdict.is_confirmed) config.add_confirmed_node_ids(id);
-  }
-  config.set_peer_timeout_us(peer_timeout_us_);
+  config.set_is_suspected(std::ranges::binary_search(stalled_suspect_ids_, worker_id));
   config.mutable_stalled_node_ids()->Add(context_.stalled_ids.begin(), context_.stalled_ids.end());
   config.mutable_unreachable_node_ids()->Add(context_.unreachable_ids.begin(),
                                              context_.unreachable_ids.end());

@@ -21,10 +21,14 @@ class SuspicionTracker {
   rpc::HealthConfig MakeHealthConfig(NodeId worker_id) const;
 
  private:
+  // Returns whether `verdicts_` or `stalled_suspect_ids_` has changed.
+  bool UpdateVerdicts();
   void LogChanges(const health::Suspects& previous) const;
 
   PrimaryContext& context_;
-  int64_t peer_timeout_us_ = 0;
+  // The verdicts as workers see them. Most changes of the suspects concern no worker.
+  rpc::HealthConfig verdicts_;
+  std::vector<NodeId> stalled_suspect_ids_;
 };
 
 }  // namespace kintsugi::metadata

@@ -2,8 +2,12 @@
 
 #include <absl/algorithm/container.h>
 
+#include <optional>
+
 #include "common/log.h"
-#include "io/working_set.h"
+#include "common/probe.h"
+#include "common/sorting.h"
+#include "metadata/history.h"
 #include "metadata/primary/backup_reports.h"
 
 namespace kintsugi::metadata {
@@ -18,6 +22,8 @@ constexpr int64_t kStallThresholdUs = 500 * kMicrosecondsPerMillisecond;
 constexpr int64_t kPositionIntervalUs = kMicrosecondsPerSecond;
 // Bounds the coordinators' work for sole placements' writes, whatever the number of workers.
 constexpr int64_t kPositionRoundIntervalUs = 2 * kMicrosecondsPerMillisecond;
+// About four times the cost of sending a health configuration.
+constexpr int64_t kHealthIntervalUsPerWorker = 60;
 constexpr size_t kMaxPendingOutputBytes = size_t{256} << 20;
 
 }  // namespace
@@ -87,16 +93,27 @@ void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> l
   worker.feed = {};
   worker.updates = {};
   worker.feed.set_sent_time_zones_id(registration.time_zones_id());
-  worker.feed.MarkComplete(state, node, context_.log.raft().term());
-  worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
-  // Failovers wait while a new primary does this for every worker, so the cache misses overlap.
-  std::vector<const Shard*> shards;
-  for (ShardId shard_id : context_.index.GetShardIds(id)) {
-    PrefetchMemory(shards.emplace_back(state.FindShard(shard_id)), sizeof(Shard));
+  if (CanResumeFeed(id, registration)) {
+    KINTSUGI_PROBE("metadata.feed_resumed");
+    worker.feed.Resume(state, context_.feed_history, registration, context_.log.raft().term());
+  } else {
+    worker.feed.MarkComplete(state, node, context_.log.raft().term());
+    for (const ShardId shard_id : context_.index.GetShardIds(id)) {
+      const Shard& shard = *state.FindShard(shard_id);
+      worker.feed.AddShard(state, shard, SerializeShardConfig(state, shard),
+                           ListInvolvedNodes(state, &shard));
+    }
   }
-  for (const Shard* shard : shards) worker.feed.AddShard(state, *shard);
+  worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
   if (registration.reference_version() == state.reference_version) return Flush(worker);
   Flush(worker, GetSerializedReferences());
+}
+
+bool WorkerDirectory::CanResumeFeed(NodeId id, const rpc::Registration& registration) const {
+  const LogIndex index = registration.feed_position().metadata_index();
+  return index != 0 && index <= context_.state().index &&
+         !IsPositionLost(context_.state(), registration.history_position()) &&
+         !context_.feed_history.HaveShardsChanged(id, index);
 }
 
 void WorkerDirectory::Detach(NodeId id, std::string_view reason) {
@@ -119,9 +136,10 @@ UpdateQueue::SharedBytes WorkerDirectory::GetSerializedReferences() {
 
 void WorkerDirectory::Flush(Worker& worker, UpdateQueue::SharedBytes serialized_references) {
   const State& state = context_.state();
-  worker.updates.Add(worker.feed.TakeMessage(state, state.GetRepairBytesPerSecond(context_.config),
-                                             worker.stored_position),
-                     std::move(serialized_references), state.reference_version);
+  worker.updates.Add(
+      worker.feed.TakeMessage(state, worker_counts_, state.GetRepairBytesPerSecond(context_.config),
+                              worker.stored_position),
+      std::move(serialized_references), state.reference_version);
   worker.updates.Send(*worker.link->channel, context_.GetTimeUs());
   worker.sent_at_us = context_.GetTimeUs();
 }
@@ -223,17 +241,55 @@ void WorkerDirectory::Tick() {
 }
 
 void WorkerDirectory::SendHealthConfigs() {
-  for (auto& [id, worker] : workers_) {
-    if (worker.link == nullptr) continue;
-    worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
-    if (worker.feed.has_changes()) Flush(worker);
+  if (health_timer_.is_pending()) return;
+  const int64_t due_at_us = health_sent_at_us_ + kHealthIntervalUsPerWorker * std::ssize(workers_);
+  health_timer_.Start(std::max<int64_t>(due_at_us - context_.GetTimeUs(), 0), [this] {
+    health_sent_at_us_ = context_.GetTimeUs();
+    for (auto& [id, worker] : workers_) {
+      if (worker.link == nullptr) continue;
+      worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
+      if (worker.feed.has_changes()) Flush(worker);
+    }
+  });
+}
+
+void WorkerDirectory::FeedShardChanges(std::span<const ShardChange> changes,
+                                       std::vector<NodeId>& affected_ids) {
+  if (changes.empty()) return;
+  const State& state = context_.state();
+  // By node id. An entry is empty until the worker has been looked up.
+  std::vector<std::optional<WorkerFeed*>> feeds(context_.heard_at_us.size());
+  const auto find_feed = [&](NodeId id) -> WorkerFeed* {
+    if (id >= feeds.size()) return nullptr;
+    if (!feeds[id]) {
+      const auto worker = workers_.find(id);
+      const bool is_connected = worker != workers_.end() && worker->second.link != nullptr;
+      feeds[id] = is_connected ? &worker->second.feed : nullptr;
+      if (is_connected) affected_ids.push_back(id);
+    }
+    return *feeds[id];
+  };
+  for (const ShardChange& change : changes) {
+    std::string config;
+    for (const NodeId id : change.current_node_ids) {
+      WorkerFeed* feed = find_feed(id);
+      if (feed == nullptr) continue;
+      if (config.empty()) config = SerializeShardConfig(state, *change.current);
+      feed->AddShard(state, *change.current, config, change.current_node_ids);
+    }
+    for (const NodeId id : change.previous_node_ids) {
+      if (absl::c_linear_search(change.current_node_ids, id)) continue;
+      if (WorkerFeed* feed = find_feed(id)) feed->RemoveShard(change.id);
+    }
   }
 }
 
-void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes) {
+void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes,
+                                std::span<const ShardChange> shard_changes) {
   const State& state = context_.state();
+  if (!changes.node_ids.empty()) worker_counts_ = CountWorkers(state);
   gate_.OnShardsChanged(changes.shard_ids);
-  bool are_coordinators_changed = false;
+  bool are_coordinators_changed = previous.voter_names != state.voter_names;
   for (NodeId id : changes.node_ids) {
     const Node& node = *state.FindNode(id);
     if (node.role == NodeRole::kCoordinator) {
@@ -262,42 +318,28 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
       serialized_references != nullptr ||
       previous.GetRepairBytesPerSecond(context_.config) !=
           state.GetRepairBytesPerSecond(context_.config);
-  std::set<NodeId> affected_ids;
-  if (concerns_all || !changes.node_ids.empty() || !changes.group_ids.empty()) {
+  std::vector<NodeId> affected_ids;
+  if (concerns_all || are_coordinators_changed || !changes.node_ids.empty() ||
+      !changes.group_ids.empty()) {
     for (auto& [id, worker] : workers_) {
       if (worker.link == nullptr) continue;
       for (NodeId node_id : changes.node_ids) worker.feed.RefreshNode(state, node_id);
       for (ColocationId group_id : changes.group_ids) worker.feed.RefreshGroup(state, group_id);
       if (are_coordinators_changed) worker.feed.AddCoordinators(state);
       if (!changes.node_ids.empty()) worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
-      if (concerns_all || worker.feed.has_changes()) affected_ids.insert(id);
+      if (concerns_all || worker.feed.has_changes()) affected_ids.push_back(id);
     }
   }
-  auto find_feed = [&](NodeId id) -> WorkerFeed* {
-    auto worker = workers_.find(id);
-    if (worker == workers_.end() || worker->second.link == nullptr) return nullptr;
-    affected_ids.insert(id);
-    return &worker->second.feed;
-  };
-  for (ShardId shard_id : changes.shard_ids) {
-    const Shard* shard = state.FindShard(shard_id);
-    InvolvedNodes involved_ids = ListInvolvedNodes(state, shard);
-    for (NodeId id : involved_ids) {
-      if (WorkerFeed* feed = find_feed(id)) feed->AddShard(state, *shard);
-    }
-    for (NodeId id : ListInvolvedNodes(previous, previous.FindShard(shard_id))) {
-      if (absl::c_linear_search(involved_ids, id)) continue;
-      if (WorkerFeed* feed = find_feed(id)) feed->RemoveShard(shard_id);
-    }
-  }
+  FeedShardChanges(shard_changes, affected_ids);
   if (context_.IsApplied(round_ticket_)) {
     for (NodeId id : std::exchange(round_node_ids_, {})) {
       Worker& worker = workers_.at(id);
       worker.stored_position = state.FindNode(id)->durable_position;
-      if (worker.link != nullptr) affected_ids.insert(id);
+      if (worker.link != nullptr) affected_ids.push_back(id);
     }
     StartPositionRound();
   }
+  SortAndDeduplicate(affected_ids);
   for (NodeId id : affected_ids) Flush(workers_.at(id), serialized_references);
   registrar_.OnApplied();
 }

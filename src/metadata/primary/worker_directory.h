@@ -3,7 +3,9 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "metadata/primary/context.h"
 #include "metadata/primary/proposal_gate.h"
@@ -25,12 +27,15 @@ class WorkerDirectory {
                   MessageHandler on_message);
 
   WorkerRegistrar& registrar() { return registrar_; }
+  const ProposalGate& gate() const { return gate_; }
   void Tick();
+  // Sends them soon, at a limited rate, since a rack's verdicts arrive one by one.
   void SendHealthConfigs();
   // Tells every connected worker that this coordinator is not the primary.
   void RedirectWorkers();
   // The lists of `changes` are sorted and have no duplicates.
-  void OnApplied(const Snapshot& previous, const Changes& changes);
+  void OnApplied(const Snapshot& previous, const Changes& changes,
+                 std::span<const ShardChange> shard_changes);
 
  private:
   struct Worker {
@@ -51,6 +56,7 @@ class WorkerDirectory {
   Worker& TrackNode(const Node& node);
   void Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> link,
               const rpc::Registration& registration);
+  bool CanResumeFeed(NodeId id, const rpc::Registration& registration) const;
   void Detach(NodeId id, std::string_view reason);
   void HandleMessage(NodeId id, rpc::WorkerMessage& message);
   // Proposes the values, if they differ from the last proposed ones.
@@ -59,6 +65,8 @@ class WorkerDirectory {
   void ProposePosition(NodeId id);
   // Proposes the requested positions together, once the previous round is applied.
   void StartPositionRound();
+  // Adds the workers whose feeds have changed to `affected_ids`.
+  void FeedShardChanges(std::span<const ShardChange> changes, std::vector<NodeId>& affected_ids);
   void Flush(Worker& worker, UpdateQueue::SharedBytes serialized_references = nullptr);
   UpdateQueue::SharedBytes GetSerializedReferences();
 
@@ -66,6 +74,7 @@ class WorkerDirectory {
   const SuspicionTracker& suspicions_;
   MessageHandler on_message_;
   std::map<NodeId, Worker> workers_;
+  WorkerCounts worker_counts_ = CountWorkers(context_.state());
   ProposalGate gate_;
   WorkerRegistrar registrar_;
   UpdateQueue::SharedBytes serialized_references_;  // A cache; null if it is stale.
@@ -79,6 +88,8 @@ class WorkerDirectory {
   std::set<NodeId> round_node_ids_;
   PrimaryContext::Ticket round_ticket_ = 0;
   Timer round_timer_;
+  Timer health_timer_{context_.loop};
+  int64_t health_sent_at_us_ = 0;
 };
 
 }  // namespace kintsugi::metadata

@@ -1,15 +1,22 @@
 #include "metadata/primary/worker_feed.h"
 
+#include <google/protobuf/arena.h>
+
+#include <array>
+
 #include "metadata/history.h"
-#include "metadata/primary/shard_index.h"
+#include "metadata/splits.h"
 #include "metadata/time_zones.h"
 #include "rpc/members.h"
 #include "rpc/schema_versions.h"
 
 namespace kintsugi::metadata {
 
-void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
-  rpc::ShardConfig& config = *message_.add_shards();
+std::string SerializeShardConfig(const Snapshot& snapshot, const Shard& shard) {
+  alignas(8) std::array<char, 2048> buffer;  // A lost rack changes thousands of shards.
+  google::protobuf::Arena arena(buffer.data(), buffer.size());
+  auto& message = *google::protobuf::Arena::CreateMessage<rpc::PrimaryMessage>(&arena);
+  rpc::ShardConfig& config = *message.add_shards();
   config.set_shard_id(shard.id);
   config.set_colocation_id(shard.colocation_id);
   config.set_epoch(shard.epoch);
@@ -17,12 +24,15 @@ void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
   rpc::EncodeMembers(shard.members, *config.mutable_members());
   config.set_evicted_node_id(shard.evicted_node_id);
   config.set_is_swap_requested(shard.is_swap_requested);
+  if (shard.is_swap_requested) config.set_successor_node_id(shard.successor_node_id);
+  config.set_placement_count(shard.placement_count);
   config.set_is_distrusted(shard.IsBlocked());
   config.set_is_diverged(shard.state == ServiceState::kDiverged);
+  if (shard.split_role != SplitRole::kNone) AddSplitFields(snapshot, shard, config);
   if (shard.IsRestoring()) *config.mutable_restore() = snapshot.restore_order;
-  for (NodeId id : ListInvolvedNodes(snapshot, &shard)) {
+  for (NodeId id : ListCopyHolders(snapshot, &shard)) {
     if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);
-    if (sent_node_ids_.insert(id).second) AddNode(snapshot, id);
+    if (shard.MayTakeOver(id)) config.add_takeover_node_ids(id);
   }
   const Repair* repair = snapshot.repairs.Find(shard.repair_id);
   if (repair != nullptr && repair->holds_locks()) {
@@ -34,9 +44,35 @@ void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard) {
     order.set_is_cutover_granted(repair->stage == Repair::Stage::kCutoverGranted);
     order.set_blocks_writes(repair->blocks_writes);
   }
+  return message.SerializeAsString();
+}
+
+WorkerCounts CountWorkers(const Snapshot& snapshot) {
+  WorkerCounts counts;
+  snapshot.nodes.Visit([&](const Node& node) {
+    if (node.role != NodeRole::kWorker || node.IsForgotten()) return;
+    ++counts.worker_count;
+    counts.up_worker_count += node.is_up ? 1 : 0;
+  });
+  return counts;
+}
+
+void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard, std::string_view config,
+                          const InvolvedNodes& node_ids) {
+  shard_configs_ += config;
+  for (const NodeId id : node_ids) {
+    if (MarkNodeSent(id)) AddNode(snapshot, id);
+  }
   if (sent_schema_versions_.try_emplace(shard.colocation_id, 0).second) {
     RefreshGroup(snapshot, shard.colocation_id);
   }
+}
+
+bool WorkerFeed::MarkNodeSent(NodeId id) {
+  if (id >= is_node_sent_.size()) is_node_sent_.resize(id + 1);
+  const bool is_new = !is_node_sent_[id];
+  is_node_sent_[id] = true;
+  return is_new;
 }
 
 void WorkerFeed::AddNode(const Snapshot& snapshot, NodeId id) {
@@ -51,7 +87,7 @@ void WorkerFeed::AddNode(const Snapshot& snapshot, NodeId id) {
 }
 
 void WorkerFeed::RefreshNode(const Snapshot& snapshot, NodeId id) {
-  if (sent_node_ids_.contains(id)) AddNode(snapshot, id);
+  if (id < is_node_sent_.size() && is_node_sent_[id]) AddNode(snapshot, id);
 }
 
 void WorkerFeed::RefreshGroup(const Snapshot& snapshot, ColocationId id) {
@@ -93,6 +129,7 @@ void WorkerFeed::AddCoordinators(const Snapshot& snapshot) {
     coordinator.set_node_id(node.id);
     coordinator.set_node_name(node.name);
     coordinator.set_address(node.address);
+    coordinator.set_is_voter(std::ranges::count(snapshot.voter_names, node.name) != 0);
   });
 }
 
@@ -111,6 +148,25 @@ void WorkerFeed::MarkComplete(const Snapshot& snapshot, const Node& node, uint64
   message_.set_incarnation(node.incarnation);
 }
 
+void WorkerFeed::Resume(const Snapshot& snapshot, const FeedHistory& history,
+                        const rpc::Registration& registration, uint64_t term) {
+  const rpc::FeedPosition& position = registration.feed_position();
+  message_.set_is_resumed(true);
+  message_.set_term(term);
+  AddCoordinators(snapshot);
+  sent_backup_id_ = position.backup_id();
+  sent_join_count_ = registration.history_position().join_count();
+  for (const NodeId id : position.node_ids()) {
+    if (snapshot.FindNode(id) == nullptr) continue;
+    MarkNodeSent(id);
+    if (history.HasNodeChanged(id, position.metadata_index())) AddNode(snapshot, id);
+  }
+  for (const rpc::FeedPosition::Group& group : position.groups()) {
+    sent_schema_versions_[group.colocation_id()] = group.schema_version();
+    RefreshGroup(snapshot, group.colocation_id());
+  }
+}
+
 // Node ids rise in the order of the joins.
 void WorkerFeed::AddWorkerNames(const Snapshot& snapshot) {
   const uint64_t join_count = snapshot.history_position.join_count();
@@ -123,8 +179,8 @@ void WorkerFeed::AddWorkerNames(const Snapshot& snapshot) {
   });
 }
 
-std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_bytes_per_second,
-                                    uint64_t stored_position) {
+std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, WorkerCounts counts,
+                                    uint64_t repair_bytes_per_second, uint64_t stored_position) {
   const rpc::BackupSettings& backup_settings = snapshot.backup_settings;
   if (std::exchange(sent_backup_id_, backup_settings.backup_id()) != backup_settings.backup_id()) {
     *message_.mutable_backup_settings() = backup_settings;
@@ -134,6 +190,8 @@ std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_by
     *message_.mutable_time_zones() = *snapshot.time_zones;
   }
   message_.set_stored_position(stored_position);
+  message_.set_worker_count(counts.worker_count);
+  message_.set_up_worker_count(counts.up_worker_count);
   *message_.mutable_history_position() = snapshot.history_position;
   AddWorkerNames(snapshot);
   message_.set_is_confirming_shards(snapshot.loss_recovery.is_confirming_shards());
@@ -141,7 +199,10 @@ std::string WorkerFeed::TakeMessage(const Snapshot& snapshot, uint64_t repair_by
   message_.set_metadata_time_us(snapshot.wall_time_us);
   message_.set_reference_version(snapshot.reference_version);
   message_.set_repair_bytes_per_second(repair_bytes_per_second);
-  return std::exchange(message_, {}).SerializeAsString();
+  std::string bytes = std::exchange(shard_configs_, {});
+  message_.AppendToString(&bytes);
+  message_ = {};
+  return bytes;
 }
 
 }  // namespace kintsugi::metadata

@@ -99,6 +99,10 @@ std::string WorkerRegistrar::FindRefusal(const rpc::Registration& registration,
     return fmt::format("the worker has SQLite {}, and the primary has {}",
                        registration.sqlite_version(), sqlite3_libversion());
   }
+  const uint32_t max_version = std::max(registration.max_cluster_version(), kFirstClusterVersion);
+  if (max_version < context_.state().cluster_version) {
+    return DescribeObsoleteBinary(context_.state().cluster_version, max_version);
+  }
   if (name.empty() || (node != nullptr && node->role != NodeRole::kWorker)) {
     return fmt::format("the name \"{}\" is empty or belongs to a coordinator", name);
   }

@@ -4,6 +4,7 @@
 #include "sql/binder/view_recorder.h"
 #include "sql/tree/collation.h"
 #include "sql/tree/constant.h"
+#include "types/user_types.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -37,15 +38,18 @@ Result<ExpressionPtr> Binder::CoerceUnknown(ExpressionPtr value, types::Oid type
   if (!is_constant) return cast;
   if (type == oid::kRegtype && options_.catalog != nullptr) {
     const std::string_view text = context_->ReadConstant(*cast->arguments[0]).bytes();
-    std::string_view name = text.substr(0, text.find('['));
-    if (name.starts_with("public.")) name.remove_prefix(name.find('.') + 1);
-    if ((options_.catalog->FindTable(name) != nullptr ||
-         options_.catalog->FindView(name) != nullptr) &&
-        !types::ParseTypeName(text).ok()) {
-      return MakeRowTypeError(name);
-    }
+    const Result<catalog::ObjectId> id = FindRelationId(text.substr(0, text.find('[')));
+    const catalog::Table* table = id.ok() ? options_.catalog->FindTableOrView(*id) : nullptr;
+    if (table != nullptr && !types::ParseTypeName(text).ok())
+      return MakeRowTypeError(table->name());
   }
-  return ConvertLiteral(cast);
+  ASSIGN_OR_RETURN(ExpressionPtr result, ConvertLiteral(cast));
+  if (const auto location = string_locations_.find(cast->arguments[0]);
+      location != string_locations_.end() && types::IsEnumOrEnumArray(type) &&
+      result->kind == Kind::kConstant) {
+    enum_literals_[location->second] = {type, result->value};
+  }
+  return result;
 }
 
 Result<ExpressionPtr> Binder::ConvertLiteral(const ExpressionPtr& cast) {
@@ -64,7 +68,7 @@ Result<ExpressionPtr> Binder::ConvertLiteral(const ExpressionPtr& cast) {
     ASSIGN_OR_RETURN(ExpressionPtr constant, FoldNode(cast, *options_.literal_context, context_));
     if (recorder != nullptr) {
       const Result<ExpressionPtr> portable = FoldLiteralCast(cast, context_);
-      if (!portable.ok() || *portable == cast)
+      if (!portable.ok() || *portable == cast || types::IsEnumOrEnumArray(cast->type.oid))
         recorder->RecordLiteralValue(cast->arguments[0], *constant);
     }
     return constant;
@@ -94,8 +98,10 @@ Result<ExpressionPtr> Binder::CoerceExplicitly(ExpressionPtr value, types::Type 
     return MakeError(sqlstate::kCannotCoerce, "cannot cast type {} to {}",
                      FormatOid(value->type.oid), FormatOid(type.oid));
   }
-  ASSIGN_OR_RETURN(value, Coerce(std::move(value), type, CoercionContext::kExplicit));
-  if (value->type == type) return value;
+  ASSIGN_OR_RETURN(value,
+                   Coerce(std::move(value), {type.oid, type.typmod}, CoercionContext::kExplicit));
+  if (value->type == type && value->type.domain == type.domain) return value;
+  if (type.domain != oid::kInvalid) return CoerceToDomain(value, type);
   return MakeCast(std::move(value), type, CoercionContext::kExplicit);
 }
 
@@ -117,7 +123,8 @@ Result<ExpressionPtr> Binder::CoerceToColumn(ExpressionPtr value, std::string_vi
                                FormatOid(type.oid), description, FormatOid(value->type.oid)),
         .hint = "You will need to rewrite or cast the expression."};
   }
-  return Coerce(std::move(value), type, CoercionContext::kAssignment);
+  // The table checks the constraints of a domain.
+  return Coerce(std::move(value), {type.oid, type.typmod}, CoercionContext::kAssignment);
 }
 
 Result<ExpressionPtr> Binder::ResolveUnknown(ExpressionPtr value) {

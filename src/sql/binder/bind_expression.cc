@@ -3,11 +3,14 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/view_recorder.h"
+#include "sql/stored_names.h"
+#include "sql/syntax_tree.h"
 #include "sql/table_expression.h"
 #include "sql/tree/collation.h"
 #include "sql/tree/constant.h"
 #include "types/array.h"
 #include "types/io.h"
+#include "types/user_types.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -21,14 +24,6 @@ constexpr int kMaxParameterCount = 65535;
 constexpr uint32_t kMaxExpressionWeight = 1'000'000;
 
 constexpr size_t kMaxBoundNodeCount = 2'000'000;
-
-int GetLocation(const Node& node) {
-  const auto* field = Node::descriptor()->FindFieldByNumber(node.node_case());
-  if (field == nullptr) return -1;
-  const google::protobuf::Message& message = Node::GetReflection()->GetMessage(node, field);
-  const auto* location = message.GetDescriptor()->FindFieldByName("location");
-  return location == nullptr ? -1 : message.GetReflection()->GetInt32(message, location);
-}
 
 // Those of pg_catalog and information_schema have only some of PostgreSQL's columns.
 bool HasPartialRelation(const Scope& scope) {
@@ -45,7 +40,12 @@ Result<ExpressionPtr> Binder::BindExpression(const Node& node, const Clause& cla
                      kMaxBoundNodeCount);
   }
   const bool may_be_composite = &node == composite_operand_;
+  ViewRecorder* const recorder = options_.view_recorder;
+  const Node* const outer_node =
+      recorder != nullptr ? recorder->SetCurrentNode(system_text_depth_ == 0 ? &node : nullptr)
+                          : nullptr;
   Result<ExpressionPtr> expression = BindNode(node, clause);
+  if (recorder != nullptr) recorder->SetCurrentNode(outer_node);
   if (!expression.ok()) return AddLocation(expression.status(), GetLocation(node));
   if ((*expression)->type.oid == oid::kRecord && !may_be_composite) {
     return MakeUnsupportedError("a composite value in this position");
@@ -107,6 +107,8 @@ Result<ExpressionPtr> Binder::BindNode(const Node& node, const Clause& clause) {
       return BindValueFunction(node.sqlvalue_function(), clause);
     case Node::kFuncCall:
       return BindFunction(node.func_call(), clause);
+    case Node::kGroupingFunc:
+      return BindGroupingCall(node.grouping_func(), clause);
     case Node::kSubLink:
       return BindComparableSubquery(node.sub_link(), clause,
                                     [&] { return BindSubquery(node.sub_link(), clause); });
@@ -135,7 +137,10 @@ void Binder::MatchLiteral(int location, std::string_view text, Expression* const
 Result<ExpressionPtr> Binder::BindConstant(const pg_query::A_Const& node) {
   if (node.isnull()) return MakeNull(oid::kUnknown);
   if (node.has_boolval()) return MakeBoolean(node.boolval().boolval());
-  if (node.has_bsval()) return MakeUnsupportedError("a bit string");
+  if (node.has_bsval()) {
+    ASSIGN_OR_RETURN(types::Value digits, types::ParseText(oid::kBit, node.bsval().bsval(), {}));
+    return MakeConstant(oid::kBit, std::move(digits));
+  }
   Expression constant{.kind = Kind::kConstant};
   std::string text;
   if (node.has_sval()) {
@@ -149,6 +154,10 @@ Result<ExpressionPtr> Binder::BindConstant(const pg_query::A_Const& node) {
   MatchLiteral(node.location(), text, &constant);
   ExpressionPtr result = MakeExpression(std::move(constant));
   if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordLiteral(result, node.location());
+  if (node.has_sval() && system_text_depth_ == 0 && node.location() >= 0 &&
+      options_.catalog != nullptr && !options_.catalog->data().types().empty()) {
+    string_locations_.emplace(result, node.location());
+  }
   if (result->literal_index >= 0 && result->type == oid::kNumeric)
     context_->AddLiteralCheck(result);
   return result;
@@ -159,6 +168,7 @@ Result<ExpressionPtr> Binder::BindParameter(const pg_query::ParamRef& node, cons
   while (root->parent != nullptr) root = root->parent;
   const ExpressionList* macro_arguments = root->macro_arguments;
   int limit = options_.catalog == nullptr ? 0 : kMaxParameterCount;
+  if (options_.routine_scope != nullptr) limit = static_cast<int>(options_.parameter_types.size());
   if (macro_arguments != nullptr) limit = static_cast<int>(macro_arguments->size());
   if (node.number() < 1 || node.number() > limit) {
     return MakeError(sqlstate::kUndefinedParameter, "there is no parameter ${}", node.number());
@@ -179,8 +189,19 @@ Result<const ScopeItem*> Binder::FindQualifiedItem(const pg_query::ColumnRef& no
     const bool is_system_relation =
         options_.system_catalog != nullptr &&
         options_.system_catalog->FindRelation(names[0], name) != nullptr;
-    if (names[0] != catalog::kSchemaName && !is_system_relation) item = nullptr;
-    if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordSchemaQualifier(node);
+    const catalog::Schema* schema = options_.names.FindSchema(names[0]);
+    const ScopeItem* const nearest = item;
+    if (schema != nullptr && (item->definition != nullptr || item->schema_id)) {
+      item = FindScopeItem(scope, schema->id(), name);
+    } else if (schema == nullptr && !is_system_relation) {
+      item = nullptr;
+    }
+    if (ViewRecorder* recorder = item != nullptr ? GetViewRecorder() : nullptr) {
+      if (item != nearest) return MakeSharedNameError(name);
+      recorder->RecordSchemaQualifier(node);
+    }
+  } else {
+    RETURN_IF_ERROR(AddLocation(CheckUnambiguous(item), node.location()));
   }
   if (item != nullptr) return item;
   return AddLocation(
@@ -192,7 +213,8 @@ Result<ExpressionPtr> Binder::BindColumn(const pg_query::ColumnRef& node, const 
   const Node& last = *node.fields().rbegin();
   if (last.has_a_star()) return MakeUnsupportedError("a whole-row reference in this position");
   const std::string& name = last.string().sval();
-  ExpressionPtr column;
+  ASSIGN_OR_RETURN(ExpressionPtr column, BindVariable(node, *clause.scope));
+  if (column != nullptr) return column;
   std::string description = fmt::format("\"{}\"", name);
   bool may_be_omitted = false;
   if (node.fields_size() > 1) {
@@ -229,8 +251,14 @@ Result<ExpressionPtr> Binder::BindColumn(const pg_query::ColumnRef& node, const 
 }
 
 Result<ExpressionPtr> Binder::BindCast(const pg_query::TypeCast& node, const Clause& clause) {
-  const Result<types::Type> resolved = ResolveTypeName(node.type_name(), options_.catalog);
-  ASSIGN_OR_RETURN(const types::Type type, AddLocation(resolved, node.type_name().location()));
+  ASSIGN_OR_RETURN(const types::Type type, BindTypeName(node.type_name()));
+  if (types::IsEnumOrEnumArray(type.oid) &&
+      ParseStoredName(GetNames(node.type_name().names()).back()).kind ==
+          StoredName::Kind::kEnumKey) {
+    ASSIGN_OR_RETURN(types::Value value,
+                     ParseStoredEnum(type.oid, node.arg().a_const().sval().sval()));
+    return MakeConstant(type, std::move(value));
+  }
   const types::Oid element_type = types::GetElementType(type.oid);
   ASSIGN_OR_RETURN(ExpressionPtr value,
                    node.arg().has_a_array_expr() && element_type != oid::kInvalid
@@ -258,11 +286,14 @@ Result<ExpressionPtr> Binder::BindLogical(const pg_query::BoolExpr& node, const 
   const std::string_view name = is_and ? "AND" : is_not ? "NOT" : "OR";
   ExpressionList arguments;
   BranchConditions branch(clause.scope);
+  BranchConditions filter_branch(&clause.scope->filter_conditions);
   for (const Node& argument : node.args()) {
     // The order of the operands is fixed in a value, but not in a filter.
     if (!arguments.empty() &&
         (clause.Allows(Clause::kStepCalls) || clause.Allows(Clause::kSingleNextValue))) {
       branch.Add(MakeNot(MakeNotDistinct(arguments.back(), MakeBoolean(!is_and))));
+    } else if (!arguments.empty() && !is_and && clause.scope->input_calls != nullptr) {
+      filter_branch.Add(MakeNot(MakeNotDistinct(arguments.back(), MakeBoolean(!is_and))));
     }
     const unsigned skipped_features = arguments.empty() ? 0U : Clause::kRoutines;
     ASSIGN_OR_RETURN(ExpressionPtr value,
@@ -274,7 +305,13 @@ Result<ExpressionPtr> Binder::BindLogical(const pg_query::BoolExpr& node, const 
 }
 
 Result<ExpressionPtr> Binder::BindNullTest(const pg_query::NullTest& node, const Clause& clause) {
-  ASSIGN_OR_RETURN(ExpressionList fields, BindRow(node.arg(), clause));
+  ExpressionList fields;
+  if (const ScopeItem* record = FindRecordVariable(node.arg(), *clause.scope)) {
+    for (const NamedValue& field : record->columns) fields.push_back(field.value);
+    if (fields.empty()) fields.push_back(MakeNull(oid::kText));
+  } else {
+    ASSIGN_OR_RETURN(fields, BindRow(node.arg(), clause));
+  }
   for (ExpressionPtr& field : fields) {
     field = MakeIsNull(field);
     if (node.nulltesttype() == pg_query::IS_NOT_NULL) field = MakeNot(field);

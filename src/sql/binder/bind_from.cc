@@ -15,7 +15,11 @@ constexpr size_t kMaxFromItemCount = 64;
 constexpr std::string_view kUnsearchableColumns[] = {
     "proname", "oprname", "relation", "page", "tuple", "virtualxid", "transactionid"};
 
-Status CheckItemCount(const std::vector<ScopeItem>& items) {
+Status CheckItems(const std::vector<ScopeItem>& items, bool is_in_new_view) {
+  if (const auto shared = std::ranges::find_if(items, &ScopeItem::has_shared_name);
+      is_in_new_view && shared != items.end()) {
+    return MakeSharedNameError(shared->name);
+  }
   const auto is_table = [](const ScopeItem& item) { return item.relation != nullptr; };
   const size_t count = std::count_if(items.begin(), items.end(), is_table);
   if (count <= kMaxFromItemCount) return {};
@@ -54,7 +58,7 @@ Result<RelationPtr> Binder::BindFrom(const NodeList& nodes, RelationPtr relation
     Scope lateral{.parent = scope->parent, .items = scope->items};
     ASSIGN_OR_RETURN(FromItem item, BindFromItem(node, &lateral));
     RETURN_IF_ERROR(AppendScopeItems(std::move(item.items), &scope->items));
-    RETURN_IF_ERROR(CheckItemCount(scope->items));
+    RETURN_IF_ERROR(CheckItems(scope->items, GetViewRecorder() != nullptr));
     relation = relation ? MakeJoin(Kind::kInnerJoin, relation, item.relation, {}) : item.relation;
   }
   if (relation == nullptr) relation = MakeEmptyRow();
@@ -72,6 +76,8 @@ Result<Binder::FromItem> Binder::BindFromItem(const Node& node, Scope* lateral) 
       ASSIGN_OR_RETURN(item, BindNamedRelation(node.range_var(), *lateral));
       item.name = node.range_var().relname();
       alias = &node.range_var().alias();
+      if (item.definition != nullptr && !node.range_var().has_alias())
+        item.schema_id = item.definition->schema_id();
       break;
     }
     case Node::kRangeSubselect: {
@@ -124,16 +130,25 @@ Result<ScopeItem> Binder::BindNamedRelation(const pg_query::RangeVar& node, cons
     for (const NamedValue& column : item.columns) item.field_names.push_back(column.name);
     return item;
   }
-  if (ResolvesInPublicSchema(node)) {
-    if (const catalog::Table* view = options_.catalog->FindView(node.relname())) {
+  if (const catalog::ObjectId id = FindRelationId(node)) {
+    if (const catalog::Table* view = options_.catalog->FindView(id)) {
       RequireSelectPrivilege(view->id());
       return BindView(*view);
     }
-    if (const catalog::Sequence* sequence = options_.catalog->FindSequence(node.relname())) {
+    if (const catalog::Sequence* sequence = options_.catalog->FindSequence(id)) {
       return BindSequence(*sequence);
     }
   }
   ASSIGN_OR_RETURN(const catalog::Table* table, FindUserTable(node));
+  if (table->is_unpopulated() && options_.view_recorder == nullptr) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "materialized view \"{}\" has not been populated", table->name());
+  }
+  // REFRESH has deleted the rows that PostgreSQL would still show.
+  if (table->has_materialized_query() && GetAccess(table->id()).needs_insert) {
+    return MakeUnsupportedError(
+        fmt::format("reading materialized view \"{}\" in its own refresh", table->name()));
+  }
   GetAccess(table->id()).needs_select |= open_views_.empty();
   ScopeItem item = MakeTableItem(*table, Kind::kTable);
   item.definition = table;
@@ -194,7 +209,12 @@ Status Binder::BindUsing(const pg_query::JoinExpr& node, const ScopeItem& left,
     }
     ExpressionList merged = values;
     ASSIGN_OR_RETURN(const types::Type type, CoerceToCommonType(&merged, "JOIN/USING"));
+    // The operator of USING belongs to no expression.
+    ViewRecorder* const recorder = GetViewRecorder();
+    const Node* const outer_node =
+        recorder != nullptr ? recorder->SetCurrentNode(nullptr) : nullptr;
     ASSIGN_OR_RETURN(conditions->emplace_back(), ApplyOperator("=", values));
+    if (recorder != nullptr) recorder->SetCurrentNode(outer_node);
     for (const ExpressionPtr& value : values) RETURN_IF_ERROR(RecordColumnRead(*value));
     const bool prefers_right = node.jointype() == pg_query::JOIN_RIGHT ||
                                (node.jointype() == pg_query::JOIN_INNER &&
@@ -240,7 +260,7 @@ Result<Binder::FromItem> Binder::BindJoin(const pg_query::JoinExpr& node, Scope*
   for (ScopeItem& item : right.items) item.is_nullable |= is_right_nullable;
   Scope scope{.parent = lateral->parent, .items = std::move(left.items)};
   RETURN_IF_ERROR(AppendScopeItems(std::move(right.items), &scope.items));
-  RETURN_IF_ERROR(CheckItemCount(scope.items));
+  RETURN_IF_ERROR(CheckItems(scope.items, GetViewRecorder() != nullptr));
 
   if (node.jointype() == pg_query::JOIN_RIGHT) std::swap(left.relation, right.relation);
   Kind kind = is_left_nullable || is_right_nullable ? Kind::kLeftJoin : Kind::kInnerJoin;
@@ -286,7 +306,7 @@ Status Binder::BindTableFunction(const Node& node, Scope* lateral,
                                  std::vector<ScopeItem>* functions) {
   const Clause clause{lateral, "functions in FROM"};
   const pg_query::FuncCall& call = node.func_call();
-  const std::string name = GetResultColumnName(node);
+  const std::string name = GetResultColumnName(node, {}, options_.names);
   const auto overloads = types::FindFunctions(name);
   const bool is_plain_call =
       node.has_func_call() && CheckHandledFields(call, {"funcname", "args", "funcformat"}).ok();
@@ -309,6 +329,12 @@ Status Binder::BindTableFunction(const Node& node, Scope* lateral,
   if (is_plain_call) {
     ASSIGN_OR_RETURN(ExpressionList arguments, BindArguments(call, clause));
     ASSIGN_OR_RETURN(const SystemFunction* routine, ResolveSystemFunction(call, &arguments));
+    ASSIGN_OR_RETURN(const catalog::Function* function,
+                     routine == nullptr ? ResolveUserFunction(call, &arguments) : nullptr);
+    if (function != nullptr) {
+      ASSIGN_OR_RETURN(item, BindUserTableFunction(*function, std::move(arguments), *lateral));
+      return {};
+    }
     if (routine != nullptr && routine->returns_set && !routine->expression.empty()) {
       // The macro's expression is an array of its rows.
       ASSIGN_OR_RETURN(ExpressionPtr rows, BindSystemExpression(routine->expression, arguments));
@@ -383,15 +409,17 @@ Result<ScopeItem> Binder::BindFunctionItem(const pg_query::RangeFunction& node, 
       return MakeUnsupportedError("a column definition list");
     }
     RETURN_IF_ERROR(BindTableFunction(entry.list().items(0), lateral, &functions));
-    RETURN_IF_ERROR(CheckItemCount(functions));
+    RETURN_IF_ERROR(CheckItems(functions, /*is_in_new_view=*/false));
   }
   for (const ScopeItem& function : functions) {
-    if (function.relation->kind == Kind::kRoutine && (node.ordinality() || functions.size() > 1)) {
+    const bool has_ordinality =
+        function.relation->kind == Kind::kFunction || function.relation->kind == Kind::kValues;
+    if (!has_ordinality && (node.ordinality() || functions.size() > 1)) {
       return MakeUnsupportedError(function.name + " with ROWS FROM or WITH ORDINALITY");
     }
   }
   ScopeItem item = functions[0];
-  VariableId ordinality = item.relation->variables.back();
+  VariableId ordinality = node.ordinality() ? item.relation->variables.back() : 0;
   if (functions.size() > 1) {
     item = {.name = functions[0].name};
     ordinality = ZipFunctions(functions, &item);

@@ -2,13 +2,36 @@
 #include <array>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/citext_members.h"
 #include "sql/binder/regex_pattern.h"
+#include "sql/binder/view_recorder.h"
+#include "sql/syntax_tree.h"
 #include "sql/tree/collation.h"
 #include "types/io.h"
 #include "types/postgres_names.h"
+#include "types/user_types.h"
 
 namespace kintsugi::sql {
 namespace {
+
+bool HasOuterColumns(const Scope& scope) {
+  for (const Scope* outer = scope.parent; outer != nullptr; outer = outer->parent) {
+    if (!outer->input_variables.empty()) return true;
+  }
+  return false;
+}
+
+// Whether an argument of `aggregate` calls a function, and one names a column.
+bool NamesColumnInCall(const pg_query::FuncCall& aggregate) {
+  bool has_call = false;
+  bool has_column = false;
+  VisitNodes(aggregate, [&](const pg_query::Node& node) {
+    has_call |= node.has_func_call();
+    has_column |= node.has_column_ref();
+    return true;
+  });
+  return has_call && has_column;
+}
 
 using Kind = Expression::Kind;
 using pg_query::Node;
@@ -21,6 +44,15 @@ constexpr unsigned kAllFeatures = ~0U;
 
 Clause GetAggregateArgumentClause(const Clause& clause) {
   return clause.Without(kAllFeatures, "aggregate function arguments");
+}
+
+// Whether `value` has the result of a call that runs for every row of the FROM clause.
+bool UsesInputCall(const Expression& value, const Scope& scope) {
+  const VariableSet variables = GetFreeVariables(value);
+  return scope.input_calls != nullptr &&
+         std::ranges::any_of(*scope.input_calls, [&](const StepCall& call) {
+           return variables.contains(call.variable);
+         });
 }
 
 Clause GetArgumentClause(const pg_query::FuncCall& node, std::string_view name,
@@ -53,6 +85,16 @@ const Expression& StripImplicitCasts(const Expression& value) {
   const bool is_implicit =
       value.kind == Kind::kCast && value.coercion == types::CoercionContext::kImplicit;
   return is_implicit ? StripImplicitCasts(*value.arguments[0]) : value;
+}
+
+bool MatchesCitextFunction(std::string_view name, const ExpressionList& arguments) {
+  size_t citext_count = 0;
+  for (const ExpressionPtr& argument : arguments) {
+    if (argument->type.oid == oid::kUnknown) continue;
+    if (argument->type.oid != oid::kCitext) return false;
+    ++citext_count;
+  }
+  return citext_count > 0 && IsCitextFunctionName(name);
 }
 
 // A date or timestamp can be compared with a value of a type whose range does not include it.
@@ -130,12 +172,14 @@ Result<ExpressionPtr> Binder::ApplyOverload(OverloadResolver resolve, std::strin
   std::vector<types::Oid> oids;
   for (const ExpressionPtr& argument : arguments) oids.push_back(argument->type.oid);
   ASSIGN_OR_RETURN(types::ResolvedCall call, resolve(name, oids));
+  if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordCall(*call.function);
   if (!call.function->comparison.empty()) ConvertComparedTimes(call, &arguments);
   RETURN_IF_ERROR(CoerceArguments(call, &arguments));
   if (arguments.size() > 1) arguments[1] = NormalizeRegexArgument(*call.function, arguments[1]);
   if (call.function->c_collation_variant != nullptr && HasCCollation(arguments, *context_)) {
     call.function = call.function->c_collation_variant;
   }
+  SupplyEnumLabels(&call, &arguments);
   return MakeCall(call, std::move(arguments));
 }
 
@@ -184,10 +228,38 @@ Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const
     RETURN_IF_ERROR(CheckNoAggregateSyntax(node, name));
     return ApplySystemFunction(*function, name, std::move(arguments), clause);
   }
+  ASSIGN_OR_RETURN(const catalog::Function* user_function, ResolveUserFunction(node, &arguments));
+  if (user_function != nullptr) {
+    RETURN_IF_ERROR(CheckNoAggregateSyntax(node, name));
+    return ApplyUserFunction(*user_function, std::move(arguments), clause);
+  }
+  if (types::FindFunctions(name).empty() && !FindUserFunctions(names).empty()) {
+    return MakeError(sqlstate::kUndefinedFunction, "function {} does not exist for these arguments",
+                     name);
+  }
   if (names[0] == "information_schema" && names.size() == 2 && name.starts_with("_pg_")) {
     RETURN_IF_ERROR(CheckNoAggregateSyntax(node, name));
     if (name == "_pg_expandarray") return BindExpandedArray(arguments, clause);
     return MakeUnsupportedError("the function information_schema." + name);
+  }
+  if (const std::string member =
+          is_builtin && !types::FindFunctions(name).empty() ? "" : FindExtensionFunction(node);
+      !member.empty()) {
+    if (std::ranges::any_of(node.args(), &Node::has_named_arg_expr))
+      return MakeUnsupportedError("a named argument of " + name);
+    return BindRegistryCall(node, member, std::move(arguments), clause);
+  }
+  if (names.size() == 2 && options_.names.ListSchemaIds(names[0]).empty()) {
+    return MakeError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", names[0]);
+  }
+  if (MatchesCitextFunction(name, arguments)) {
+    for (ExpressionPtr& argument : arguments) HideCitextMembers(node.funcname(), &argument);
+    if (names.size() == 2 && options_.names.HasExtension(names[0], kCitextExtension)) {
+      RecordSchemaUse(names[0]);
+      if (ViewRecorder* recorder = GetViewRecorder())
+        recorder->RecordName(node.location(), 2, name);
+      return BindRegistryCall(node, name, std::move(arguments), clause);
+    }
   }
   if (!is_builtin) {
     return MakeError(sqlstate::kUndefinedFunction, "function {}.{} does not exist", names[0], name);
@@ -199,7 +271,10 @@ Result<ExpressionPtr> Binder::BindFunction(const pg_query::FuncCall& node, const
   }
   if (arguments.size() == 1 && types::FindFunctions(name).empty() &&
       CheckNoAggregateSyntax(node, name).ok()) {
-    if (name == "pg_typeof") return MakeInteger(oid::kRegtype, arguments[0]->type.oid);
+    if (const types::Type type = arguments[0]->type; name == "pg_typeof")
+      return MakeInteger(oid::kRegtype, type.domain != oid::kInvalid ? type.domain : type.oid);
+    if (options_.names.FindType("", name) != nullptr)
+      return MakeUnsupportedError("the function syntax for a cast to " + name);
     const types::TypeInfo* type = types::FindTypeByName(name);
     if (type == nullptr && !types::IsPostgresFunction(name) && types::IsPostgresType(name)) {
       return MakeUnsupportedError("type " + name);
@@ -240,6 +315,10 @@ Result<ExpressionPtr> Binder::BindRegistryCall(const pg_query::FuncCall& node,
       return MakeUnsupportedError("FILTER for a non-aggregate window function");
     }
     call.clauses.has_filter = true;
+    for (const ExpressionPtr& argument : call.arguments) {
+      if (!UsesInputCall(*argument, *clause.scope)) continue;
+      return MakeUnsupportedError("FILTER for an aggregate of a function that is not inlined");
+    }
     ASSIGN_OR_RETURN(call.arguments.emplace_back(),
                      BindCondition(node.agg_filter(), clause.Without(kAllFeatures, "FILTER")));
   }
@@ -294,7 +373,9 @@ Result<ExpressionPtr> Binder::BindAggregate(const pg_query::FuncCall& node, Expr
                    context_->AreEqual(StripImplicitCasts(*candidate), *value);
           });
       if (argument != arguments.end()) {
-        value = *argument;
+        // SupplyEnumLabels may have replaced an enum with its label, which has another order.
+        if (!types::IsEnumOrEnumArray(value->type.oid) || value->type == (*argument)->type)
+          value = *argument;
       } else if (node.agg_distinct()) {
         return MakeError(
             sqlstate::kInvalidColumnReference,
@@ -305,8 +386,17 @@ Result<ExpressionPtr> Binder::BindAggregate(const pg_query::FuncCall& node, Expr
     call.arguments.push_back(key.expression);
     call.clauses.sort_orders.push_back(key.order);
   }
+  // DISTINCT also sorts by the arguments.
+  const auto is_label = [](const ExpressionPtr& value) {
+    return value->kind == Kind::kCast && value->coercion == types::CoercionContext::kImplicit &&
+           types::IsEnumOrEnumArray(value->arguments[0]->type.oid);
+  };
+  const bool sorts_by_enum = node.agg_distinct() && std::ranges::any_of(arguments, is_label);
   for (const ExpressionPtr& argument : arguments) {
     if (node.agg_distinct()) RETURN_IF_ERROR(CoerceToComparable(argument, "equality").status());
+    if (!sorts_by_enum) continue;
+    call.arguments.push_back(is_label(argument) ? argument->arguments[0] : argument);
+    call.clauses.sort_orders.emplace_back();
   }
   ExpressionPtr aggregate = MakeExpression(std::move(call));
   // An aggregate belongs to the innermost query whose columns it reads.
@@ -314,6 +404,12 @@ Result<ExpressionPtr> Binder::BindAggregate(const pg_query::FuncCall& node, Expr
   if (!variables.empty() && clause.scope->parent != nullptr &&
       !Intersects(variables, clause.scope->input_variables)) {
     return MakeUnsupportedError("an aggregate of only an outer query's columns");
+  }
+  // The columns that inlining has removed may be those of an outer query.
+  if (variables.empty() && HasOuterColumns(*clause.scope) &&
+      !context_->user_code.function_ids.empty() && !ContainsSubquery(*aggregate) &&
+      NamesColumnInCall(node)) {
+    return MakeUnsupportedError("a subquery's aggregate of a function that ignores its columns");
   }
   if (!clause.Allows(Clause::kAggregates)) {
     return MakeError(sqlstate::kGroupingError, "aggregate functions are not allowed in {}",

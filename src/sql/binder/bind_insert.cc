@@ -1,5 +1,7 @@
 #include <algorithm>
 
+#include "catalog/global_indexes.h"
+#include "catalog/null_guards.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/write_target.h"
 #include "sql/table_expression.h"
@@ -26,6 +28,12 @@ Status MatchValueCount(const pg_query::InsertStmt& node, size_t value_count,
 
 // Returns whether the statement's own value for `column` is stored.
 Result<bool> AcceptsValue(const pg_query::InsertStmt& node, const catalog::Column& column) {
+  if (column.has_generation()) {
+    return Error{.sqlstate = std::string(sqlstate::kGeneratedAlways),
+                 .message = fmt::format("cannot insert a non-DEFAULT value into column \"{}\"",
+                                        column.name()),
+                 .detail = fmt::format("Column \"{}\" is a generated column.", column.name())};
+  }
   if (column.identity() == catalog::IDENTITY_NONE) return true;
   if (node.override() == pg_query::OVERRIDING_USER_VALUE) return false;
   if (node.override() == pg_query::OVERRIDING_SYSTEM_VALUE ||
@@ -42,21 +50,20 @@ Result<bool> AcceptsValue(const pg_query::InsertStmt& node, const catalog::Colum
 
 // Compiles an expression of a conflict target as the index's definition was compiled.
 Result<std::string> CompileIndexText(const Node& node, const catalog::Table& table,
-                                     const std::string& table_name, TableExpressionKind kind) {
-  TableExpressionOptions options{.kind = kind, .table_name = table_name};
-  for (const catalog::Column& column : table.columns()) {
-    options.columns.push_back({column.id(), column.name(), GetColumnType(column)});
-  }
+                                     const std::string& table_name, TableExpressionKind kind,
+                                     const catalog::NameResolver& names) {
+  TableExpressionOptions options = MakeTableExpressionOptions(table, kind, names);
+  options.table_name = table_name;
   ASSIGN_OR_RETURN(TableExpression expression, CompileTableExpression(node, options));
   return std::move(expression.sql);
 }
 
 // An index of an earlier version may store other text for the same expression.
 std::string RecompileIndexText(const catalog::Expression& stored, const catalog::Table& table,
-                               TableExpressionKind kind) {
+                               TableExpressionKind kind, const catalog::NameResolver& names) {
   const auto node = ParseExpression(stored.source());
   if (!node.ok()) return stored.sql();
-  const Result<std::string> sql = CompileIndexText(**node, table, table.name(), kind);
+  const Result<std::string> sql = CompileIndexText(**node, table, table.name(), kind, names);
   return sql.ok() ? *sql : stored.sql();
 }
 
@@ -92,6 +99,14 @@ Result<ExpressionPtr> Binder::BindDefault(const catalog::Column& column, const C
     return CoerceToColumn(std::move(value), column.name(), type, "default expression");
   }
   if (column.default_value().sql().empty()) return MakeNull(type);
+  if (!column.default_value().function_ids().empty()) {
+    ASSIGN_OR_RETURN(const auto node, ParseExpression(column.default_value().source()));
+    ++system_text_depth_;
+    const Result<ExpressionPtr> value = BindExpression(*node, clause);
+    --system_text_depth_;
+    RETURN_IF_ERROR(value.status());
+    return CoerceToColumn(*value, column.name(), type, "default expression");
+  }
   // The stored text could run on a shard, but only a coordinator reads the clock for each row.
   if (column.default_value().source().find("clock_timestamp()") != std::string::npos) {
     ASSIGN_OR_RETURN(ExpressionPtr value,
@@ -183,6 +198,35 @@ Status Binder::BindInsertQuery(const pg_query::InsertStmt& node, Scope* outer,
   return {};
 }
 
+Status Binder::BindMergeInsert(const pg_query::MergeWhenClause& node, Scope* scope,
+                               WriteTarget* target) {
+  pg_query::InsertStmt insertion;
+  insertion.set_override(node.override());
+  *insertion.mutable_cols() = node.target_list();
+  std::vector<std::string> names;
+  for (const Node& column : node.target_list()) {
+    RETURN_IF_ERROR(CheckHandledFields(column.res_target(), {"name"}));
+    names.push_back(column.res_target().name());
+  }
+  ASSIGN_OR_RETURN(target->columns, FindColumns(*target->table, names));
+  RETURN_IF_ERROR(MatchValueCount(insertion, node.values_size(), &target->columns));
+  std::vector<Definition> definitions;
+  for (int i = 0; i < node.values_size(); ++i) {
+    if (node.values(i).has_set_to_default()) continue;
+    const catalog::Column& column = *target->columns[i];
+    ASSIGN_OR_RETURN(ExpressionPtr value,
+                     BindExpression(node.values(i), {scope, "VALUES", Clause::kStepCalls}));
+    ASSIGN_OR_RETURN(value,
+                     CoerceToColumn(value, column.name(), GetColumnType(column), "expression"));
+    ASSIGN_OR_RETURN(const bool is_stored, AcceptsValue(insertion, column));
+    if (is_stored)
+      target->action.values[column.id()] = context_->AddDefinition(value, &definitions);
+  }
+  target->source =
+      MakeCompute(ApplyStepCalls(target->source, scope->step_calls), std::move(definitions));
+  return CompleteInsert(target);
+}
+
 // Adds the defaults of the columns that have no value.
 Status Binder::CompleteInsert(WriteTarget* target) {
   const Relation* base = target->source.get();
@@ -225,7 +269,7 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
     if (element.has_expr()) {
       ASSIGN_OR_RETURN(const std::string sql,
                        CompileIndexText(element.expr(), table, table_name,
-                                        TableExpressionKind::kIndexExpression));
+                                        TableExpressionKind::kIndexExpression, options_.names));
       keys.insert(sql);
     } else if (const catalog::Column* column = catalog::FindColumn(table, element.name())) {
       keys.insert(catalog::GetPhysicalColumnName(column->id()));
@@ -235,31 +279,38 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
   }
   std::string predicate;
   if (node.has_where_clause()) {
-    ASSIGN_OR_RETURN(predicate, CompileIndexText(node.where_clause(), table, table_name,
-                                                 TableExpressionKind::kIndexPredicate));
+    ASSIGN_OR_RETURN(predicate,
+                     CompileIndexText(node.where_clause(), table, table_name,
+                                      TableExpressionKind::kIndexPredicate, options_.names));
   }
   Status failure = MakeError(
       sqlstate::kInvalidColumnReference,
       "there is no unique or exclusion constraint matching the ON CONFLICT specification");
   // Every matching index is an arbiter, and a whole one has all the conflicts of a partial one.
   const catalog::Index* partial_index = nullptr;
+  const catalog::Index* whole_index = nullptr;
   for (const catalog::Index& index : table.indexes()) {
     if (!index.is_unique()) continue;
     std::set<std::string> index_keys;
-    for (const catalog::IndexKey& key : index.keys()) {
-      index_keys.insert(
-          key.column_id() != 0
-              ? RenderIndexKey(key)
-              : RecompileIndexText(key.expression(), table, TableExpressionKind::kIndexExpression));
+    for (const catalog::IndexKey* key : catalog::GetDeclaredKeys(index)) {
+      index_keys.insert(key->column_id() != 0
+                            ? RenderIndexKey(*key)
+                            : RecompileIndexText(key->expression(), table,
+                                                 TableExpressionKind::kIndexExpression,
+                                                 options_.names));
     }
     if (index_keys != keys) continue;
-    if (index.predicate().sql().empty()) return &index;
-    if (RecompileIndexText(index.predicate(), table, TableExpressionKind::kIndexPredicate) ==
-        predicate)
+    if (index.predicate().sql().empty()) {
+      if (whole_index == nullptr || index.are_nulls_equal()) whole_index = &index;
+      continue;
+    }
+    if (RecompileIndexText(index.predicate(), table, TableExpressionKind::kIndexPredicate,
+                           options_.names) == predicate)
       partial_index = &index;
     if (predicate.empty()) continue;
     failure = MakeUnsupportedError("an ON CONFLICT predicate that differs from the index's");
   }
+  if (whole_index != nullptr) return whole_index;
   if (partial_index != nullptr) return partial_index;
   return failure;
 }
@@ -270,11 +321,12 @@ Result<ConflictClause> Binder::BindConflict(const pg_query::OnConflictClause& no
   ConflictClause conflict;
   if (node.has_infer()) {
     ASSIGN_OR_RETURN(const catalog::Index* index, InferArbiter(node.infer(), table, target.name));
-    for (const catalog::IndexKey& key : index->keys()) {
+    for (const catalog::IndexKey& key : catalog::GetConflictIndex(table, *index).keys()) {
       const catalog::Column* column = catalog::FindColumn(table, key.column_id());
       conflict.keys.push_back(RenderIndexKey(key));
       conflict.key_types.push_back(column ? column->type_oid() : key.expression().type_oid());
     }
+    conflict.index_id = index->id();
     conflict.predicate = index->predicate().sql();
     GetAccess(table.id()).needs_select = true;
   }

@@ -1,7 +1,10 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/citext_members.h"
 #include "sql/binder/regex_pattern.h"
+#include "sql/binder/view_recorder.h"
+#include "sql/stored_names.h"
 #include "types/array.h"
 
 namespace kintsugi::sql {
@@ -14,12 +17,20 @@ namespace oid = types::oid;
 // Bounds the depth of the expression that an ordering comparison of rows becomes.
 constexpr size_t kMaxOrderedRowSize = 32;
 
-Result<std::string> GetOperatorSymbol(const NodeList& name) {
+// `recorder` may be null.
+Result<std::string> GetOperatorSymbol(const NodeList& name, int location,
+                                      const catalog::NameResolver& resolver,
+                                      ViewRecorder* recorder) {
   const std::vector<std::string> names = GetNames(name);
-  if (names.size() > 1 && names[0] != "pg_catalog") {
+  if (names.size() == 1 || names[0] == "pg_catalog" ||
+      ParseStoredName(names[0]).GetExtensionName() == kCitextExtension) {
+    return names.back();
+  }
+  if (!resolver.HasExtension(names[0], kCitextExtension)) {
     return MakeError(sqlstate::kUndefinedFunction, "operator does not exist: {}.{}", names[0],
                      names.back());
   }
+  if (recorder != nullptr) recorder->RecordOperatorSchema(location, FormatCitextMember(""));
   return names.back();
 }
 
@@ -31,6 +42,15 @@ Status CheckRowSizes(const ExpressionList& left, const ExpressionList& right) {
 Status CheckSameShape(const Node& left, const Node& right) {
   if (left.has_row_expr() == right.has_row_expr()) return {};
   return MakeUnsupportedError("comparing a row constructor with another kind of expression");
+}
+
+// Returns the presence and the fields of a record variable, or nothing for any other `node`.
+ExpressionList ListRecordValues(const Node& node, const Scope& scope) {
+  const ScopeItem* record = FindRecordVariable(node, scope);
+  if (record == nullptr) return {};
+  ExpressionList values = {record->presence};
+  for (const NamedValue& field : record->columns) values.push_back(field.value);
+  return values;
 }
 
 // Returns left IN (right...) for comparisons that differ only in their right operands, or null.
@@ -129,7 +149,15 @@ Result<ExpressionPtr> Binder::CompareWithSubqueryRow(std::string_view symbol,
 }
 
 Result<ExpressionPtr> Binder::ApplyOperator(std::string_view symbol, ExpressionList arguments) {
-  return ApplyOverload(types::ResolveOperator, symbol, std::move(arguments));
+  Result<ExpressionPtr> call = ApplyOverload(types::ResolveOperator, symbol, std::move(arguments));
+  const bool may_compare_trigrams =
+      symbol.find('%') != std::string_view::npos ||
+      (symbol.starts_with('<') && symbol.find("->") != std::string_view::npos);
+  if (call.status().HasCode(sqlstate::kUndefinedFunction) && may_compare_trigrams &&
+      options_.names.FindExtension("pg_trgm") != nullptr) {
+    return MakeUnsupportedError(fmt::format("the operator {} of pg_trgm", symbol));
+  }
+  return call;
 }
 
 Result<ExpressionPtr> Binder::CompareRows(std::string_view symbol, const ExpressionList& left,
@@ -162,7 +190,8 @@ Result<ExpressionPtr> Binder::CompareRows(std::string_view symbol, const Express
 }
 
 Result<ExpressionPtr> Binder::BindOperator(const pg_query::A_Expr& node, const Clause& clause) {
-  ASSIGN_OR_RETURN(const std::string symbol, GetOperatorSymbol(node.name()));
+  ASSIGN_OR_RETURN(const std::string symbol, GetOperatorSymbol(node.name(), node.location(),
+                                                               options_.names, GetViewRecorder()));
   switch (node.kind()) {
     case pg_query::AEXPR_OP_ANY:
     case pg_query::AEXPR_OP_ALL:
@@ -195,15 +224,21 @@ Result<ExpressionPtr> Binder::BindOperator(const pg_query::A_Expr& node, const C
     });
   }
   RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
-  ASSIGN_OR_RETURN(const ExpressionList left, BindRow(node.lexpr(), clause));
-  ASSIGN_OR_RETURN(const ExpressionList right, BindRow(node.rexpr(), clause));
+  ASSIGN_OR_RETURN(ExpressionList left, BindRow(node.lexpr(), clause));
+  ASSIGN_OR_RETURN(ExpressionList right, BindRow(node.rexpr(), clause));
+  for (ExpressionPtr& field : left) HideCitextMembers(node.name(), &field);
+  for (ExpressionPtr& field : right) HideCitextMembers(node.name(), &field);
   return CompareRows(symbol, left, right);
 }
 
 Result<ExpressionPtr> Binder::BindDistinct(const pg_query::A_Expr& node, const Clause& clause) {
-  RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
-  ASSIGN_OR_RETURN(const ExpressionList left, BindRow(node.lexpr(), clause));
-  ASSIGN_OR_RETURN(const ExpressionList right, BindRow(node.rexpr(), clause));
+  ExpressionList left = ListRecordValues(node.lexpr(), *clause.scope);
+  ExpressionList right = ListRecordValues(node.rexpr(), *clause.scope);
+  if (left.empty() || right.empty()) {
+    RETURN_IF_ERROR(CheckSameShape(node.lexpr(), node.rexpr()));
+    ASSIGN_OR_RETURN(left, BindRow(node.lexpr(), clause));
+    ASSIGN_OR_RETURN(right, BindRow(node.rexpr(), clause));
+  }
   RETURN_IF_ERROR(CheckRowSizes(left, right));
   ExpressionList tests;
   for (size_t i = 0; i < left.size(); ++i) {
@@ -313,6 +348,7 @@ Result<ExpressionPtr> Binder::BindArrayComparison(const pg_query::A_Expr& node,
                                                   std::string_view symbol, const Clause& clause) {
   ASSIGN_OR_RETURN(ExpressionPtr left, BindExpression(node.lexpr(), clause));
   ASSIGN_OR_RETURN(ExpressionPtr array, BindExpression(node.rexpr(), clause));
+  HideCitextMembers(node.name(), &left);
   types::Oid element_type = oid::kUnknown;
   if (array->type.oid != oid::kUnknown) element_type = types::GetElementType(array->type.oid);
   if (element_type == oid::kInvalid) {
@@ -320,6 +356,7 @@ Result<ExpressionPtr> Binder::BindArrayComparison(const pg_query::A_Expr& node,
   }
   const types::Oid oids[] = {left->type.oid, element_type};
   ASSIGN_OR_RETURN(const types::ResolvedCall call, types::ResolveOperator(symbol, oids));
+  if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordCall(*call.function);
   if (call.result_type != oid::kBool) {
     return MakeError(sqlstate::kWrongObjectType,
                      "op ANY/ALL (array) requires operator to yield boolean");
@@ -341,7 +378,7 @@ Result<ExpressionPtr> Binder::BindArrayComparison(const pg_query::A_Expr& node,
 }
 
 Result<ExpressionPtr> Binder::BindSubquery(const pg_query::SubLink& node, const Clause& clause) {
-  if (options_.catalog == nullptr) {
+  if (options_.catalog == nullptr || clause.name == kTriggerClauseName) {
     return MakeError(sqlstate::kFeatureNotSupported, "cannot use subquery in {}", clause.name);
   }
   ASSIGN_OR_RETURN(BoundQuery query,
@@ -380,9 +417,11 @@ Result<ExpressionPtr> Binder::BindSubqueryComparison(const pg_query::SubLink& no
                                                      BoundQuery query, const Clause& clause) {
   std::string symbol = "=";
   if (!node.oper_name().empty()) {
-    ASSIGN_OR_RETURN(symbol, GetOperatorSymbol(node.oper_name()));
+    ASSIGN_OR_RETURN(symbol, GetOperatorSymbol(node.oper_name(), node.location(), options_.names,
+                                               GetViewRecorder()));
   }
-  ASSIGN_OR_RETURN(const ExpressionList left, BindRow(node.testexpr(), clause));
+  ASSIGN_OR_RETURN(ExpressionList left, BindRow(node.testexpr(), clause));
+  for (ExpressionPtr& field : left) HideCitextMembers(node.oper_name(), &field);
   if (left.size() != query.outputs.size()) {
     return MakeError(sqlstate::kSyntaxError, "subquery has too {} columns",
                      left.size() < query.outputs.size() ? "many" : "few");

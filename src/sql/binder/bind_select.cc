@@ -139,8 +139,9 @@ Result<std::vector<NamedValue>> Binder::BindTargets(const NodeList& nodes, const
     } else {
       composite_operand_ = &target.val();
       ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(target.val(), clause));
-      targets.push_back({target.name().empty() ? GetResultColumnName(target.val(), subquery_names_)
-                                               : target.name(),
+      targets.push_back({target.name().empty()
+                             ? GetResultColumnName(target.val(), subquery_names_, options_.names)
+                             : target.name(),
                          value});
     }
     RETURN_IF_ERROR(CheckListSize(targets.size(), "result columns"));
@@ -178,12 +179,19 @@ Result<ExpressionPtr> Binder::BindTargetReference(const Node& node, const Clause
     found = &(*targets)[position - 1];
   }
   if (found == nullptr) {
+    std::vector<StepCall>& calls = clause.scope->step_calls;
+    const size_t call_count = calls.size();
     ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(node, clause));
+    const VariableMap repeated_calls =
+        calls.size() > call_count ? FindRepeatedCalls(calls, context_) : VariableMap();
+    const ExpressionPtr merged = ReplaceVariables(value, repeated_calls);
     const auto target = std::find_if(targets->begin(), targets->end(), [&](const NamedValue& item) {
-      return context_->AreEqual(
-          *MergeEqualAggregates(item.value, clause.scope->aggregates, context_), *value);
+      return context_->AreEqual(*MergeEqualAggregates(ReplaceVariables(item.value, repeated_calls),
+                                                      clause.scope->aggregates, context_),
+                                *merged);
     });
     if (target == targets->end()) return value;
+    calls.resize(call_count);
     found = &*target;
   }
   ASSIGN_OR_RETURN(found->value, ResolveUnknown(found->value));
@@ -260,33 +268,7 @@ Status Binder::BindSelectClauses(const pg_query::SelectStmt& node, Scope* scope,
     sorted.push_back(key.expression);
     clauses->order_keys.push_back(key);
   }
-  std::vector<const Node*> group_items;
-  for (const Node& item : node.group_clause()) {
-    if (item.has_row_expr() && item.row_expr().row_format() == pg_query::COERCE_IMPLICIT_CAST) {
-      for (const Node& field : item.row_expr().args()) group_items.push_back(&field);
-    } else {
-      group_items.push_back(&item);
-    }
-  }
-  RETURN_IF_ERROR(CheckListSize(group_items.size(), "items in one clause"));
-  for (const Node* item : group_items) {
-    ASSIGN_OR_RETURN(
-        ExpressionPtr key,
-        BindTargetReference(*item, {scope, "GROUP BY", Clause::kSetCalls}, &clauses->targets));
-    if (ReadsAny(*key, scope->aggregates)) {
-      return MakeError(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
-    }
-    if (ReadsAny(*key, scope->windows)) {
-      return MakeError(sqlstate::kWindowingError, "window functions are not allowed in GROUP BY");
-    }
-    const auto is_read = [&](const StepCall& call) {
-      return GetFreeVariables(*key).contains(call.variable);
-    };
-    if (std::any_of(scope->step_calls.begin(), scope->step_calls.end(), is_read)) {
-      return MakeUnsupportedError("grouping by nextval or an administrative function");
-    }
-    ASSIGN_OR_RETURN(clauses->group_keys.emplace_back(), CoerceToComparable(key, "equality"));
-  }
+  RETURN_IF_ERROR(BindGroupClause(node, scope, clauses));
   if (!node.distinct_clause().empty()) RETURN_IF_ERROR(BindDistinctClause(node, scope, clauses));
   clauses->keeps_ties = node.limit_option() == pg_query::LIMIT_OPTION_WITH_TIES;
   if (clauses->keeps_ties && node.limit_count().a_const().isnull()) {
@@ -357,7 +339,9 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
   }
   Scope with_scope{.parent = outer};
   RETURN_IF_ERROR(BindWith(node.with_clause(), &with_scope));
-  Scope scope{.parent = &with_scope, .window_clause = &node.window_clause()};
+  std::vector<StepCall> input_calls;
+  Scope scope{
+      .parent = &with_scope, .window_clause = &node.window_clause(), .input_calls = &input_calls};
   SelectClauses clauses;
   RelationPtr relation;
   if (node.op() == pg_query::SETOP_NONE && node.values_lists().empty()) {
@@ -376,9 +360,7 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
     clauses.targets = scope.items[0].columns;
   }
   if (node.has_where_clause()) {
-    ASSIGN_OR_RETURN(ExpressionPtr condition,
-                     BindCondition(node.where_clause(), {&scope, "WHERE"}));
-    relation = MakeFilter(relation, {std::move(condition)});
+    ASSIGN_OR_RETURN(relation, BindWhere(node.where_clause(), relation, &scope));
   }
   std::set<std::string_view> window_names;
   for (const Node& window : node.window_clause()) {
@@ -388,8 +370,10 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
   }
   RETURN_IF_ERROR(BindSelectClauses(node, &scope, &clauses));
   if (!node.locking_clause().empty()) RETURN_IF_ERROR(ApplyLocking(node, scope));
-  if (!clauses.group_keys.empty() || clauses.having != nullptr || !scope.aggregates.empty()) {
+  if (!clauses.grouping_sets.empty() || clauses.having != nullptr || !scope.aggregates.empty()) {
     RETURN_IF_ERROR(ApplyGrouping(&scope, &clauses, &relation));
+  } else {
+    relation = ApplyStepCalls(relation, input_calls);
   }
   if (!scope.windows.empty()) {
     std::vector<ExpressionPtr*> values;
@@ -400,6 +384,10 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
     RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*relation)));
   }
   ASSIGN_OR_RETURN(relation, ApplyOrdering(relation, scope, &clauses));
+  if (!node.locking_clause().empty()) {
+    relation =
+        MakeRelation({.kind = Kind::kCompute, .children = {relation}, .ends_locking_query = true});
+  }
   if (!scope.step_calls.empty()) RETURN_IF_ERROR(CheckTreeDepth(GetDepth(*relation)));
   ASSIGN_OR_RETURN(relation,
                    PackCorrelatedCommonTables(relation, with_scope.common_tables, context_));

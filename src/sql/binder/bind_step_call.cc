@@ -46,21 +46,20 @@ Status MakeUndefinedRelationError(std::string_view name) {
   return MakeError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
 }
 
-// Returns the name without its schema. The grammar is that of a column reference.
-Result<std::string> ParseRelationName(std::string_view text, bool* is_qualified = nullptr) {
-  const auto parsed = ParseExpression(text);
-  if (!parsed.ok() || !(*parsed)->has_column_ref()) {
-    return MakeError(sqlstate::kInvalidName, "invalid name syntax");
-  }
-  const std::vector<std::string> names = GetNames((*parsed)->column_ref().fields());
-  if (is_qualified != nullptr) *is_qualified = names.size() > 1;
-  if (names.size() == 1 || (names.size() == 2 && names[0] == catalog::kSchemaName)) {
-    return names.back();
-  }
-  return MakeUndefinedRelationError(names.back());
-}
-
 }  // namespace
+
+// The grammar is that of a column reference.
+Result<catalog::ObjectId> Binder::FindRelationId(std::string_view text) {
+  const auto parsed = ParseExpression(text);
+  if (!parsed.ok() || !(*parsed)->has_column_ref())
+    return MakeError(sqlstate::kInvalidName, "invalid name syntax");
+  const std::vector<std::string> parts = GetNames((*parsed)->column_ref().fields());
+  pg_query::RangeVar name;
+  name.set_relname(parts.back());
+  if (parts.size() > 1) name.set_schemaname(parts[parts.size() - 2]);
+  if (parts.size() > 2) name.set_catalogname(parts[0]);
+  return FindRelationId(name);
+}
 
 std::optional<std::string> GetSequenceArgument(const pg_query::FuncCall& node) {
   if (GetNames(node.funcname()).back() != "nextval" || node.args_size() != 1) return std::nullopt;
@@ -80,17 +79,15 @@ Result<ExpressionPtr> Binder::BindNextValue(const pg_query::FuncCall& node, cons
     return MakeUnsupportedError(fmt::format("nextval as a part of {}", clause.name));
   }
   if (!argument) return MakeUnsupportedError("nextval of anything but a string constant");
-  bool is_qualified = false;
-  ASSIGN_OR_RETURN(const std::string name, ParseRelationName(*argument, &is_qualified));
-  if (!is_qualified) RecordUnqualifiedName(name);
-  if (const catalog::Sequence* sequence = options_.catalog->FindSequence(name)) {
+  ASSIGN_OR_RETURN(const catalog::ObjectId id, FindRelationId(*argument));
+  if (const catalog::Sequence* sequence = options_.catalog->FindSequence(id)) {
     checked_sequence_ids_.insert(sequence->id());
     return DeferNextValue(sequence->id(), clause);
   }
-  if (options_.catalog->FindTable(name) != nullptr || options_.catalog->FindView(name) != nullptr) {
-    return MakeError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", name);
+  if (const catalog::Table* table = options_.catalog->FindTableOrView(id)) {
+    return MakeError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", table->name());
   }
-  return MakeUndefinedRelationError(name);
+  return MakeUndefinedRelationError(*argument);
 }
 
 Result<ExpressionPtr> Binder::DeferNextValue(uint32_t sequence_id, const Clause& clause) {
@@ -125,14 +122,14 @@ uint32_t Binder::FindSequenceId(const Expression& argument) {
   };
   const bool names_owner =
       argument.kind == Kind::kHostCall && argument.text == "pg_get_serial_sequence";
-  const Result<std::string> name =
-      ParseRelationName(read_text(names_owner ? *argument.arguments[0] : argument));
-  if (!name.ok()) return 0;
+  const Result<catalog::ObjectId> id =
+      FindRelationId(read_text(names_owner ? *argument.arguments[0] : argument));
+  if (!id.ok()) return 0;
   if (!names_owner) {
-    const catalog::Sequence* sequence = options_.catalog->FindSequence(*name);
+    const catalog::Sequence* sequence = options_.catalog->FindSequence(*id);
     return sequence == nullptr ? 0 : sequence->id();
   }
-  const catalog::Table* table = options_.catalog->FindTable(*name);
+  const catalog::Table* table = options_.catalog->FindTable(*id);
   if (table == nullptr) return 0;
   const catalog::Column* column = catalog::FindColumn(*table, read_text(*argument.arguments[1]));
   for (const catalog::Sequence& sequence : options_.catalog->data().sequences()) {

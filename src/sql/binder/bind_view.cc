@@ -36,7 +36,7 @@ Result<ScopeItem> Binder::BindView(const catalog::Table& view) {
                      "a statement can use views at most {} times and {} levels deep",
                      kMaxViewExpansionCount, kMaxViewDepth);
   }
-  const std::string text = FormatViewQuery(*options_.catalog, view, /*qualifies_names=*/true);
+  const std::string text = FormatViewQuery(*options_.catalog, view);
   RETURN_IF_ERROR(AdmitWork(text.size() * kParseWorkPerByte));
   // The names are keyed by the addresses of syntax nodes, and the view's nodes are freed.
   SubqueryNames outer_names = std::exchange(subquery_names_, {});

@@ -14,8 +14,9 @@ constexpr size_t kMaxArgumentCount = 100;
 // The text of row_to_json for a row of `item`.
 ExpressionPtr MakeRowJsonText(const ScopeItem& item) {
   const auto to_json_text = [](ExpressionPtr value) {
-    return MakeCast(MakeFunctionCall("to_json", {std::move(value)}), oid::kText,
-                    types::CoercionContext::kExplicit);
+    Expression call = *MakeFunctionCall("to_json", {std::move(value)});
+    SupplyEnumLabels(&call.call, &call.arguments);
+    return MakeCast(MakeExpression(std::move(call)), oid::kText, types::CoercionContext::kExplicit);
   };
   ExpressionList parts = {MakeText("{")};
   for (size_t i = 0; i < item.columns.size(); ++i) {
@@ -48,7 +49,7 @@ ExpressionPtr MakeChoice(ExpressionPtr condition, ExpressionPtr value, Expressio
 }  // namespace
 
 Result<ExpressionPtr> Binder::BindRowPresence(const ScopeItem& item, Scope* scope) {
-  if (!item.is_nullable) return ExpressionPtr();
+  if (!item.is_nullable) return item.presence;
   Relation* relation = item.relation.get();
   if (relation == nullptr) return MakeUnsupportedError("a whole-row reference to a nullable join");
   for (size_t i = 0; relation->table != nullptr && i < item.columns.size(); ++i) {
@@ -72,6 +73,7 @@ Result<Binder::WholeRow> Binder::BindWholeRow(const pg_query::Node& node, const 
     const std::string& name = fields[0].string().sval();
     ASSIGN_OR_RETURN(const ExpressionPtr column, FindVisibleColumn(*clause.scope, name));
     if (column == nullptr) item = FindScopeItem(*clause.scope, name);
+    RETURN_IF_ERROR(CheckUnambiguous(item));
   } else if (fields.size() > 1 && fields.rbegin()->has_a_star()) {
     ASSIGN_OR_RETURN(item, FindQualifiedItem(node.column_ref(), *clause.scope));
   }

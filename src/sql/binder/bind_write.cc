@@ -2,22 +2,13 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/write_target.h"
+#include "sql/view_query.h"
 
 namespace kintsugi::sql {
 namespace {
 
 using Kind = Relation::Kind;
 using pg_query::Node;
-
-// A row cannot move to another shard, so its distribution column may only be set to its own value.
-ExpressionPtr GuardDistributionColumn(const ExpressionPtr& value, const ExpressionPtr& old_value,
-                                      const catalog::Column& column) {
-  const ExpressionPtr failure = MakeRaise(
-      value->type, sqlstate::kFeatureNotSupported,
-      fmt::format("changing the distribution column \"{}\" is not supported", column.name()));
-  return MakeExpression(Expression::Kind::kCase, value->type,
-                        {MakeNotDistinct(old_value, value), value, failure});
-}
 
 bool IsDefault(const Node& value) {
   if (!value.has_multi_assign_ref()) return value.has_set_to_default();
@@ -28,6 +19,18 @@ bool IsDefault(const Node& value) {
 
 }  // namespace
 
+ExpressionPtr GuardDistributionColumn(const catalog::Table& table, const catalog::Column& column,
+                                      const ExpressionPtr& value, const ExpressionPtr& old_value) {
+  if (table.kind() != catalog::TABLE_DISTRIBUTED || column.id() != table.distribution_column_id()) {
+    return value;
+  }
+  const ExpressionPtr failure = MakeRaise(
+      value->type, sqlstate::kFeatureNotSupported,
+      fmt::format("changing the distribution column \"{}\" is not supported", column.name()));
+  return MakeExpression(Expression::Kind::kCase, value->type,
+                        {MakeNotDistinct(old_value, value), value, failure});
+}
+
 Result<Binder::WriteTarget> Binder::BindWriteTarget(const pg_query::RangeVar& node,
                                                     Command command) {
   if (FindSystemRelation(node) != nullptr) {
@@ -35,8 +38,13 @@ Result<Binder::WriteTarget> Binder::BindWriteTarget(const pg_query::RangeVar& no
   }
   WriteTarget target{.name = node.has_alias() ? node.alias().aliasname() : node.relname()};
   ASSIGN_OR_RETURN(target.table, FindUserTable(node));
+  if (target.table->has_materialized_query() && node.relpersistence() != kRefreshedViewMark) {
+    return MakeError(sqlstate::kWrongObjectType, "cannot change materialized view \"{}\"",
+                     target.table->name());
+  }
   if (target.table->columns().empty())
     return MakeUnsupportedError("modifying a table of no columns");
+  if (!node.has_alias()) target.schema_id = target.table->schema_id();
   target.action.command = command;
   TableAccess& access = GetAccess(target.table->id());
   access.needs_insert |= command == Command::kInsert;
@@ -97,7 +105,7 @@ Result<std::vector<std::pair<uint32_t, ExpressionPtr>>> Binder::BindAssignments(
     }
     if (value == nullptr) {
       ASSIGN_OR_RETURN(value, BindDefault(column, clause));
-    } else if (column.identity() == catalog::IDENTITY_ALWAYS) {
+    } else if (column.identity() == catalog::IDENTITY_ALWAYS || column.has_generation()) {
       return MakeError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
                        column.name());
     }
@@ -107,7 +115,7 @@ Result<std::vector<std::pair<uint32_t, ExpressionPtr>>> Binder::BindAssignments(
         column.id() == table.distribution_column_id()) {
       if (IsVolatile(*value)) return MakeUnsupportedError("changing the distribution column");
       const ExpressionPtr& old_value = old_row.columns[GetColumnIndex(table, column.id())].value;
-      value = GuardDistributionColumn(value, old_value, column);
+      value = GuardDistributionColumn(table, column, value, old_value);
     }
     assignments.emplace_back(column.id(), std::move(value));
   }
@@ -119,6 +127,7 @@ Status Binder::BindWriteSource(const NodeList& from, const Node* where, Scope* s
                                WriteTarget* target) {
   ScopeItem& item = scope->items.emplace_back(MakeTableItem(*target->table, Kind::kTable));
   item.name = target->name;
+  item.schema_id = target->schema_id;
   const RelationPtr scan = item.relation;
   // If the scan ends up in an earlier step than the write, its rows must not change in between.
   scan->is_locked = target->table->kind() != catalog::TABLE_REFERENCE;
@@ -130,8 +139,20 @@ Status Binder::BindWriteSource(const NodeList& from, const Node* where, Scope* s
   target->has_joined_source = !from.empty();
   ASSIGN_OR_RETURN(target->source, BindFrom(from, scan, scope));
   if (where == nullptr) return {};
-  ASSIGN_OR_RETURN(ExpressionPtr condition, BindCondition(*where, {scope, "WHERE"}));
-  target->source = MakeFilter(target->source, {std::move(condition)});
+  ASSIGN_OR_RETURN(target->source, BindWhere(*where, target->source, scope));
+  return {};
+}
+
+Status Binder::BindUpdateValues(const NodeList& nodes, Scope* scope, WriteTarget* target) {
+  ASSIGN_OR_RETURN(auto assignments, BindAssignments(nodes, *target->table, scope->items[0],
+                                                     {scope, "UPDATE", Clause::kStepCalls}));
+  std::vector<Definition> definitions;
+  for (auto& assignment : assignments) {
+    target->action.values[assignment.first] =
+        context_->AddDefinition(std::move(assignment.second), &definitions);
+  }
+  target->source =
+      MakeCompute(ApplyStepCalls(target->source, scope->step_calls), std::move(definitions));
   return {};
 }
 
@@ -145,16 +166,7 @@ Result<BoundQuery> Binder::BindUpdate(const pg_query::UpdateStmt& node, Scope* o
   RETURN_IF_ERROR(BindWriteSource(node.from_clause(),
                                   node.has_where_clause() ? &node.where_clause() : nullptr, &scope,
                                   &target));
-  ASSIGN_OR_RETURN(auto assignments,
-                   BindAssignments(node.target_list(), *target.table, scope.items[0],
-                                   {&scope, "UPDATE", Clause::kStepCalls}));
-  std::vector<Definition> definitions;
-  for (auto& assignment : assignments) {
-    target.action.values[assignment.first] =
-        context_->AddDefinition(std::move(assignment.second), &definitions);
-  }
-  target.source =
-      MakeCompute(ApplyStepCalls(target.source, scope.step_calls), std::move(definitions));
+  RETURN_IF_ERROR(BindUpdateValues(node.target_list(), &scope, &target));
   return FinishWrite(node.returning_list(), &scope, &target);
 }
 
@@ -198,7 +210,9 @@ Result<BoundQuery> Binder::FinishWrite(const NodeList& returning, Scope* scope,
   ScopeItem written = MakeTableItem(table, Kind::kWrite);
   written.name = target->name;
   const RelationPtr write = written.relation;
+  written.schema_id = target->schema_id;
   if (scope->items.empty()) scope->items.emplace_back();
+  written.has_shared_name = scope->items[0].has_shared_name;
   scope->items[0] = std::move(written);
   const VariableSet source_variables = scope->input_variables;
   scope->input_variables.merge(GetOutputVariables(*write));
@@ -209,8 +223,8 @@ Result<BoundQuery> Binder::FinishWrite(const NodeList& returning, Scope* scope,
         return Intersects(GetFreeVariables(*output.value), source_variables);
       });
 
-  if (target->has_joined_source &&
-      (target->action.command == Command::kUpdate || returns_source_columns)) {
+  if (target->has_joined_source && (target->action.command == Command::kUpdate ||
+                                    returns_source_columns || !table.triggers().empty())) {
     // A row that joins several rows is written once, by a choice that no query plan changes.
     ExpressionList identity;
     for (const size_t index : GetIdentityIndexes(table)) {
@@ -222,6 +236,9 @@ Result<BoundQuery> Binder::FinishWrite(const NodeList& returning, Scope* scope,
     }
     target->source = MakeDistinctOn(target->source, identity, order_keys, context_);
   }
+  RETURN_IF_ERROR(ApplyTriggers(target));
+  RETURN_IF_ERROR(ApplyGeneratedColumns(target));
+  if (target->action.conflict) ResolveGlobalConflicts(target);
   target->action.is_read = !result.outputs.empty();
   write->children = {target->source};
   write->write = std::move(target->action);

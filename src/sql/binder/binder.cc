@@ -5,6 +5,7 @@
 #include "sql/binder/view_recorder.h"
 #include "sql/binder/write_order.h"
 #include "sql/binder/write_target.h"
+#include "sql/catalog_types.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -12,6 +13,18 @@ namespace {
 constexpr size_t kMaxSystemTextDepth = 32;
 constexpr size_t kMaxListSize = 1600;
 constexpr uint32_t kMaxTreeDepth = 500;
+
+Result<std::vector<const catalog::Column*>> FindCopyColumns(const catalog::Table& table,
+                                                            const pg_query::CopyStmt& statement) {
+  ASSIGN_OR_RETURN(auto columns, FindColumns(table, GetNames(statement.attlist())));
+  const auto generated = std::ranges::find_if(columns, &catalog::Column::has_generation);
+  if (generated != columns.end() && !statement.attlist().empty()) {
+    return MakeError(sqlstate::kInvalidColumnReference, "column \"{}\" is a generated column",
+                     (*generated)->name());
+  }
+  std::erase_if(columns, [](const catalog::Column* column) { return column->has_generation(); });
+  return columns;
+}
 
 const pg_query::WithClause* GetWithClause(const pg_query::Node& node) {
   if (node.has_insert_stmt()) return &node.insert_stmt().with_clause();
@@ -36,6 +49,8 @@ Status CheckTreeDepth(uint32_t depth) {
 
 Binder::Binder(const BinderOptions& options, StatementContext* context)
     : options_(options), context_(context) {
+  if (context->type_scope() == nullptr)
+    context->type_scope() = std::make_shared<CatalogTypeScope>(options.names);
   for (const types::Oid type : options.parameter_types) {
     parameter_types_.push_back(type == types::oid::kInvalid ? types::oid::kUnknown : type);
   }
@@ -51,14 +66,25 @@ Result<BoundQuery> Binder::BindQuery(const pg_query::Node& node, Scope* outer) {
 
 Result<BoundStatement> Binder::BindStatement(const pg_query::Node& statement) {
   for (const types::Oid type : parameter_types_) {
-    if (types::FindType(type) == nullptr) {
+    if (ResolveTypeOid(options_.names.definitions(), type).oid != type) {
       return MakeUnsupportedError(fmt::format("a parameter of the type with OID {}", type));
     }
   }
   top_level_with_ = GetWithClause(statement);
   Scope root;
   BoundStatement bound;
-  ASSIGN_OR_RETURN(bound.query, ResolveOutputs(BindQuery(statement, &root)));
+  if (options_.routine_scope != nullptr) DeclareVariables(&root);
+  const size_t declared_parameter_count = parameter_types_.size();
+  if (statement.has_merge_stmt()) {
+    ASSIGN_OR_RETURN(bound, BindMerge(statement.merge_stmt(), &root));
+    return FinishStatement(std::move(bound));
+  }
+  ASSIGN_OR_RETURN(bound.query, BindQuery(statement, &root));
+  if (options_.routine_scope != nullptr) {
+    KINTSUGI_CHECK(parameter_types_.size() == declared_parameter_count);
+    RETURN_IF_ERROR(CoerceResult(options_.routine_scope->result_types, &bound.query));
+  }
+  ASSIGN_OR_RETURN(bound.query, ResolveOutputs(std::move(bound.query)));
   if (!statement.has_select_stmt()) {
     bound.write = last_write_;
     bound.command = last_write_->write->command;
@@ -69,7 +95,7 @@ Result<BoundStatement> Binder::BindStatement(const pg_query::Node& statement) {
 
 Result<BoundStatement> Binder::BindCopyFrom(const pg_query::CopyStmt& statement) {
   ASSIGN_OR_RETURN(WriteTarget target, BindWriteTarget(statement.relation(), Command::kInsert));
-  ASSIGN_OR_RETURN(target.columns, FindColumns(*target.table, GetNames(statement.attlist())));
+  ASSIGN_OR_RETURN(target.columns, FindCopyColumns(*target.table, statement));
   BoundStatement bound{.command = Command::kInsert, .returns_rows = false};
   Relation input{.kind = Relation::Kind::kInput};
   input.source = {.kind = RowSource::Kind::kCopyRows, .column_count = target.columns.size()};
@@ -113,12 +139,12 @@ Result<BoundStatement> Binder::BindCopyTo(const pg_query::CopyStmt& statement) {
                      statement.relation().relname());
   }
   BoundStatement bound{.query = {item.relation, item.columns}};
-  if (!statement.attlist().empty()) {
+  if (!statement.attlist().empty() || item.relation->table != nullptr) {
     if (item.relation->table == nullptr) {
       return MakeUnsupportedError("COPY of some columns of a system relation");
     }
     const catalog::Table& table = *item.relation->table;
-    ASSIGN_OR_RETURN(const auto columns, FindColumns(table, GetNames(statement.attlist())));
+    ASSIGN_OR_RETURN(const auto columns, FindCopyColumns(table, statement));
     bound.query.outputs.clear();
     for (const catalog::Column* column : columns) {
       bound.query.outputs.push_back(item.columns[GetColumnIndex(table, column->id())]);
@@ -144,10 +170,16 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   statement.modifying_tables = modifying_tables_;
   statement.checked_sequence_ids.assign(checked_sequence_ids_.begin(), checked_sequence_ids_.end());
   statement.has_unconverted_literals = has_unconverted_literals_;
-  statement.unqualified_relation_name = unqualified_relation_name_;
+  statement.enum_literals = enum_literals_;
+  statement.names = options_.names;
+  statement.named_schema_ids = named_schema_ids_;
   statement.has_former_triggers =
       options_.catalog->data().trigger_revision() < catalog::kTriggerRevision;
   statement.select_checks = select_checks_;
+  statement.catalog = options_.catalog;
+  for (const Relation* scan : ListRelations(statement.query.relation.get())) {
+    if (scan->kind == Relation::Kind::kTable) BindIndexExpressions(*scan);
+  }
   if (std::ranges::any_of(view_scans_, &Relation::is_locked))
     return MakeUnsupportedError("FOR UPDATE of a view");
   RETURN_IF_ERROR(CheckSequenceCallOrder());
@@ -156,6 +188,9 @@ Result<BoundStatement> Binder::FinishStatement(BoundStatement statement) {
   if (statement.write != nullptr) statement.write->write->is_counted = true;
   context_->ClearSubqueries();
   RETURN_IF_ERROR(HideWriteOrder(*options_.catalog, statement, context_));
+  for (const RelationPtr& write : modifying_tables_) RETURN_IF_ERROR(RecordCascadeTriggers(*write));
+  if (statement.write != nullptr) RETURN_IF_ERROR(RecordCascadeTriggers(*statement.write));
+  context_->user_code.is_run |= !context_->user_code.captured_table_ids.empty();
   return statement;
 }
 
@@ -169,31 +204,36 @@ const SystemRelation* Binder::FindSystemRelation(const pg_query::RangeVar& name)
                                                name.relname());
 }
 
-void Binder::RecordUnqualifiedName(const std::string& name) {
-  if (unqualified_relation_name_.empty()) unqualified_relation_name_ = name;
+void Binder::RecordSchemaUse(std::string_view schema_name) {
+  // A view needed the privilege when it was defined.
+  if (schema_name.empty() || !open_views_.empty()) return;
+  if (const catalog::Schema* schema = options_.names.FindSchema(schema_name))
+    named_schema_ids_.insert(schema->id());
 }
 
-bool Binder::ResolvesInPublicSchema(const pg_query::RangeVar& name) {
-  if (name.schemaname().empty()) RecordUnqualifiedName(name.relname());
-  return name.catalogname().empty() &&
-         (name.schemaname().empty() || name.schemaname() == catalog::kSchemaName);
+catalog::ObjectId Binder::FindRelationId(const pg_query::RangeVar& name) {
+  if (!name.catalogname().empty() && name.catalogname() != options_.names.path().database_name)
+    return 0;
+  RecordSchemaUse(name.schemaname());
+  return options_.names.FindRelationId(*options_.catalog, name.schemaname(), name.relname());
 }
 
 Result<const catalog::Table*> Binder::FindUserTable(const pg_query::RangeVar& name) {
-  if (!name.catalogname().empty()) return MakeUnsupportedError("a database name in a table name");
   const std::string& schema = name.schemaname();
-  if (ResolvesInPublicSchema(name)) {
-    if (const catalog::Table* table = options_.catalog->FindTable(name.relname())) return table;
-    if (options_.catalog->FindSequence(name.relname()) != nullptr) {
-      return MakeError(sqlstate::kWrongObjectType, "cannot change sequence \"{}\"", name.relname());
-    }
-    if (options_.catalog->FindView(name.relname()) != nullptr) {
-      return MakeUnsupportedError(fmt::format("writing through the view \"{}\"", name.relname()));
-    }
-    if (options_.catalog->FindIndex(name.relname()).index != nullptr) {
-      return MakeError(sqlstate::kWrongObjectType, "\"{}\" is an index", name.relname());
-    }
+  if (!name.catalogname().empty() && name.catalogname() != options_.names.path().database_name) {
+    return MakeError(sqlstate::kFeatureNotSupported,
+                     "cross-database references are not implemented: \"{}.{}.{}\"",
+                     name.catalogname(), schema, name.relname());
   }
+  const catalog::ObjectId id = FindRelationId(name);
+  if (const catalog::Table* table = options_.catalog->FindTable(id)) return table;
+  if (options_.catalog->FindSequence(id) != nullptr) {
+    return MakeError(sqlstate::kWrongObjectType, "cannot change sequence \"{}\"", name.relname());
+  }
+  if (options_.catalog->FindView(id) != nullptr) {
+    return MakeUnsupportedError(fmt::format("writing through the view \"{}\"", name.relname()));
+  }
+  if (id != 0) return MakeError(sqlstate::kWrongObjectType, "\"{}\" is an index", name.relname());
   const bool is_catalog_name =
       (schema.empty() || schema == "pg_catalog") && name.relname().starts_with("pg_");
   if ((is_catalog_name || schema == "information_schema") && FindSystemRelation(name) == nullptr) {
@@ -243,17 +283,6 @@ Result<ExpressionPtr> Binder::BindSystemExpression(std::string_view text,
   Result<ExpressionPtr> expression = BindExpression(*node, {&root, "function bodies"});
   --system_text_depth_;
   return expression;
-}
-
-Result<std::shared_ptr<const pg_query::Node>> ParseExpression(std::string_view text) {
-  ASSIGN_OR_RETURN(const auto statements, ParseQuery(fmt::format("SELECT {}", text)));
-  const pg_query::SelectStmt& select = statements[0].node->select_stmt();
-  if (statements.size() != 1 || select.target_list_size() != 1) {
-    return MakeError(sqlstate::kSyntaxError, "\"{}\" is not one expression", text);
-  }
-  RETURN_IF_ERROR(CheckHandledFields(select, {"target_list"}));
-  return std::shared_ptr<const pg_query::Node>(statements[0].node,
-                                               &select.target_list(0).res_target().val());
 }
 
 }  // namespace kintsugi::sql

@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "common/status.h"
+#include "sql/binder/grouping.h"
 #include "sql/binder/lock_scans.h"
 #include "sql/binder/scope.h"
 #include "sql/binder/setting_order.h"
@@ -22,6 +24,10 @@
 namespace kintsugi::sql {
 
 class ViewRecorder;
+namespace plpgsql {
+struct SqlText;
+struct Statement;
+}  // namespace plpgsql
 
 struct BoundQuery {
   RelationPtr relation;
@@ -40,9 +46,12 @@ struct BoundStatement {
   std::vector<TableAccess> tables;
   std::vector<uint32_t> checked_sequence_ids;
   bool has_unconverted_literals = false;
+  std::map<int, EnumLiteral> enum_literals;
   bool has_former_triggers = false;  // See RefuseFormerRules.
-  std::string unqualified_relation_name;
+  std::set<uint32_t> named_schema_ids;
+  catalog::NameResolver names;
   std::vector<SelectCheck> select_checks;
+  const catalog::Catalog* catalog = nullptr;
 };
 
 // The name of the result column of each scalar subquery.
@@ -53,11 +62,13 @@ struct BinderOptions {
   // Both are null for a table expression.
   const catalog::Catalog* catalog = nullptr;
   const SystemCatalog* system_catalog = nullptr;
+  catalog::NameResolver names;
   std::span<const types::Oid> parameter_types;
   std::span<const Literal> literals;  // Those of a statement template.
   // If set, every literal is converted at once, in this context.
   const types::EvaluationContext* literal_context = nullptr;
   ViewRecorder* view_recorder = nullptr;  // Set for the query of a new view.
+  const RoutineScope* routine_scope = nullptr;
 };
 
 // Resolves the names and types of one statement by PostgreSQL's rules, and builds its operators.
@@ -78,6 +89,8 @@ class Binder {
   // Gives a literal or parameter of unknown type the type text.
   Result<ExpressionPtr> ResolveUnknown(ExpressionPtr value);
 
+  Status CheckTriggerCondition(const catalog::Table& table, const pg_query::Node& node);
+
   // The template's literals that became constants.
   const std::set<size_t>& bound_literals() const { return bound_literals_; }
 
@@ -95,8 +108,15 @@ class Binder {
     std::vector<StepCall> calls;
     bool has_many_rows = false;
   };
+  struct InlinedCall {
+    const catalog::Function* function = nullptr;
+    ExpressionList arguments;
+    ExpressionPtr value;
+  };
+  struct MergeInput;
   struct SelectClauses;
   struct WriteTarget;
+  struct TriggeredRow;
 
   // binder.cc
   Result<BoundQuery> BindQuery(const pg_query::Node& node, Scope* outer);
@@ -109,9 +129,11 @@ class Binder {
     return AddLocation(result.status(), location);
   }
   Result<const catalog::Table*> FindUserTable(const pg_query::RangeVar& name);
-  // Whether `name` may be that of a relation in the schema public.
-  bool ResolvesInPublicSchema(const pg_query::RangeVar& name);
-  void RecordUnqualifiedName(const std::string& name);
+  // These return the id of a user's relation, or 0.
+  catalog::ObjectId FindRelationId(const pg_query::RangeVar& name);
+  // `text` is the input of regclass.
+  Result<catalog::ObjectId> FindRelationId(std::string_view text);
+  void RecordSchemaUse(std::string_view schema_name);
   const SystemRelation* FindSystemRelation(const pg_query::RangeVar& name) const;
   TableAccess& GetAccess(TableId table_id);
   Status RecordColumnRead(const Expression& value);
@@ -125,6 +147,9 @@ class Binder {
   Result<ExpressionPtr> BindComparableSubquery(const google::protobuf::Message& node,
                                                const Clause& clause,
                                                const std::function<Result<ExpressionPtr>()>& bind);
+  // Makes `value` equal to that of each other call of `function` with equal arguments.
+  void RecordInlinedSubquery(const catalog::Function& function, const ExpressionList& arguments,
+                             const ExpressionPtr& value);
 
   // bind_coercion.cc
   // Requires that the cast exists. A `type` without a modifier keeps the value's modifier.
@@ -211,6 +236,24 @@ class Binder {
   // Returns the variable of `call` in `*definitions`, where it is added unless it is present.
   ExpressionPtr DeferCall(ExpressionPtr call, std::vector<Definition>* definitions);
 
+  // bind_generated_columns.cc
+  // `row` has a value for each of the table's columns.
+  Result<ExpressionPtr> BindGeneratedValue(const catalog::Table& table,
+                                           const catalog::Column& column,
+                                           const ExpressionList& row);
+  // Adds the generated columns that depend on `*assignments`. An INSERT has no `old_variables`.
+  Status AssignGeneratedColumns(const catalog::Table& table,
+                                std::span<const VariableId> old_variables,
+                                std::vector<std::pair<uint32_t, ExpressionPtr>>* assignments);
+  Status ApplyGeneratedColumns(WriteTarget* target);
+
+  // bind_user_types.cc
+  Result<types::Type> BindTypeName(const pg_query::TypeName& node);
+  // `value` has the base type of the domain `type`.
+  Result<ExpressionPtr> CoerceToDomain(const ExpressionPtr& value, types::Type type);
+  // Returns the name in the registry, or "" unless an installed extension has the function.
+  std::string FindExtensionFunction(const pg_query::FuncCall& node);
+
   // bind_window.cc
   Result<ExpressionPtr> BindWindowCall(const pg_query::FuncCall& node, Expression call,
                                        const Clause& clause);
@@ -250,6 +293,72 @@ class Binder {
   RelationPtr ApplyStepCalls(RelationPtr relation, const std::vector<StepCall>& calls);
   RelationPtr MakeRoutine(RelationPtr child, const SystemFunction& routine,
                           ExpressionList arguments, std::vector<VariableId> results);
+
+  // bind_variables.cc
+  void DeclareVariables(Scope* scope);
+  // Returns null unless `node` means a variable.
+  static Result<ExpressionPtr> BindVariable(const pg_query::ColumnRef& node, const Scope& scope);
+  Result<ExpressionPtr> CoerceToVariable(ExpressionPtr value, types::Type type);
+  // See RoutineScope::result_types.
+  Status CoerceResult(std::span<const types::Type> types, BoundQuery* query);
+
+  // bind_user_function.cc
+  // In the order of the search path.
+  std::vector<const catalog::Function*> FindUserFunctions(const std::vector<std::string>& names);
+  // Like ResolveSystemFunction.
+  Result<const catalog::Function*> ResolveUserFunction(const pg_query::FuncCall& node,
+                                                       ExpressionList* arguments);
+  // `next_value` is the result if `statements` end without RETURN, or null if that is an error.
+  Result<ExpressionPtr> InlineStatements(std::span<const plpgsql::Statement> statements,
+                                         ExpressionPtr next_value, types::Type type, Scope* scope);
+  // These six return null if the function cannot be inlined.
+  Result<ExpressionPtr> BindInlined(const catalog::Function& function,
+                                    const std::function<Result<ExpressionPtr>()>& bind);
+  Result<ExpressionPtr> InlineSqlBody(const catalog::Function& function,
+                                      const ExpressionList& arguments);
+  Result<ExpressionPtr> InlineReturn(const catalog::Function& function,
+                                     const ExpressionList& arguments, bool allows_branches);
+  // For a PL/pgSQL function of IF and RETURN statements that is called with columns.
+  Result<ExpressionPtr> InlineForRows(const catalog::Function& function,
+                                      const ExpressionList& arguments);
+  // Also inlines a PL/pgSQL function that is one RETURN, since a shard cannot call it.
+  Result<ExpressionPtr> InlineForShard(const catalog::Function& function,
+                                       const ExpressionList& arguments);
+  Result<ExpressionPtr> InlineFunction(const catalog::Function& function,
+                                       const ExpressionList& arguments);
+  // Turns the function's arguments into those of its routine.
+  Status PrepareRoutineCall(const catalog::Function& function, const Scope& scope,
+                            ExpressionList* arguments);
+  Result<ExpressionPtr> ApplyUserFunction(const catalog::Function& function,
+                                          ExpressionList arguments, const Clause& clause);
+  Result<ScopeItem> BindUserTableFunction(const catalog::Function& function,
+                                          ExpressionList arguments, const Scope& scope);
+  Result<RelationPtr> BindWhere(const pg_query::Node& node, RelationPtr relation, Scope* scope);
+
+  // bind_triggers.cc
+  Result<ExpressionPtr> BindInlinedValue(const plpgsql::SqlText& text, types::Type type,
+                                         Scope* scope);
+  // The values that columns may have been assigned on the current path.
+  using AssignedValues = std::set<std::pair<uint32_t, ExpressionPtr>>;
+  Status InlineAssignments(std::span<const plpgsql::Statement> statements,
+                           const ExpressionPtr& guard, const catalog::Table& table, Scope* scope,
+                           AssignedValues* assigned);
+  using TriggerList = std::span<const catalog::Trigger* const>;
+  Result<bool> InlineTrigger(const catalog::Trigger& trigger, TriggeredRow* row);
+  Result<bool> InlineTriggers(TriggerList triggers, TriggeredRow* row);
+  Status CallTriggers(TriggerList triggers, TriggeredRow* row, RelationPtr* source);
+  // Returns the event's BEFORE row triggers.
+  std::vector<const catalog::Trigger*> RecordEvent(const catalog::Table& table,
+                                                   const TriggerEvent& event);
+  Status ApplyConflictTriggers(const catalog::Table& table, ConflictClause* conflict);
+  Status ApplyTriggers(WriteTarget* target);
+  Status RecordCascadeTriggers(const Relation& write);
+
+  // bind_index_expressions.cc
+  void BindIndexExpressions(const Relation& scan);
+
+  // bind_global_conflicts.cc
+  void ResolveGlobalConflicts(WriteTarget* target);
 
   // bind_from.cc
   // Adds the items to `scope` and joins them to `relation`, which may be null.
@@ -291,6 +400,15 @@ class Binder {
                                      Scope* scope);
   Status ApplyLocking(const pg_query::SelectStmt& node, const Scope& scope);
 
+  // bind_grouping.cc
+  Status BindGroupClause(const pg_query::SelectStmt& node, Scope* scope, SelectClauses* clauses);
+  // Returns the sets that one item of GROUP BY stands for, and adds their keys to `*clauses`.
+  Result<std::vector<GroupingSet>> BindGroupItem(const pg_query::Node& node, Scope* scope,
+                                                 SelectClauses* clauses);
+  Result<ExpressionPtr> BindGroupKey(const pg_query::Node& node, Scope* scope,
+                                     SelectClauses* clauses);
+  Result<ExpressionPtr> BindGroupingCall(const pg_query::GroupingFunc& node, const Clause& clause);
+
   // build_select.cc
   Status ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation);
   // With `is_result_row`, one more row follows the results of each input row, and that gets the
@@ -316,6 +434,7 @@ class Binder {
   Result<BoundQuery> BindInsert(const pg_query::InsertStmt& node, Scope* outer);
   Status BindInsertValues(const pg_query::InsertStmt& node, Scope* outer, WriteTarget* target);
   Status BindInsertQuery(const pg_query::InsertStmt& node, Scope* outer, WriteTarget* target);
+  Status BindMergeInsert(const pg_query::MergeWhenClause& node, Scope* scope, WriteTarget* target);
   Status CompleteInsert(WriteTarget* target);
   Result<ExpressionPtr> BindDefault(const catalog::Column& column, const Clause& clause);
   Result<ConflictClause> BindConflict(const pg_query::OnConflictClause& node,
@@ -334,11 +453,19 @@ class Binder {
   // The first column binds a subquery into `*subquery_fields`, and the others read that.
   Result<ExpressionPtr> BindRowAssignment(const pg_query::MultiAssignRef& node,
                                           const Clause& clause, ExpressionList* subquery_fields);
+  // Binds SET for the rows of the first item of `scope`.
+  Status BindUpdateValues(const NodeList& nodes, Scope* scope, WriteTarget* target);
   Result<BoundQuery> BindUpdate(const pg_query::UpdateStmt& node, Scope* outer);
   Result<BoundQuery> BindDelete(const pg_query::DeleteStmt& node, Scope* outer);
   Status BindWriteSource(const NodeList& from, const pg_query::Node* where, Scope* scope,
                          WriteTarget* target);
   Result<BoundQuery> FinishWrite(const NodeList& returning, Scope* scope, WriteTarget* target);
+
+  // bind_merge.cc
+  Result<BoundStatement> BindMerge(const pg_query::MergeStmt& node, Scope* outer);
+  Status BindMergeInput(const pg_query::MergeStmt& node, MergeInput* input);
+  Status BindMergeAction(const pg_query::MergeStmt& node, int clause_index,
+                         const MergeInput& input);
 
   const BinderOptions options_;
   StatementContext* const context_;
@@ -346,10 +473,15 @@ class Binder {
   std::map<TableId, TableAccess> accesses_;
   std::set<size_t> bound_literals_;
   bool has_unconverted_literals_ = false;
-  std::string unqualified_relation_name_;
+  std::map<ExpressionPtr, int> string_locations_;  // Empty unless the catalog has user types.
+  std::map<int, EnumLiteral> enum_literals_;
+  std::vector<InlinedCall> inlined_subqueries_;  // The first of each set of equal calls.
+  std::set<uint32_t> named_schema_ids_;
   std::vector<SelectCheck> select_checks_;
   std::vector<const catalog::Table*> open_views_;  // Those whose queries are being bound.
   size_t view_expansion_count_ = 0;
+  std::vector<const catalog::Function*> inlined_functions_;  // Those that are being bound.
+  size_t inlined_call_count_ = 0;
   std::vector<RelationPtr> view_scans_;
   VariableSet view_scan_variables_;
   ExpressionList log_count_columns_;  // Placeholders for the column log_cnt of sequences.
@@ -365,6 +497,7 @@ class Binder {
   SubqueryNames subquery_names_;
   // Set in the ON CONFLICT clause of one row, where a shard evaluates clock_timestamp() once.
   bool is_in_single_row_conflict_ = false;
+  bool is_in_generation_ = false;  // A generated column's expression is being bound.
   std::vector<RelationPtr> modifying_tables_;
   RelationPtr last_write_;
   const pg_query::WithClause* top_level_with_ = nullptr;
@@ -377,17 +510,18 @@ class Binder {
 Status CheckListSize(size_t size, std::string_view items);
 Status CheckTreeDepth(uint32_t depth);
 
+// Shards have no catalog, so a call that needs the labels of an enum argument gets them here.
+void SupplyEnumLabels(types::ResolvedCall* call, ExpressionList* arguments);
+
 // Whether `node` is * or name.*.
 bool IsStar(const pg_query::Node& node);
 
 // The name that PostgreSQL gives the result column `node`.
 std::string GetResultColumnName(const pg_query::Node& node,
-                                const SubqueryNames& subquery_names = {});
+                                const SubqueryNames& subquery_names = {},
+                                const catalog::NameResolver& names = {});
 
 // The argument of nextval('name') or nextval('name'::regclass), if `node` is such a call.
 std::optional<std::string> GetSequenceArgument(const pg_query::FuncCall& node);
-
-// Parses `text` as the only expression of a select list.
-Result<std::shared_ptr<const pg_query::Node>> ParseExpression(std::string_view text);
 
 }  // namespace kintsugi::sql

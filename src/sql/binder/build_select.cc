@@ -123,6 +123,8 @@ Result<bool> DrawsAfterLastRow(const Scope& scope, const std::vector<NamedValue>
 }  // namespace
 
 Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
+  ASSIGN_OR_RETURN(VariableMap equal_calls, MoveKeyCalls(clauses->group_keys, scope, context_));
+  *relation = ApplyStepCalls(*relation, *scope->input_calls);
   // The set-returning calls that the keys depend on produce the rows to group.
   VariableSet key_inputs;
   for (const ExpressionPtr& key : clauses->group_keys) key_inputs.merge(GetFreeVariables(*key));
@@ -141,7 +143,8 @@ Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* 
   }
   *relation = ApplySetCalls(*relation, std::move(key_calls));
 
-  Grouping grouping(*scope, clauses->group_keys, context_);
+  Grouping grouping(*scope, clauses->group_keys, clauses->grouping_sets, std::move(equal_calls),
+                    context_);
   std::vector<ExpressionPtr*> slots;
   for (NamedValue& target : clauses->targets) slots.push_back(&target.value);
   for (OrderKey& key : clauses->order_keys) slots.push_back(&key.expression);
@@ -160,8 +163,12 @@ Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* 
       recorder->RecordGroupedPrimaryKey(*table);
   }
   // Without keys and aggregates there is one group whatever the rows are, so they are not read.
-  const bool reads_rows = !clauses->group_keys.empty() || !scope->aggregates.empty();
-  *relation = reads_rows ? grouping.MakeAggregation(*relation) : MakeEmptyRow();
+  if (clauses->group_keys.empty() && clauses->grouping_sets.size() <= 1 &&
+      scope->aggregates.empty()) {
+    *relation = MakeEmptyRow();
+  } else {
+    ASSIGN_OR_RETURN(*relation, grouping.MakeAggregation(*relation));
+  }
   if (clauses->having != nullptr) *relation = MakeFilter(*relation, {clauses->having});
   return {};
 }

@@ -1,4 +1,7 @@
+#include "catalog/functions.h"
 #include "sql/binder/binder.h"
+#include "sql/lexer.h"
+#include "sql/stored_names.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -56,34 +59,50 @@ ColumnName GetSubqueryName(const pg_query::SubLink& node, const SubqueryNames& s
   return entry == subquery_names.end() ? ColumnName() : MakeStrongName(entry->second);
 }
 
-ColumnName FindColumnName(const pg_query::Node& node, const SubqueryNames& subquery_names) {
+ColumnName FindColumnName(const pg_query::Node& node, const SubqueryNames& subquery_names,
+                          const catalog::NameResolver& names) {
   switch (node.node_case()) {
     case pg_query::Node::kColumnRef:
       return GetLastName(node.column_ref().fields());
     case pg_query::Node::kAIndirection: {
       const ColumnName field = GetLastName(node.a_indirection().indirection());
-      return field.is_strong ? field : FindColumnName(node.a_indirection().arg(), subquery_names);
+      return field.is_strong ? field
+                             : FindColumnName(node.a_indirection().arg(), subquery_names, names);
     }
-    case pg_query::Node::kFuncCall:
-      return GetLastName(node.func_call().funcname());
+    case pg_query::Node::kFuncCall: {
+      const ColumnName name = GetLastName(node.func_call().funcname());
+      const StoredName stored = ParseStoredName(name.text);
+      if (const auto* function =
+              catalog::FindFunction(names.definitions().header, stored.GetFunctionId()))
+        return MakeStrongName(function->name());
+      return stored.kind == StoredName::Kind::kMember
+                 ? MakeStrongName(stored.argument.substr(stored.argument.find('.') + 1))
+                 : name;
+    }
     case pg_query::Node::kAExpr:
       return node.a_expr().kind() == pg_query::AEXPR_NULLIF ? MakeStrongName("nullif")
                                                             : ColumnName();
     case pg_query::Node::kTypeCast: {
-      const ColumnName inner = FindColumnName(node.type_cast().arg(), subquery_names);
+      const ColumnName inner = FindColumnName(node.type_cast().arg(), subquery_names, names);
       if (inner.is_strong) return inner;
-      return {GetLastName(node.type_cast().type_name().names()).text};
+      const ColumnName name = {GetLastName(node.type_cast().type_name().names()).text};
+      const StoredName stored = ParseStoredName(name.text);
+      if (stored.kind == StoredName::Kind::kEnumKey) return inner;
+      if (stored.kind != StoredName::Kind::kType) return name;
+      return {ReadTokens(types::FormatType(stored.GetType())).back().GetIdentifier()};
     }
     case pg_query::Node::kCollateClause:
-      return FindColumnName(node.collate_clause().arg(), subquery_names);
+      return FindColumnName(node.collate_clause().arg(), subquery_names, names);
     case pg_query::Node::kSubLink:
       return GetSubqueryName(node.sub_link(), subquery_names);
     case pg_query::Node::kCaseExpr: {
-      const ColumnName inner = FindColumnName(node.case_expr().defresult(), subquery_names);
+      const ColumnName inner = FindColumnName(node.case_expr().defresult(), subquery_names, names);
       return inner.is_strong ? inner : ColumnName{"case"};
     }
     case pg_query::Node::kAArrayExpr:
       return MakeStrongName("array");
+    case pg_query::Node::kGroupingFunc:
+      return MakeStrongName("grouping");
     case pg_query::Node::kCoalesceExpr:
       return MakeStrongName("coalesce");
     case pg_query::Node::kMinMaxExpr:
@@ -97,8 +116,9 @@ ColumnName FindColumnName(const pg_query::Node& node, const SubqueryNames& subqu
 
 }  // namespace
 
-std::string GetResultColumnName(const pg_query::Node& node, const SubqueryNames& subquery_names) {
-  return FindColumnName(node, subquery_names).text;
+std::string GetResultColumnName(const pg_query::Node& node, const SubqueryNames& subquery_names,
+                                const catalog::NameResolver& names) {
+  return FindColumnName(node, subquery_names, names).text;
 }
 
 }  // namespace kintsugi::sql

@@ -1,35 +1,12 @@
-#include <memory>
+#include <algorithm>
 #include <utility>
 
 #include "sql/binder/binder.h"
+#include "sql/syntax_tree.h"
 
 // A subquery that one query repeats, for example in its select list and in GROUP BY, or through a
 // named window, is bound each time. Its syntax tells StatementContext::AreEqual that these match.
 namespace kintsugi::sql {
-namespace {
-
-void ClearLocations(google::protobuf::Message* message) {
-  const google::protobuf::Reflection& reflection = *message->GetReflection();
-  std::vector<const google::protobuf::FieldDescriptor*> fields;
-  reflection.ListFields(*message, &fields);
-  for (const google::protobuf::FieldDescriptor* field : fields) {
-    if (field->name() == "location") reflection.ClearField(message, field);
-    if (field->message_type() == nullptr) continue;
-    if (!field->is_repeated()) ClearLocations(reflection.MutableMessage(message, field));
-    for (int i = 0; field->is_repeated() && i < reflection.FieldSize(*message, field); ++i) {
-      ClearLocations(reflection.MutableRepeatedMessage(message, field, i));
-    }
-  }
-}
-
-std::string SerializeSyntax(const google::protobuf::Message& node) {
-  const std::unique_ptr<google::protobuf::Message> copy(node.New());
-  copy->CopyFrom(node);
-  ClearLocations(copy.get());
-  return copy->GetTypeName() + copy->SerializeAsString();
-}
-
-}  // namespace
 
 Result<ExpressionPtr> Binder::BindComparableSubquery(
     const google::protobuf::Message& node, const Clause& clause,
@@ -44,6 +21,19 @@ Result<ExpressionPtr> Binder::BindComparableSubquery(
   bound_literals_.swap(other_literals);
   bound_literals_.merge(other_literals);
   return value;
+}
+
+void Binder::RecordInlinedSubquery(const catalog::Function& function,
+                                   const ExpressionList& arguments, const ExpressionPtr& value) {
+  const auto are_equal = [&](const ExpressionPtr& left, const ExpressionPtr& right) {
+    return context_->AreEqual(*left, *right);
+  };
+  auto first = std::ranges::find_if(inlined_subqueries_, [&](const InlinedCall& call) {
+    return call.function == &function && std::ranges::equal(call.arguments, arguments, are_equal);
+  });
+  if (first == inlined_subqueries_.end())
+    first = inlined_subqueries_.insert(first, {&function, arguments, value});
+  context_->AddSubquery(value, {.first = first->value});
 }
 
 }  // namespace kintsugi::sql

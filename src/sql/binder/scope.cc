@@ -3,6 +3,8 @@
 namespace kintsugi::sql {
 namespace {
 
+constexpr std::string_view kAmbiguousAlias = "42P09";
+
 Status MakeAmbiguousColumnError(std::string_view name) {
   return MakeError(sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
 }
@@ -48,6 +50,20 @@ const ScopeItem* FindScopeItem(const Scope& scope, std::string_view name) {
   return nullptr;
 }
 
+const ScopeItem* FindScopeItem(const Scope& scope, uint32_t schema_id, std::string_view name) {
+  for (const Scope* level = &scope; level != nullptr; level = level->parent) {
+    for (const ScopeItem& item : level->items) {
+      if (item.name == name && item.schema_id == schema_id) return &item;
+    }
+  }
+  return nullptr;
+}
+
+Status CheckUnambiguous(const ScopeItem* item) {
+  if (item == nullptr || !item->has_shared_name) return {};
+  return MakeError(kAmbiguousAlias, "table reference \"{}\" is ambiguous", item->name);
+}
+
 const CommonTableEntry* FindCommonTable(const Scope& scope, std::string_view name) {
   for (const Scope* level = &scope; level != nullptr; level = level->parent) {
     for (const CommonTableEntry& entry : level->common_tables) {
@@ -59,11 +75,13 @@ const CommonTableEntry* FindCommonTable(const Scope& scope, std::string_view nam
 
 Status AppendScopeItems(std::vector<ScopeItem> items, std::vector<ScopeItem>* destination) {
   for (ScopeItem& item : items) {
-    for (const ScopeItem& other : *destination) {
-      if (!item.name.empty() && item.name == other.name) {
+    for (ScopeItem& other : *destination) {
+      if (item.name.empty() || item.name != other.name) continue;
+      if (!item.schema_id || !other.schema_id || item.schema_id == other.schema_id) {
         return MakeError(sqlstate::kDuplicateAlias, "table name \"{}\" specified more than once",
                          item.name);
       }
+      item.has_shared_name = other.has_shared_name = true;
     }
     destination->push_back(std::move(item));
   }

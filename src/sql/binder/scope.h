@@ -2,12 +2,14 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/status.h"
 #include "sql/parser.h"
+#include "sql/routine_scope.h"
 #include "sql/system_catalog.h"
 #include "sql/tree/relation.h"
 
@@ -33,6 +35,11 @@ struct ScopeItem {
   bool is_partial = false;  // A system relation that lacks some of its columns in PostgreSQL.
   const catalog::Table* definition = nullptr;  // Of a table or view in FROM.
   ExpressionPtr table_oid;                     // The hidden column tableoid of a system relation.
+  bool is_variable = false;                    // Of a function's body.
+  ExpressionPtr presence;                      // Of a record variable: whether it is not NULL.
+  // Of a table or view without an alias. Such items of different schemas may share their name.
+  std::optional<uint32_t> schema_id;
+  bool has_shared_name = false;
 };
 
 struct CommonTableEntry {
@@ -59,6 +66,9 @@ struct Scope {
   std::vector<CommonTableEntry> common_tables;
   const ExpressionList* macro_arguments = nullptr;
   const NodeList* window_clause = nullptr;
+  NameConflictRule conflict_rule = NameConflictRule::kError;  // For its variables.
+  // Takes the calls of users' functions that must precede the filter or the grouping.
+  std::vector<StepCall>* input_calls = nullptr;
 
   VariableSet input_variables;  // Those of the FROM clause.
   std::vector<Definition> aggregates;
@@ -68,13 +78,16 @@ struct Scope {
   std::map<std::string, ExpressionPtr> subqueries;  // The first of each syntax.
   // The expression that is being bound is evaluated only where all of these are true.
   ExpressionList branch_conditions;
+  // The same for the operands of OR in a filter, whose order matters only to volatile functions.
+  ExpressionList filter_conditions;
 };
 
 // Adds to a scope's branch conditions until it is destroyed.
 class BranchConditions {
  public:
-  explicit BranchConditions(Scope* scope)
-      : conditions_(scope->branch_conditions), outer_count_(conditions_.size()) {}
+  explicit BranchConditions(Scope* scope) : BranchConditions(&scope->branch_conditions) {}
+  explicit BranchConditions(ExpressionList* conditions)
+      : conditions_(*conditions), outer_count_(conditions_.size()) {}
   BranchConditions(const BranchConditions&) = delete;
   BranchConditions& operator=(const BranchConditions&) = delete;
   ~BranchConditions() { conditions_.resize(outer_count_); }
@@ -85,6 +98,9 @@ class BranchConditions {
   ExpressionList& conditions_;
   const size_t outer_count_;
 };
+
+// Such a clause has no subquery. Inlined trigger functions also use it.
+inline constexpr std::string_view kTriggerClauseName = "trigger WHEN condition";
 
 // Where an expression occurs.
 struct Clause {
@@ -117,9 +133,20 @@ Result<ExpressionPtr> FindVisibleColumn(const Scope& scope, std::string_view nam
 
 // These search `scope` and its ancestors, and return null if nothing matches.
 const ScopeItem* FindScopeItem(const Scope& scope, std::string_view name);
+const ScopeItem* FindScopeItem(const Scope& scope, uint32_t schema_id, std::string_view name);
 const CommonTableEntry* FindCommonTable(const Scope& scope, std::string_view name);
 
-// Appends `items` to `*destination`. Fails if a name is in both.
+// Fails with 42P09 if `item`, which may be null, cannot be named without its schema.
+Status CheckUnambiguous(const ScopeItem* item);
+
+// bind_variables.cc
+ScopeItem MakeScalarVariable(std::string label, std::string name, ExpressionPtr value);
+ScopeItem MakeRecordVariable(std::string name, std::vector<NamedValue> fields,
+                             ExpressionPtr presence);
+// Returns null unless `node` names a whole record variable.
+const ScopeItem* FindRecordVariable(const pg_query::Node& node, const Scope& scope);
+
+// Appends `items` to `*destination`. Fails if a name is in both, other than in different schemas.
 Status AppendScopeItems(std::vector<ScopeItem> items, std::vector<ScopeItem>* destination);
 
 // Gives `item` the name and column names of `alias`.

@@ -10,6 +10,7 @@ namespace kintsugi::sql {
 struct Binder::SelectClauses {
   std::vector<NamedValue> targets;
   ExpressionList group_keys;
+  std::vector<GroupingSet> grouping_sets;  // Empty without GROUP BY.
   ExpressionPtr having;
   std::vector<OrderKey> order_keys;
   bool is_distinct = false;

@@ -4,7 +4,12 @@
 
 #include <algorithm>
 
+#include "catalog/global_indexes.h"
+#include "sql/binder/citext_members.h"
+#include "sql/stored_names.h"
+#include "sql/syntax_tree.h"
 #include "types/io.h"
+#include "types/user_types.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -27,6 +32,11 @@ std::string FindQualifier(const NamedValue& column, const ScopeItem& item, const
 }
 
 }  // namespace
+
+Status MakeSharedNameError(std::string_view table_name) {
+  return MakeUnsupportedError(
+      fmt::format("a view over two relations named \"{}\" without aliases", table_name));
+}
 
 ViewRecorder::ViewRecorder(std::string_view query) : query_(query), tokens_(ReadTokens(query)) {}
 
@@ -85,11 +95,30 @@ void ViewRecorder::RecordLiteralValue(const ExpressionPtr& constant, const Expre
   const auto entry = literal_locations_.find(constant);
   if (entry == literal_locations_.end()) return;
   ReplaceTokens(FindTokenIndex(entry->second), 1).text =
-      types::QuoteLiteral(types::FormatText(value.type.oid, value.value, {}));
+      types::IsEnumOrEnumArray(value.type.oid)
+          ? FormatStoredEnum(value.type.oid, value.value)
+          : types::QuoteLiteral(types::FormatText(value.type.oid, value.value, {}));
+}
+
+void ViewRecorder::RecordName(int location, int part_count, std::string stored_name) {
+  ReplaceTokens(FindTokenIndex(location), 2 * part_count - 1).text = std::move(stored_name);
 }
 
 void ViewRecorder::RecordGroupedPrimaryKey(const catalog::Table& table) {
-  constraint_ids_.insert(catalog::FindPrimaryKey(table)->constraint_id());
+  constraint_ids_.insert(catalog::FindDeclaredPrimaryKey(table)->constraint_id());
+}
+
+void ViewRecorder::RecordOperatorSchema(int location, std::string stored_name) {
+  ReplaceTokens(FindTokenIndex(location) + 2, 1).text = std::move(stored_name);
+}
+
+void ViewRecorder::RecordCall(const types::Function& function) {
+  if (current_node_ != nullptr && IsCitextMember(function))
+    citext_uses_.emplace(current_node_->node_case(), GetLocation(*current_node_));
+}
+
+bool ViewRecorder::UsesCitext(const pg_query::Node& node) const {
+  return citext_uses_.contains({node.node_case(), GetLocation(node)});
 }
 
 catalog::ViewQuery ViewRecorder::MakeQuery() const {

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog.h"
@@ -13,6 +14,9 @@
 #include "sql/lexer.h"
 
 namespace kintsugi::sql {
+
+// The stored text of a view identifies each source by a name without a schema.
+Status MakeSharedNameError(std::string_view table_name);
 
 // Observes the binding of a new view's query, and rewrites the parts of its text whose meaning
 // could change: relation names, stars, and literals that depend on the session.
@@ -32,7 +36,19 @@ class ViewRecorder {
   void RecordLiteral(ExpressionPtr constant, int location);
   // `value` is what the literal `constant` means in the session that defines the view.
   void RecordLiteralValue(const ExpressionPtr& constant, const Expression& value);
+  // Replaces the dotted name of `part_count` parts at `location`.
+  void RecordName(int location, int part_count, std::string stored_name);
   void RecordGroupedPrimaryKey(const catalog::Table& table);
+  // `location` is that of OPERATOR(schema.symbol).
+  void RecordOperatorSchema(int location, std::string stored_name);
+
+  // Sets the expression whose own operators are being resolved, and returns the previous one.
+  const pg_query::Node* SetCurrentNode(const pg_query::Node* node) {
+    return std::exchange(current_node_, node);
+  }
+  void RecordCall(const types::Function& function);
+  // Whether `node` itself applies an operator or a function of the extension citext.
+  bool UsesCitext(const pg_query::Node& node) const;
 
   catalog::ViewQuery MakeQuery() const;
 
@@ -54,6 +70,8 @@ class ViewRecorder {
   std::map<ExpressionPtr, int> literal_locations_;
   std::set<VariableId> read_variables_;
   std::set<catalog::ObjectId> constraint_ids_;
+  const pg_query::Node* current_node_ = nullptr;
+  std::set<std::pair<pg_query::Node::NodeCase, int>> citext_uses_;  // With their locations.
 };
 
 }  // namespace kintsugi::sql

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/names.h"
 #include "sql/binder/orphan_check.h"
 #include "types/postponed_checks.h"
 
@@ -68,9 +69,10 @@ void MarkEarlyReads(const WriteEffect& effect, const std::vector<Relation*>& rel
   }
 }
 
-Status RefuseOverlap(const WriteEffect& earlier, const WriteEffect& later) {
+Status RefuseOverlap(const WriteEffect& earlier, const WriteEffect& later, Command command) {
   const catalog::Table* table = later.write->table;
-  if (earlier.write->table == table) {
+  // The writes of MERGE change different rows.
+  if (earlier.write->table == table && command != Command::kMerge) {
     return MakeUnsupportedError(
         fmt::format("modifying table \"{}\" twice in one statement", table->name()));
   }
@@ -97,7 +99,8 @@ Status PostponeCheck(const ddl::ForeignKey& key, const WriteEffect& earlier,
   ASSIGN_OR_RETURN(RelationPtr check, MakeOrphanCheck(key, earlier.write, context));
   // The check refers to the earlier write, so the later one owns it.
   later.write->write->final_checks.push_back(std::move(check));
-  action.sql_prefix += types::RenderPostponedCheck(key.child.name(), key.constraint.name());
+  action.sql_prefix +=
+      types::RenderPostponedCheck(catalog::GetFullName(key.child), key.constraint.name());
   return {};
 }
 
@@ -146,7 +149,7 @@ Status HideWriteOrder(const catalog::Catalog& catalog, const BoundStatement& sta
     std::ranges::sort(targets, {}, &catalog::Table::id);
     MarkEarlyReads(effect, relations);
     for (const WriteEffect& earlier : effects) {
-      RETURN_IF_ERROR(RefuseOverlap(earlier, effect));
+      RETURN_IF_ERROR(RefuseOverlap(earlier, effect, statement.command));
       RETURN_IF_ERROR(PostponeChecks(catalog, earlier, effect, context));
     }
     effects.push_back(std::move(effect));

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -5,6 +7,9 @@
 
 #include "sql/ddl/edits.h"
 #include "sql/ddl/expiry.h"
+#include "sql/ddl/generated_columns.h"
+#include "sql/ddl/routines.h"
+#include "sql/ddl/user_types.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -20,6 +25,7 @@ Pass GetPass(const Command& command) {
     case pg_query::AT_DropConstraint:
     case pg_query::AT_DropNotNull:
     case pg_query::AT_DropIdentity:
+    case pg_query::AT_DropExpression:
       return Pass::kDrop;
     case pg_query::AT_ColumnDefault:
       return command.has_def() ? Pass::kOther : Pass::kDrop;
@@ -89,11 +95,18 @@ class TableAlteration {
       case pg_query::AT_DropIdentity:
       case pg_query::AT_SetOptions:
       case pg_query::AT_ResetOptions:
+      case pg_query::AT_DropExpression:
       case pg_query::AT_SetStatistics:
       case pg_query::AT_SetStorage:
         return ApplyToColumn(command);
       case pg_query::AT_ChangeOwner:
         return ChangeOwner(editor_, {.table = table_}, command.newowner());
+      case pg_query::AT_EnableTrig:
+      case pg_query::AT_EnableTrigUser:
+        return EnableTriggers(table_, command.name(), /*is_enabled=*/true);
+      case pg_query::AT_DisableTrig:
+      case pg_query::AT_DisableTrigUser:
+        return EnableTriggers(table_, command.name(), /*is_enabled=*/false);
       case pg_query::AT_SetRelOptions:
         return SetTableOptions(editor_, table_, command.def().list().items());
       case pg_query::AT_ResetRelOptions:
@@ -131,6 +144,7 @@ class TableAlteration {
     }
     ASSIGN_OR_RETURN(catalog::Column * column,
                      AddColumn(editor_, table_, definition, &constraints_));
+    RETURN_IF_ERROR(SetGeneration(editor_, table_, definition));
     return SetInitialValue(editor_, *table_, column);
   }
 
@@ -185,9 +199,16 @@ class TableAlteration {
         if (column->identity() != catalog::IDENTITY_NONE) {
           return MakeIdentityError(*table_, *column);
         }
+        if (column->has_generation()) {
+          return MakeError(sqlstate::kSyntaxError,
+                           "column \"{}\" of relation \"{}\" is a generated column", column->name(),
+                           table_->name());
+        }
         column->clear_default_value();
         column->clear_sequence_id();
-        return command.has_def() ? SetDefault(editor_, *table_, column, command.def()) : Status();
+        column->clear_has_domain_default();
+        return command.has_def() ? SetDefault(editor_, *table_, column, command.def())
+                                 : ApplyDomain(editor_, table_, column);
       case pg_query::AT_SetNotNull:
         column->set_is_not_null(true);
         return {};
@@ -204,12 +225,38 @@ class TableAlteration {
         return AddIdentity(editor_, *table_, column, command.def().constraint());
       case pg_query::AT_DropIdentity:
         return DropIdentity(command, column);
+      case pg_query::AT_DropExpression:
+        if (!column->has_generation()) {
+          return SkipOrFail(
+              command,
+              MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                        "column \"{}\" of relation \"{}\" is not a stored generated column",
+                        column->name(), table_->name()));
+        }
+        column->clear_generation();
+        return ApplyDomain(editor_, table_, column);
       case pg_query::AT_SetOptions:
         return CheckColumnOptions(command.def().list().items());
+      case pg_query::AT_SetStorage:
+        return SetStorage(column, absl::AsciiStrToLower(command.def().string().sval()));
       default:
-        // Column options, SET STATISTICS and SET STORAGE tune only PostgreSQL's own storage.
+        // Column options and SET STATISTICS tune only PostgreSQL's own storage.
         return {};
     }
+  }
+
+  static Status SetStorage(catalog::Column* column, const std::string& mode) {
+    if (mode != "plain" && mode != "main" && mode != "extended" && mode != "external") {
+      return MakeError(sqlstate::kInvalidParameterValue, "invalid storage type \"{}\"", mode);
+    }
+    const types::TypeInfo& type = types::GetTypeInfo(column->type_oid());
+    if (mode != "plain" && type.length >= 0) {
+      return MakeError(sqlstate::kFeatureNotSupported,
+                       "column data type {} can only have storage PLAIN",
+                       types::FormatType({column->type_oid()}));
+    }
+    column->set_is_external(mode == "external");
+    return {};
   }
 
   Status DropNotNull(catalog::Column* column) {
@@ -231,7 +278,7 @@ class TableAlteration {
       problem = "must be declared NOT NULL before identity can be added";
     } else if (column.identity() != catalog::IDENTITY_NONE) {
       problem = "is already an identity column";
-    } else if (column.has_default_value()) {
+    } else if (column.has_default_value() || column.has_generation()) {
       problem = "already has a default value";
     } else {
       return {};
@@ -272,6 +319,11 @@ Status AlterTable(Editor& editor, const pg_query::AlterTableStmt& statement) {
     RETURN_IF_ERROR(CheckRelationKind(relation, name.name, statement.objtype()));
   }
   if (relation.view != nullptr) return AlterView(editor, relation.view, statement.cmds());
+  for (const pg_query::Node& node : statement.cmds()) {
+    const pg_query::AlterTableType action = node.alter_table_cmd().subtype();
+    if (relation.is_materialized_view() && action != pg_query::AT_ChangeOwner)
+      return MakeUnsupportedError(DescribeAlterTableAction(action) + " on a materialized view");
+  }
   if (relation.is_table()) {
     editor.draft().altered_table_ids.insert(relation.table->id());
     return TableAlteration(editor, relation.table).Run(statement.cmds());

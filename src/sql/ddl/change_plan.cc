@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <utility>
 
 #include "common/probe.h"
 #include "sql/ddl/edits.h"
+#include "sql/ddl/entry_layout.h"
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/shard_schema.h"
@@ -17,6 +19,26 @@
 
 namespace kintsugi::sql::ddl {
 namespace {
+
+// The error for an existing row that violates `check`.
+Error MakeCheckViolation(const catalog::Table& table, const catalog::Constraint& check) {
+  Error error{.sqlstate = std::string(sqlstate::kCheckViolation),
+              .table_name = catalog::GetFullName(table)};
+  if (!check.has_domain_rule()) {
+    error.constraint_name = check.name();
+    error.message =
+        fmt::format("check constraint \"{}\" of relation \"{}\" is violated by some row",
+                    check.name(), table.name());
+    return error;
+  }
+  const bool is_not_null = check.domain_rule().check_name().empty();
+  if (is_not_null) error.sqlstate = sqlstate::kNotNullViolation;
+  error.column_name = catalog::FindColumn(table, check.column_ids(0))->name();
+  error.message =
+      fmt::format("column \"{}\" of table \"{}\" contains {}", error.column_name, table.name(),
+                  is_not_null ? "null values" : "values that violate the new constraint");
+  return error;
+}
 
 class ChangePlanner {
  public:
@@ -41,6 +63,9 @@ class ChangePlanner {
       if (HasOldRows(*table) && IsMoved(*table)) PlanMove(*table);
       if (IsEmpty(*table)) continue;
       PlanTable(*table);
+      for (const catalog::Index& index : table->indexes()) {
+        if (NeedsEntries(*table, index)) PlanEntryMove(*table, index);
+      }
       if (table->kind() != catalog::TABLE_REFERENCE) PlanSizeEstimate(*table);
     }
     for (TableId id : related_ids) {
@@ -190,7 +215,7 @@ class ChangePlanner {
   void PlanMove(const catalog::Table& table) {
     BlockWrites(table);
     const catalog::Table& old_table = GetOldTable(table);
-    Key key = RenderColumns(GetPrimaryKeyColumnIds(old_table));
+    Key key = RenderColumns(GetClusteringColumnIds(old_table));
     if (key.empty()) key = {"rowid"};
     std::vector<std::string> values(table.last_column_id(), "NULL");
     for (const catalog::Column& column : table.columns()) {
@@ -203,26 +228,60 @@ class ChangePlanner {
     const std::string order = "ORDER BY " + Join(key);
     TableMove& move = plan_.moves.emplace_back(
         TableMove{.table_id = table.id(),
+                  .source_colocation_id = old_table.colocation_id(),
                   .first_read_sql = fmt::format("{} {}", select, order),
                   .next_read_sql = fmt::format("{} WHERE ({}) > ({}) {}", select, Join(key),
                                                Join(RenderParameters(key.size())), order),
                   .column_count = values.size(),
                   .key_count = key.size()});
     if (table.kind() == catalog::TABLE_REFERENCE) return;
-
-    move.colocation_id = table.colocation_id();
-    move.shard_count = new_catalog_.FindGroup(table.colocation_id())->shard_count();
-    move.distribution_column_id = table.distribution_column_id();
-    move.distribution_type_oid =
-        catalog::FindColumn(table, table.distribution_column_id())->type_oid();
-    move.staged_table_name = GetStagedName(table);
     move.insert_sql =
-        fmt::format("INSERT INTO {} SELECT {} FROM {}", move.staged_table_name,
+        fmt::format("INSERT INTO {} SELECT {} FROM {}", GetStagedName(table),
                     Join(RenderColumns(GetColumnIds(table))), RenderRowSet(-1, values.size()));
-    AddStagedObject(move.colocation_id,
-                    {.name = move.staged_table_name,
-                     .create_sql = RenderCreateTable(MakeStagedTable(old_table, table),
-                                                     move.staged_table_name)});
+    AddMoveTarget(MakeStagedTable(old_table, table), &move);
+  }
+
+  void AddMoveTarget(const catalog::Table& table, TableMove* move) {
+    move->colocation_id = table.colocation_id();
+    move->shard_count = new_catalog_.FindGroup(table.colocation_id())->shard_count();
+    move->distribution_column_id = table.distribution_column_id();
+    move->distribution_type_oid =
+        catalog::FindColumn(table, table.distribution_column_id())->type_oid();
+    move->staged_table_name = GetStagedName(table);
+    AddStagedObject(move->colocation_id,
+                    {.name = move->staged_table_name,
+                     .create_sql = RenderCreateTable(table, move->staged_table_name)});
+  }
+
+  // An entry table that shards have is maintained, or is filled by its own transaction.
+  bool NeedsEntries(const catalog::Table& table, const catalog::Index& index) const {
+    return table.kind() == catalog::TABLE_DISTRIBUTED && index.has_global() &&
+           index.global().state() == catalog::GlobalIndex::VALID &&
+           old_catalog_.FindTable(index.global().entry_table_id()) == nullptr;
+  }
+
+  void PlanEntryMove(const catalog::Table& table, const catalog::Index& index) {
+    if (KINTSUGI_SAFETY_RULE("global_index_build_blocks_writes")) BlockWrites(table);
+    const catalog::Table& old_table = GetOldTable(table);
+    const catalog::Table& entry_table = *new_catalog_.FindTable(index.global().entry_table_id());
+    Key stored_key = RenderColumns(GetPrimaryKeyColumnIds(old_table));
+    if (stored_key.empty()) stored_key = {"rowid"};
+    Key key;
+    while (key.size() < stored_key.size()) key.push_back(fmt::format("p{}", key.size()));
+    const std::string rows =
+        RenderConvertedRows(old_table, table, draft_, draft_.conversions, stored_key);
+    const std::string select = EntryLayout(table, index).RenderEntries("(" + rows + ")", key);
+    const std::string order = "ORDER BY " + Join(key);
+    TableMove& move = plan_.moves.emplace_back(TableMove{
+        .table_id = entry_table.id(),
+        .source_colocation_id = old_table.colocation_id(),
+        .first_read_sql = fmt::format("{} {}", select, order),
+        .next_read_sql = fmt::format("{} AND ({}) > ({}) {}", select, Join(key),
+                                     Join(RenderParameters(key.size())), order),
+        .column_count = entry_table.last_column_id(),
+        .key_count = key.size(),
+        .insert_sql = RenderEntryLoad(table, index, entry_table, GetStagedName(entry_table))});
+    AddMoveTarget(entry_table, &move);
   }
 
   // The migration must not fail on any row, so every conversion is evaluated first.
@@ -236,13 +295,30 @@ class ChangePlanner {
     AddRowRule(table, {table.id()}, fmt::format("'' IN ({}))", types), "1");
   }
 
+  // A change of the storage mode copies every row, so it must fail first if a page is lost.
+  void PlanReadabilityCheck(const catalog::Table& table) {
+    const catalog::Table& old_table = GetOldTable(table);
+    if (IsEmpty(table) || IsMoved(table) || table.kind() == catalog::TABLE_REFERENCE ||
+        GetPrimaryKeyColumnIds(old_table) != GetPrimaryKeyColumnIds(table) ||
+        (catalog::FindClusteringKey(old_table) == nullptr) ==
+            (catalog::FindClusteringKey(table) == nullptr)) {
+      return;
+    }
+    // Unlike typeof(), substr() reads a value's overflow pages.
+    const std::string prefixes =
+        Join(RenderColumns(GetColumnIds(table), "typeof(substr("), ", 1, 1)), ");
+    AddValidation(
+        table, {table.id(), std::numeric_limits<catalog::ColumnId>::max()},
+        fmt::format("SELECT 1 FROM {} AS r WHERE '' IN ({}, 1, 1)))", RenderRows(table), prefixes));
+  }
+
   void PlanTable(const catalog::Table& table) {
     const catalog::Table& old_table = GetOldTable(table);
     if (draft_.required_empty_tables.contains(table.id())) {
       AddRowRule(table, {table.id()}, "1",
                  RenderRaise(MakeUnusableTableError(table, draft_).error()));
     }
-    if (IsRewritten(table)) PlanConversions(table);
+    IsRewritten(table) ? PlanConversions(table) : PlanReadabilityCheck(table);
     const ptrdiff_t first_rule_index = std::ssize(plan_.validations);
     for (const catalog::Column& column : table.columns()) {
       const catalog::Column* old_column = catalog::FindColumn(old_table, column.id());
@@ -260,7 +336,7 @@ class ChangePlanner {
                               .message = fmt::format(
                                   "column \"{}\" of relation \"{}\" contains null values",
                                   column.name(), table.name()),
-                              .table_name = table.name(),
+                              .table_name = catalog::GetFullName(table),
                               .column_name = column.name()}));
     }
     for (const catalog::Constraint& constraint : table.constraints()) {
@@ -268,15 +344,9 @@ class ChangePlanner {
       if (!draft_.check_contexts.contains(constraint.id()) || !NeedsValidation(table, constraint)) {
         continue;
       }
-      AddRowRule(
-          table, {constraint.id()}, "NOT " + constraint.check().sql(),
-          RenderRaise({.sqlstate = std::string(sqlstate::kCheckViolation),
-                       .message = fmt::format(
-                           "check constraint \"{}\" of relation \"{}\" is violated by some row",
-                           constraint.name(), table.name()),
-                       .table_name = table.name(),
-                       .constraint_name = constraint.name()}),
-          draft_.check_contexts.at(constraint.id()));
+      AddRowRule(table, {constraint.id()}, "NOT " + constraint.check().sql(),
+                 RenderRaise(MakeCheckViolation(table, constraint)),
+                 draft_.check_contexts.at(constraint.id()));
     }
     for (const catalog::Index& index : table.indexes()) {
       const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
@@ -286,9 +356,10 @@ class ChangePlanner {
       // A hidden index also has the committed rows, which validation does not see once the
       // transaction has changed them.
       const bool may_fail = HasExpressions(index) && written_table_ids_.contains(table.id());
-      // A new primary key rebuilds the table with all its indexes.
+      // A new clustering key rebuilds the table with all its indexes.
       if (IsWritable(table) && !may_fail && !IsRewritten(table) && !index.is_primary() &&
-          GetPrimaryKeyColumnIds(table) == GetPrimaryKeyColumnIds(old_table)) {
+          (!index.is_inverted() || table.last_column_id() == old_table.last_column_id()) &&
+          HasSameKeys(old_table, table)) {
         PlanIndexBuild(table, index);
       } else if (!rules.empty()) {
         PlanIndexValidation(table, index);
@@ -308,7 +379,7 @@ class ChangePlanner {
     std::vector<const catalog::Index*> indexes;
     std::vector<const catalog::Index*> hidden_indexes;
     for (const catalog::Index& index : table.indexes()) {
-      if (index.is_primary()) continue;
+      if (&index == catalog::FindClusteringKey(table)) continue;
       const catalog::Index* old_index = catalog::FindIndex(old_table, index.id());
       if (std::ranges::count(plan_.index_builds, index.id(), &IndexBuild::index_id) != 0) {
         hidden_indexes.push_back(&index);
@@ -358,11 +429,12 @@ class ChangePlanner {
     }
     rpc::HiddenIndex hidden = MakeHiddenIndex(table, index, GetOldTable(table).last_column_id(),
                                               MakeObjectName("hidden"));
-    IndexBuild build{.colocation_id = table.colocation_id(),
-                     .hidden_name = hidden.name(),
-                     .index_id = index.id(),
-                     .table_name = table.name(),
-                     .index_name = index.name()};
+    IndexBuild build{
+        .colocation_id = table.colocation_id(),
+        .hidden_name = hidden.name(),
+        .index_id = index.id(),
+        .table_name = catalog::GetDisplayName(new_catalog_.data(), table.schema_id(), table.name()),
+        .index_name = index.name()};
     if (index.is_unique()) {
       for (const std::string_view event : {"insert", "update"}) {
         const SchemaObject guard =

@@ -55,13 +55,16 @@ struct Validation {
   std::optional<KeySource> key_source;
 };
 
-// The rows of a plain table that go to other shards, or become reference rows.
+// The rows of a plain table that go to other shards, or become reference rows; or the entries of a
+// new global index.
 struct TableMove {
   bool operator==(const TableMove&) const = default;
 
   TableId table_id = 0;
-  // Queries of the plain shard, to which the reader appends a LIMIT. A row is the values of the
-  // column ids 1 to `column_count`, and then `key_count` values: the parameters of `next_read_sql`.
+  ColocationId source_colocation_id = 0;
+  // Queries of each shard of that group, to which the reader appends a LIMIT. A row is the values
+  // of the column ids 1 to `column_count`, and then `key_count` values: the parameters of
+  // `next_read_sql`.
   std::string first_read_sql;
   std::string next_read_sql;
   size_t column_count = 0;

@@ -4,8 +4,12 @@
 #include <utility>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/generated_columns.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/syntax_visitor.h"
+#include "sql/ddl/table_copy.h"
+#include "sql/ddl/user_types.h"
 #include "types/functions.h"
 #include "types/io.h"
 #include "types/row.h"
@@ -13,21 +17,32 @@
 namespace kintsugi::sql::ddl {
 namespace {
 
-Result<pg_query::Node> ParseExpression(const std::string& source) {
-  ASSIGN_OR_RETURN(const std::vector<ParsedStatement> statements, ParseQuery("SELECT " + source));
-  return statements.front().node->select_stmt().target_list(0).res_target().val();
+Result<pg_query::Node> ParseEditableExpression(const std::string& source) {
+  ASSIGN_OR_RETURN(const auto tree, ParseExpression(source));
+  return *tree;
 }
 
 // Compiles the expressions that use `column` again, after its name or type has changed.
 Status RecompileExpressions(Editor& editor, catalog::Table* table, const catalog::Column& column,
                             const std::string& old_name) {
-  const auto recompile = [&](catalog::Expression* expression, TableExpressionKind kind) -> Status {
-    if (!Contains(expression->column_ids(), column.id())) return {};
-    ASSIGN_OR_RETURN(pg_query::Node tree, ParseExpression(expression->source()));
+  const auto parse_renamed = [&](const catalog::Expression& expression) -> Result<pg_query::Node> {
+    ASSIGN_OR_RETURN(pg_query::Node tree, ParseEditableExpression(expression.source()));
     VisitSyntax<pg_query::ColumnRef>(&tree, [&](pg_query::ColumnRef& reference) {
       pg_query::Node& field = *reference.mutable_fields()->rbegin();
       if (field.string().sval() == old_name) field.mutable_string()->set_sval(column.name());
     });
+    return tree;
+  };
+  for (catalog::Column& other : *table->mutable_columns()) {
+    if (!other.has_generation() ||
+        (other.id() != column.id() && !Contains(other.generation().column_ids(), column.id())))
+      continue;
+    ASSIGN_OR_RETURN(const pg_query::Node tree, parse_renamed(other.generation()));
+    RETURN_IF_ERROR(SetGeneration(editor, *table, &other, tree));
+  }
+  const auto recompile = [&](catalog::Expression* expression, TableExpressionKind kind) -> Status {
+    if (!Contains(expression->column_ids(), column.id())) return {};
+    ASSIGN_OR_RETURN(const pg_query::Node tree, parse_renamed(*expression));
     ASSIGN_OR_RETURN(*expression, editor.CompileExpression(tree, *table, kind, /*is_stored=*/true));
     return {};
   };
@@ -106,14 +121,15 @@ Status PlanConversion(Editor& editor, const OriginalTable& original, const catal
     type_name.clear_typmods();
     operand = MakeCast(operand, type_name);
   } else if (operand.type_cast().arg().has_column_ref()) {
-    ASSIGN_OR_RETURN(const types::Type cast_type, ResolveTypeName(operand.type_cast().type_name()));
+    ASSIGN_OR_RETURN(const types::Type cast_type,
+                     editor.ResolveType(operand.type_cast().type_name()));
     if (cast_type == type) {
       operand = definition.raw_default().type_cast().arg();
       context = types::CoercionContext::kExplicit;
     }
   }
   const auto compile = [&](const pg_query::Node& node) {
-    return editor.CompileExpression(node, table, TableExpressionKind::kIndexExpression);
+    return editor.CompileExpression(node, table, TableExpressionKind::kConversion);
   };
   const auto require_empty_table = [&] {
     editor.draft().required_empty_tables[table.id()] =
@@ -147,16 +163,10 @@ Status PlanConversion(Editor& editor, const OriginalTable& original, const catal
         "applying a conversion that prints floating-point values with extra_float_digits below 1";
     return {};
   }
-  Replacements earlier_conversions;
-  for (const catalog::Column& other : table.columns()) {
-    if (!IsConverted(original.conversions, table.id(), other.id())) continue;
-    earlier_conversions[catalog::GetPhysicalColumnName(other.id())] =
-        fmt::format("(({}){})", original.conversions.at(table.id()).at(other.id()),
-                    RenderCollation(other.type_oid()));
-  }
+
   editor.draft().conversions[table.id()][column.id()] =
-      types::RenderCast(ReplaceIdentifiers(value->sql(), earlier_conversions), value->type_oid(),
-                        type, context, /*is_in_index=*/true);
+      types::RenderCast(ApplyConversions(value->sql(), table, original.conversions),
+                        value->type_oid(), type, context, /*is_in_index=*/true);
   return {};
 }
 
@@ -175,11 +185,11 @@ Status ConvertDefault(Editor& editor, const catalog::Table& table, catalog::Colu
                : make_mismatch();
   }
   const std::string source = column->default_value().source();
-  ASSIGN_OR_RETURN(pg_query::Node tree, ParseExpression(source));
+  ASSIGN_OR_RETURN(pg_query::Node tree, ParseEditableExpression(source));
   // A string constant has taken the column's old type.
   if (tree.a_const().has_sval() && !IsWidening(old_type, column->type_oid())) {
-    ASSIGN_OR_RETURN(tree, ParseExpression(fmt::format("{}::\"{}\"", source,
-                                                       types::GetTypeInfo(old_type).name)));
+    ASSIGN_OR_RETURN(tree, ParseEditableExpression(fmt::format("{}::\"{}\"", source,
+                                                               types::GetTypeInfo(old_type).name)));
   }
   const Status status = SetDefault(editor, table, column, tree);
   return status.HasCode(sqlstate::kDatatypeMismatch) ? make_mismatch() : status;
@@ -190,10 +200,11 @@ Status ChangeIdentityType(Editor& editor, const catalog::Column& column, types::
     return MakeError(sqlstate::kInvalidParameterValue,
                      "identity column type must be smallint, integer, or bigint");
   }
-  const std::string text =
-      fmt::format("ALTER SEQUENCE {}.{} AS {}", catalog::kSchemaName,
-                  types::QuoteIdentifier(editor.FindSequence(column.sequence_id())->name()),
-                  types::FormatType(type));
+  const catalog::Sequence& sequence = *editor.FindSequence(column.sequence_id());
+  const std::string text = fmt::format("ALTER SEQUENCE {} AS {}",
+                                       FormatObjectName(editor.GetNames(), sequence.schema_id(),
+                                                        sequence.name(), /*is_visible=*/false),
+                                       types::FormatType(type));
   ASSIGN_OR_RETURN(const std::vector<ParsedStatement> statements, ParseQuery(text));
   return AlterSequence(editor, statements.front().node->alter_seq_stmt());
 }
@@ -225,11 +236,23 @@ void RecordRecreatedForeignKeys(Editor& editor, TableId table_id, catalog::Colum
 
 Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
                         const pg_query::ColumnDef& definition, const OriginalTable& original) {
-  ASSIGN_OR_RETURN(const types::Type type, ResolveColumnType(definition, column->name()));
+  ASSIGN_OR_RETURN(const types::Type type, ResolveColumnType(editor, definition, column->name()));
   if (IsColumnUsedByView(editor.data(), table->id(), column->id())) {
     return MakeError(sqlstate::kFeatureNotSupported,
                      "cannot alter type of a column used by a view or rule");
   }
+  for (const catalog::Trigger& trigger : table->triggers()) {
+    if (!UsesColumn(trigger, column->id())) continue;
+    return MakeError(sqlstate::kFeatureNotSupported,
+                     "cannot alter type of a column used in a trigger definition");
+  }
+  for (const catalog::Column& other : table->columns()) {
+    if (!Contains(other.generation().column_ids(), column->id())) continue;
+    return MakeError(sqlstate::kFeatureNotSupported,
+                     "cannot alter type of a column used by a generated column");
+  }
+  if (column->has_generation() && definition.has_raw_default())
+    return MakeUnsupportedError("USING for a generated column");
   RETURN_IF_ERROR(PlanConversion(editor, original, *column, definition, type));
   const bool is_converted = IsConverted(editor.draft().conversions, table->id(), column->id());
   if (column->id() == table->distribution_column_id() &&
@@ -246,8 +269,9 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
   // In UTC, PostgreSQL converts between the two timestamp types in place.
   editor.draft().has_rewrite |= is_converted ? !IsTimestamp(old_type) || !IsTimestamp(type.oid)
                                              : IsIntegerType(type.oid) && type.oid != old_type;
-  column->set_type_oid(type.oid);
-  column->set_type_modifier(type.typmod);
+  column->clear_domain_id();
+  RETURN_IF_ERROR(ApplyDomain(editor, table, column));
+  SetColumnType(editor, type, column);
   if (column->has_default_value())
     RETURN_IF_ERROR(ConvertDefault(editor, *table, column, old_type));
   RETURN_IF_ERROR(CheckAllForeignKeyTypes(editor));
@@ -255,7 +279,10 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
   for (const catalog::Constraint& constraint : table->constraints()) {
     if (Contains(constraint.column_ids(), column->id())) editor.SetCheckContext(constraint);
   }
-  return RecompileExpressions(editor, table, *column, column->name());
+  RETURN_IF_ERROR(RecompileExpressions(editor, table, *column, column->name()));
+  for (const catalog::Index& index : table->indexes())
+    RETURN_IF_ERROR(CheckOperatorClasses(editor, *table, index));
+  return ApplyDomain(editor, table, column);
 }
 
 Status RenameColumn(Editor& editor, catalog::Table* table, const std::string& old_name,
@@ -270,6 +297,7 @@ Status RenameColumn(Editor& editor, catalog::Table* table, const std::string& ol
                      new_name, table->name());
   }
   (*column)->set_name(new_name);
+  RenameTriggerColumn(table, old_name, new_name);
   return RecompileExpressions(editor, table, **column, old_name);
 }
 

@@ -5,7 +5,9 @@
 
 #include "common/memory_account.h"
 #include "sql/ddl/edits.h"
+#include "sql/ddl/generated_columns.h"
 #include "sql/ddl/sqlite_text.h"
+#include "sql/ddl/user_types.h"
 #include "types/functions.h"
 #include "types/io.h"
 #include "types/row.h"
@@ -73,7 +75,10 @@ class ColumnClauses {
             column_->name());
         return {};
       case pg_query::CONSTR_GENERATED:
-        return MakeUnsupportedError("a generated column");
+        if (std::exchange(has_default_, true))
+          return MakeConflict("both default and generation expression specified");
+        column_->mutable_generation();
+        return {};
       default:
         return ApplyTiming(clause.contype());
     }
@@ -138,9 +143,9 @@ Status CheckColumnName(const std::string& name) {
                    "column name \"{}\" conflicts with a system column name", name);
 }
 
-Result<types::Type> ResolveColumnType(const pg_query::ColumnDef& definition,
+Result<types::Type> ResolveColumnType(Editor& editor, const pg_query::ColumnDef& definition,
                                       const std::string& column_name) {
-  ASSIGN_OR_RETURN(const types::Type type, ResolveTypeName(definition.type_name()));
+  ASSIGN_OR_RETURN(const types::Type type, editor.ResolveType(definition.type_name()));
   RETURN_IF_ERROR(CheckColumnType(column_name, type));
   RETURN_IF_ERROR(CheckCollation(definition.coll_clause().collname()));
   return type;
@@ -168,38 +173,49 @@ std::string FormatSequenceDefault(const catalog::Sequence& sequence) {
                      types::QuoteLiteral(types::QuoteIdentifier(sequence.name())));
 }
 
+Result<catalog::Column*> AppendColumn(Editor& editor, catalog::Table* table,
+                                      const std::string& name, types::Type type) {
+  if (catalog::FindColumn(*table, name) != nullptr) {
+    return MakeError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
+  }
+  RETURN_IF_ERROR(CheckColumnName(name));
+  if (table->last_column_id() >= catalog::kMaxColumnId) {
+    return MakeError(sqlstate::kTooManyColumns, "tables can have at most {} columns",
+                     catalog::kMaxColumnId);
+  }
+  table->set_last_column_id(table->last_column_id() + 1);
+  catalog::Column* column = table->add_columns();
+  column->set_id(table->last_column_id());
+  column->set_name(name);
+  SetColumnType(editor, type, column);
+  return column;
+}
+
 Result<catalog::Column*> AddColumn(Editor& editor, catalog::Table* table,
                                    const pg_query::ColumnDef& definition,
                                    std::vector<pg_query::Constraint>* constraints) {
   RETURN_IF_ERROR(CheckHandledFields(
       definition, {"colname", "type_name", "is_local", "coll_clause", "constraints"}));
-  RETURN_IF_ERROR(CheckColumnName(definition.colname()));
-  if (table->last_column_id() >= catalog::kMaxColumnId) {
-    return MakeError(sqlstate::kTooManyColumns, "tables can have at most {} columns",
-                     catalog::kMaxColumnId);
-  }
+
   const std::optional<types::Oid> serial_type = FindSerialType(definition.type_name());
   types::Type type;
   if (!serial_type.has_value()) {
-    ASSIGN_OR_RETURN(type, ResolveColumnType(definition, definition.colname()));
+    ASSIGN_OR_RETURN(type, ResolveColumnType(editor, definition, definition.colname()));
   } else if (definition.type_name().array_bounds().empty()) {
     type = *serial_type;
   } else {
     return MakeError(sqlstate::kFeatureNotSupported, "array of serial is not implemented");
   }
 
-  table->set_last_column_id(table->last_column_id() + 1);
-  catalog::Column* column = table->add_columns();
-  column->set_id(table->last_column_id());
-  column->set_name(definition.colname());
-  column->set_type_oid(type.oid);
-  column->set_type_modifier(type.typmod);
+  ASSIGN_OR_RETURN(catalog::Column * column,
+                   AppendColumn(editor, table, definition.colname(), type));
 
   ColumnClauses clauses(editor, *table, column, constraints);
   if (serial_type.has_value()) RETURN_IF_ERROR(clauses.MakeSerial());
   for (const pg_query::Node& clause : definition.constraints()) {
     RETURN_IF_ERROR(clauses.Apply(clause.constraint()));
   }
+  RETURN_IF_ERROR(ApplyDomain(editor, table, column));
   return column;
 }
 
@@ -208,10 +224,16 @@ Status SetInitialValue(Editor& editor, const catalog::Table& table, catalog::Col
     editor.draft().required_empty_tables[table.id()] = "adding a serial or identity column";
     return {};
   }
+  if (column->has_generation()) PlanGeneration(editor, table, *column);
   if (!column->has_default_value()) return {};
   ASSIGN_OR_RETURN(const TableExpression compiled,
                    CompileTableExpression(column->default_value().source(),
                                           MakeDefaultOptions(editor, table, *column)));
+  if (compiled.needs_coordinator && compiled.volatility != types::Volatility::kVolatile) {
+    editor.draft().required_empty_tables[table.id()] =
+        "adding a column whose default calls a function that is not a single expression";
+    return {};
+  }
   if (compiled.volatility == types::Volatility::kVolatile) {
     editor.draft().required_empty_tables[table.id()] = "adding a column with a volatile default";
     return {};
@@ -245,17 +267,19 @@ Status SetDefault(Editor& editor, const catalog::Table& table, catalog::Column* 
     SetSequenceDefault(column, *relation.sequence);
     if (IsLateBoundDefault(compiled.text))
       column->mutable_default_value()->set_source(compiled.text);
-  } else if (!expression.a_const().isnull()) {
+  } else if (!expression.a_const().isnull() || column->domain_id() != 0) {
     column->mutable_default_value()->set_sql(compiled.sql);
     column->mutable_default_value()->set_source(compiled.text);
     column->mutable_default_value()->set_type_oid(column->type_oid());
+    column->mutable_default_value()->mutable_function_ids()->Assign(compiled.function_ids.begin(),
+                                                                    compiled.function_ids.end());
   }
   return {};
 }
 
 Status AddIdentity(Editor& editor, const catalog::Table& table, catalog::Column* column,
                    const pg_query::Constraint& identity) {
-  if (!IsIntegerType(column->type_oid())) {
+  if (!IsIntegerType(column->type_oid()) || column->domain_id() != 0) {
     return MakeError(sqlstate::kInvalidParameterValue,
                      "identity column type must be smallint, integer, or bigint");
   }

@@ -3,7 +3,9 @@
 #include <set>
 #include <utility>
 
+#include "catalog/global_indexes.h"
 #include "sql/ddl/edits.h"
+#include "sql/ddl/generated_columns.h"
 #include "types/functions.h"
 
 namespace kintsugi::sql::ddl {
@@ -24,7 +26,7 @@ Status AddCheck(Editor& editor, catalog::Table* table, const pg_query::Constrain
       column_names.push_back(catalog::FindColumn(*table, constraint.column_ids(0))->name());
     }
     constraint.set_name(
-        editor.ChooseName(table->name(), column_names, "check", Editor::NameUse::kConstraint));
+        editor.ChooseName(*table, column_names, "check", Editor::NameUse::kConstraint));
   }
   RETURN_IF_ERROR(CheckConstraintNameIsFree(*table, constraint.name()));
   constraint.set_id(editor.AllocateId());
@@ -55,13 +57,13 @@ Status ResolveForeignKeyColumns(const catalog::Table& table, const NodeList& nam
 Status ResolveReferencedKey(const catalog::Table& table, const NodeList& names,
                             catalog::Constraint* constraint) {
   if (names.empty()) {
-    const catalog::Index* primary_key = catalog::FindPrimaryKey(table);
+    const catalog::Index* primary_key = catalog::FindDeclaredPrimaryKey(table);
     if (primary_key == nullptr) {
       return MakeError(sqlstate::kUndefinedObject,
                        "there is no primary key for referenced table \"{}\"", table.name());
     }
-    for (const catalog::IndexKey& key : primary_key->keys()) {
-      constraint->add_referenced_column_ids(key.column_id());
+    for (const catalog::IndexKey* key : catalog::GetDeclaredKeys(*primary_key)) {
+      constraint->add_referenced_column_ids(key->column_id());
     }
     constraint->set_index_id(primary_key->id());
     return {};
@@ -75,7 +77,11 @@ Status ResolveReferencedKey(const catalog::Table& table, const NodeList& names,
   }
   for (const catalog::Index& index : table.indexes()) {
     std::set<catalog::ColumnId> key_set;
-    for (const catalog::IndexKey& key : index.keys()) key_set.insert(key.column_id());
+    for (const auto* key : catalog::GetDeclaredKeys(index)) key_set.insert(key->column_id());
+    // A global key may be referenced together with the distribution column.
+    if (index.global().has_appended_key() && column_set.contains(table.distribution_column_id())) {
+      key_set.insert(table.distribution_column_id());
+    }
     if (index.is_unique() && !index.has_predicate() && key_set == column_set) {
       constraint->set_index_id(index.id());
       return {};
@@ -102,8 +108,8 @@ Status AddForeignKey(Editor& editor, catalog::Table* table,
   catalog::Constraint constraint;
   constraint.set_kind(catalog::CONSTRAINT_FOREIGN_KEY);
   constraint.set_name(definition.conname().empty()
-                          ? editor.ChooseName(table->name(), GetNames(definition.fk_attrs()),
-                                              "fkey", Editor::NameUse::kConstraint)
+                          ? editor.ChooseName(*table, GetNames(definition.fk_attrs()), "fkey",
+                                              Editor::NameUse::kConstraint)
                           : definition.conname());
   RETURN_IF_ERROR(CheckConstraintNameIsFree(*table, constraint.name()));
   ASSIGN_OR_RETURN(const catalog::Table* referenced_table,
@@ -151,9 +157,11 @@ bool IsRedundantKey(const pg_query::Constraint& constraint,
       constraint.keys().empty() || !constraint.including().empty()) {
     return false;
   }
-  return std::any_of(
-      earlier_constraints.begin(), earlier_constraints.end(),
-      [&](const auto& other) { return GetNames(other.keys()) == GetNames(constraint.keys()); });
+  return std::any_of(earlier_constraints.begin(), earlier_constraints.end(),
+                     [&](const auto& other) {
+                       return GetNames(other.keys()) == GetNames(constraint.keys()) &&
+                              other.nulls_not_distinct() == constraint.nulls_not_distinct();
+                     });
 }
 
 bool IsTextType(types::Oid type) {
@@ -172,7 +180,7 @@ Status AddConstraints(Editor& editor, catalog::Table* table,
     if (constraint.deferrable() && constraint.contype() != pg_query::CONSTR_FOREIGN) {
       return MakeUnsupportedError("a deferrable constraint other than a foreign key");
     }
-    if (constraint.nulls_not_distinct()) return MakeUnsupportedError("NULLS NOT DISTINCT");
+
     if (IsRedundantKey(constraint, {constraints.data(), i})) continue;
     switch (constraint.contype()) {
       case pg_query::CONSTR_CHECK:
@@ -189,7 +197,7 @@ Status AddConstraints(Editor& editor, catalog::Table* table,
         return MakeUnsupportedError("an exclusion constraint");
     }
   }
-  return {};
+  return CheckActionsAvoidGeneration(*table);
 }
 
 Status CheckConstraintNameIsFree(const catalog::Table& table, const std::string& name) {

@@ -2,14 +2,14 @@
 #include <charconv>
 #include <set>
 
+#include "common/members.h"
 #include "sql/ddl/dump_annotations.h"
 #include "sql/ddl/edits.h"
 #include "sql/ddl/expiry.h"
+#include "sql/ddl/global_indexes.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
-
-constexpr int64_t kMaxShardCount = 64000;
 
 Result<catalog::Table*> ResolveRegclass(Editor& editor, const std::string& text) {
   TableId id = 0;
@@ -56,35 +56,57 @@ Result<ColocationId> FindGroupOfTable(Editor& editor, const std::string& other_t
   return other->colocation_id();
 }
 
-// As in Citus, a table joins the default group with its type and shard count unless it names
-// another table or 'none'.
+bool HasTableOfOtherDatabase(Editor& editor, ColocationId group_id) {
+  const catalog::NameResolver names = editor.GetNames();
+  for (const catalog::Table& table : editor.data().tables) {
+    if (table.colocation_id() == group_id && !names.IsInDatabase(table.schema_id())) return true;
+  }
+  return false;
+}
+
+// As in Citus, a table joins its database's default group with its type, shard count and placement
+// count unless it names another table or 'none'.
 Result<ColocationId> ChooseGroup(Editor& editor, const DistributionRequest& request,
                                  const catalog::Table& table, types::Oid type) {
   const bool is_default = request.colocate_with == "default";
   if (!is_default && request.colocate_with != "none") {
-    if (request.shard_count.has_value()) {
+    if (request.shard_count.has_value() || request.placement_count.has_value()) {
       return MakeError(sqlstate::kInvalidParameterValue,
-                       "cannot use colocate_with with a table and shard_count at the same time");
+                       "cannot use colocate_with with a table and {} at the same time",
+                       request.shard_count.has_value() ? "shard_count" : "placement_count");
     }
     return FindGroupOfTable(editor, request.colocate_with, table, type);
   }
   const int64_t shard_count = request.shard_count.value_or(editor.context().default_shard_count);
-  if (shard_count < 1 || shard_count > kMaxShardCount) {
+  if (shard_count < 1 || shard_count > kMaxInitialShardCount) {
     return MakeError(sqlstate::kInvalidParameterValue,
                      "{} is outside the valid range for parameter \"shard_count\" (1 .. {})",
-                     shard_count, kMaxShardCount);
+                     shard_count, kMaxInitialShardCount);
   }
+  const int64_t placement_count =
+      request.placement_count.value_or(editor.context().default_placement_count);
+  RETURN_IF_ERROR(CheckPlacementCountArgument(placement_count));
+  // set_placement_count must not keep later tables out of a default group, because their foreign
+  // keys need the co-location. They never get fewer placements than the setting asks for.
+  ColocationId raised_group_id = 0;
   for (const catalog::ColocationGroup& group : editor.data().header.groups()) {
     const bool was_dumped_group =
         request.dumped_group_id != 0 &&
         request.dumped_group_id == GetDumpedGroupId(editor.data().header, group);
     if (is_default == group.is_default() && (is_default || was_dumped_group) &&
-        group.shard_count() == shard_count && group.distribution_type_oid() == type) {
-      return group.id();
+        (group.shard_count() == shard_count || group.initial_shard_count() == shard_count) &&
+        group.distribution_type_oid() == type && !HasTableOfOtherDatabase(editor, group.id())) {
+      if (catalog::GetPlacementCount(group) == placement_count) return group.id();
+      if (raised_group_id == 0 && catalog::GetPlacementCount(group) > placement_count) {
+        raised_group_id = group.id();
+      }
     }
   }
+  if (raised_group_id != 0 && !request.placement_count.has_value()) return raised_group_id;
   const ColocationId id = AddGroup(editor, shard_count, type, is_default);
-  editor.data().header.mutable_groups()->rbegin()->set_dumped_id(request.dumped_group_id);
+  catalog::ColocationGroup& group = *editor.data().header.mutable_groups()->rbegin();
+  group.set_dumped_id(request.dumped_group_id);
+  group.set_placement_count(placement_count);
   return id;
 }
 
@@ -103,7 +125,7 @@ Status DistributeByHash(Editor& editor, const DistributionRequest& request, cata
   table->set_kind(catalog::TABLE_DISTRIBUTED);
   table->set_colocation_id(group_id);
   table->set_distribution_column_id(column->id());
-  return CheckUniqueIndexDistribution(*table);
+  return {};
 }
 
 // Returns why the foreign key cannot be enforced, or an empty string.
@@ -153,6 +175,7 @@ Result<std::vector<Error>> ApplyDistribution(const DistributionRequest& request,
   ASSIGN_OR_RETURN(catalog::Table * table, ResolveRegclass(editor, request.table_name));
   RETURN_IF_ERROR(editor.CheckOwnership({.table = table}));
   RETURN_IF_ERROR(DistributeTable(editor, request, table));
+  RETURN_IF_ERROR(UpdateGlobalIndexes(draft));
   return editor.TakeNotices();
 }
 
@@ -169,6 +192,10 @@ Status DistributeTable(Editor& editor, const DistributionRequest& request, catal
     table->clear_colocation_id();
   }
   return {};
+}
+
+ColocationId AddPlainGroup(Editor& editor) {
+  return AddGroup(editor, /*shard_count=*/1, types::oid::kInvalid, /*is_default=*/false);
 }
 
 bool IsForeignKeySupported(const catalog::Table& table, const catalog::Constraint& constraint,
@@ -193,7 +220,9 @@ Status CheckForeignKeyDistribution(const catalog::Catalog& catalog) {
 }
 
 void RemoveUnusedGroups(catalog::Definitions* catalog) {
-  std::set<ColocationId> used_ids = {catalog::kPlainColocationId};
+  std::set<ColocationId> used_ids;
+  for (const catalog::Database& database : catalog->header.databases())
+    used_ids.insert(database.plain_colocation_id());
   for (const catalog::Table& table : catalog->tables) used_ids.insert(table.colocation_id());
   for (const catalog::SchemaJob& job : catalog->header.schema_jobs()) {
     used_ids.insert(job.colocation_ids().begin(), job.colocation_ids().end());
@@ -205,3 +234,16 @@ void RemoveUnusedGroups(catalog::Definitions* catalog) {
 }
 
 }  // namespace kintsugi::sql::ddl
+
+namespace kintsugi::sql {
+
+Status CheckPlacementCountArgument(int64_t placement_count) {
+  if (placement_count < kMinPlacementCount || placement_count > kMaxPlacementCount) {
+    return MakeError(sqlstate::kInvalidParameterValue,
+                     "{} is outside the valid range for parameter \"placement_count\" ({} .. {})",
+                     placement_count, kMinPlacementCount, kMaxPlacementCount);
+  }
+  return {};
+}
+
+}  // namespace kintsugi::sql

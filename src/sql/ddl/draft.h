@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "common/status.h"
 #include "rpc/data.pb.h"
 #include "sql/ddl/statement.h"
@@ -76,7 +77,11 @@ struct EditContext {
   types::EvaluationContext evaluation;
   rpc::StatementContext statement;  // The same timestamps and settings.
   bool is_in_transaction_block = false;
+  // Its `schema_ids` are not used, since a replay may change the ids of new schemas.
+  catalog::SearchPath search_path;
+  std::string initial_database_name;
   int64_t default_shard_count = 32;
+  int64_t default_placement_count = 2;
   const SystemCatalog* system_catalog = nullptr;  // For the queries of views.
   // Returns `password` itself if it already is a SCRAM verifier.
   std::function<std::string(std::string_view password)> make_password_verifier;

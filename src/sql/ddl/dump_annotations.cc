@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <map>
 
+#include "common/members.h"
 #include "sql/ddl/edits.h"
 #include "sql/ddl/expiry.h"
+#include "sql/ddl/statement.h"
 #include "types/io.h"
 
 namespace kintsugi::sql::ddl {
@@ -36,12 +38,34 @@ Status ApplyDistributionFields(Editor& editor, catalog::Table* table,
   if (request.distribution_type != "reference") {
     request.column_name = column_name;
     ASSIGN_OR_RETURN(request.shard_count, TakeNumber(fields, "shard_count"));
+    if (fields->contains("placement_count")) {
+      ASSIGN_OR_RETURN(request.placement_count, TakeNumber(fields, "placement_count"));
+    }
     if (fields->contains("group")) {
       request.colocate_with = "none";
       ASSIGN_OR_RETURN(request.dumped_group_id, TakeNumber(fields, "group"));
     }
   }
   return DistributeTable(editor, request, table);
+}
+
+// The plain tables share one shard, so a restore never lowers its count.
+Status RaisePlainPlacementCount(Editor& editor, Fields* fields) {
+  ASSIGN_OR_RETURN(const int64_t count, TakeNumber(fields, "placement_count"));
+  RETURN_IF_ERROR(CheckPlacementCountArgument(count));
+  for (catalog::ColocationGroup& group : *editor.data().header.mutable_groups()) {
+    if (group.id() == catalog::kPlainColocationId && catalog::GetPlacementCount(group) < count) {
+      group.set_placement_count(count);
+    }
+  }
+  return {};
+}
+
+// Without such a group a dump names no count, and so takes the restoring cluster's default.
+bool HasGroupAboveMinPlacementCount(const catalog::Catalog& catalog) {
+  return std::ranges::any_of(catalog.data().groups(), [](const catalog::ColocationGroup& group) {
+    return !group.is_dropped() && catalog::GetPlacementCount(group) > kMinPlacementCount;
+  });
 }
 
 Status ApplyExpiryFields(Editor& editor, catalog::Table* table, const std::string& column_name,
@@ -115,9 +139,17 @@ std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog:
   std::string fields;
   if (table.kind() == catalog::TABLE_REFERENCE && column.id() == table.columns(0).id()) {
     fields = " distribution=reference";
+  } else if (table.kind() == catalog::TABLE_PLAIN && column.id() == table.columns(0).id() &&
+             catalog.FindTable(table.id()) != nullptr) {  // A view has no placements.
+    const int count = catalog::GetPlacementCount(*catalog.FindGroup(catalog::kPlainColocationId));
+    if (count > kMinPlacementCount) fields = fmt::format(" placement_count={}", count);
   } else if (column.id() == table.distribution_column_id()) {
     const catalog::ColocationGroup& group = *catalog.FindGroup(table.colocation_id());
-    fields = fmt::format(" distribution=hash shard_count={}", group.shard_count());
+    fields = fmt::format(" distribution=hash shard_count={}",
+                         std::min<int64_t>(group.shard_count(), kMaxInitialShardCount));
+    if (HasGroupAboveMinPlacementCount(catalog)) {
+      fields += fmt::format(" placement_count={}", catalog::GetPlacementCount(group));
+    }
     if (!group.is_default()) {
       fields += fmt::format(" group={}", GetDumpedGroupId(catalog.data(), group));
     }
@@ -157,6 +189,9 @@ Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement) {
     ASSIGN_OR_RETURN(catalog::Table * table, editor.ResolveOwnedTable(alteration.relation()));
     if (fields.contains("distribution")) {
       RETURN_IF_ERROR(ApplyDistributionFields(editor, table, command.name(), &fields));
+    }
+    if (table->kind() == catalog::TABLE_PLAIN && fields.contains("placement_count")) {
+      RETURN_IF_ERROR(RaisePlainPlacementCount(editor, &fields));
     }
     if (fields.contains("expire_after"))
       RETURN_IF_ERROR(ApplyExpiryFields(editor, table, command.name(), &fields));

@@ -13,6 +13,9 @@
 // comment.
 namespace kintsugi::sql::ddl {
 
+// Of a new or restored group. Splits may raise the count of an existing one further.
+inline constexpr int64_t kMaxInitialShardCount = 64000;
+
 // Returns the element of attoptions, or an empty string if the column needs none.
 std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog::Table& table,
                                  const catalog::Column& column);

@@ -14,7 +14,8 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 63;
 
-// PostgreSQL's makeObjectName: shortens the longer part until the name fits.
+}  // namespace
+
 std::string MakeObjectName(std::string_view first, std::string_view second,
                            std::string_view label) {
   const size_t available = kMaxNameBytes - label.size() - 1 - (second.empty() ? 0 : 1);
@@ -28,24 +29,23 @@ std::string MakeObjectName(std::string_view first, std::string_view second,
                      types::TruncateUtf8(second, second_size), label);
 }
 
-bool IsPublicSchema(std::string_view schema) {
-  return schema.empty() || schema == catalog::kSchemaName;
+Editor::Editor(Draft* draft, const EditContext& context)
+    : draft_(*draft),
+      context_(context),
+      search_path_(catalog::ResolveSearchPath(draft->catalog.header,
+                                              context.search_path.database_id, context.role_id,
+                                              context.search_path.schema_names)) {
+  search_path_.database_name = context.search_path.database_name;
 }
 
-bool IsSystemSchema(std::string_view schema) {
-  return schema == "pg_catalog" || schema == "information_schema" || schema == "kintsugi";
+Status Editor::SkipIfMissing(const Status& error, bool is_missing_ok) {
+  const bool is_missing =
+      error.HasCode(sqlstate::kUndefinedObject) || error.HasCode(sqlstate::kUndefinedTable) ||
+      error.HasCode(sqlstate::kInvalidSchemaName) || error.HasCode(sqlstate::kInvalidCatalogName);
+  if (!is_missing || !is_missing_ok) return error;
+  AddNotice(error.error().message + ", skipping");
+  return {};
 }
-
-Status CheckSchema(const std::string& schema) {
-  if (IsPublicSchema(schema)) return {};
-  if (schema == "pg_temp") return MakeUnsupportedError("a temporary relation");
-  if (IsSystemSchema(schema)) {
-    return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for schema {}", schema);
-  }
-  return MakeError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
-}
-
-}  // namespace
 
 void Editor::AddNotice(std::string message, std::string_view code) {
   notices_.push_back({.sqlstate = std::string(code), .message = std::move(message)});
@@ -57,13 +57,21 @@ catalog::ObjectId Editor::AllocateId() {
 }
 
 Relation Editor::FindRelation(const QualifiedName& name) {
-  if (!IsPublicSchema(name.schema)) return {};
-  if (name.schema.empty() && !context_.evaluation.is_public_in_search_path) return {};
-  const auto has_name = [&](const auto& object) { return object.name() == name.name; };
+  for (const catalog::SchemaId schema_id : GetNames().ListSchemaIds(name.schema)) {
+    if (const Relation relation = FindRelation(schema_id, name.name); relation.exists())
+      return relation;
+  }
+  return {};
+}
+
+Relation Editor::FindRelation(catalog::SchemaId schema_id, const std::string& name) {
+  const auto has_name = [&](const auto& object) {
+    return object.schema_id() == schema_id && object.name() == name;
+  };
   for (const catalog::Table& table : data().tables) {
     if (has_name(table)) return {.table = FindTable(table.id())};
     for (int index = 0; index < table.indexes_size(); ++index) {
-      if (!has_name(table.indexes(index))) continue;
+      if (table.schema_id() != schema_id || table.indexes(index).name() != name) continue;
       catalog::Table* owner = FindTable(table.id());
       return {.table = owner, .index = owner->mutable_indexes(index)};
     }
@@ -85,8 +93,39 @@ catalog::Role* Editor::FindRole(std::string_view name) {
   return nullptr;
 }
 
+Result<catalog::Schema*> Editor::ResolveSchema(const std::string& name, uint32_t privileges) {
+  if (name == "pg_temp") return MakeUnsupportedError("a temporary relation");
+  const catalog::Schema* match = GetNames().FindSchema(name);
+  if (match == nullptr && catalog::FindSystemSchema(name) == nullptr)
+    return MakeError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+  for (catalog::Schema& schema : *data().header.mutable_schemas()) {
+    if (&schema == match &&
+        HasPrivileges(catalog::GetSchemaAccess(data().header, schema), privileges))
+      return &schema;
+  }
+  return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for schema {}", name);
+}
+
+Result<types::Type> Editor::ResolveType(const pg_query::TypeName& type_name) {
+  const std::string qualifier =
+      type_name.names_size() == 2 ? type_name.names(0).string().sval() : "";
+  if (!qualifier.empty() && catalog::FindSystemSchema(qualifier) == nullptr) {
+    RETURN_IF_ERROR(ResolveSchema(qualifier, catalog::PRIVILEGE_USAGE).status());
+  }
+  return ResolveTypeName(type_name, GetNames());
+}
+
+Status Editor::CheckDatabaseName(const QualifiedName& name) const {
+  if (name.database.empty() || name.database == search_path_.database_name) return {};
+  return MakeError(sqlstate::kFeatureNotSupported,
+                   "cross-database references are not implemented: \"{}.{}.{}\"", name.database,
+                   name.schema, name.name);
+}
+
 Result<Relation> Editor::ResolveRelation(const QualifiedName& name) {
-  RETURN_IF_ERROR(CheckSchema(name.schema));
+  RETURN_IF_ERROR(CheckDatabaseName(name));
+  if (!name.schema.empty())
+    RETURN_IF_ERROR(ResolveSchema(name.schema, catalog::PRIVILEGE_USAGE).status());
   Relation relation = FindRelation(name);
   if (relation.exists()) return relation;
   return MakeError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist", name.schema,
@@ -105,12 +144,19 @@ Result<Relation> Editor::ResolveAlteredRelation(const QualifiedName& name, bool 
 
 Result<catalog::Table*> Editor::ResolveTable(const QualifiedName& name) {
   ASSIGN_OR_RETURN(Relation relation, ResolveRelation(name));
-  if (relation.is_table()) return relation.table;
+  if (relation.is_table() && !relation.is_materialized_view()) return relation.table;
   return MakeError(sqlstate::kWrongObjectType, "\"{}\" is not a table", name.name);
 }
 
 Result<catalog::Table*> Editor::ResolveTable(const pg_query::RangeVar& relation) {
   ASSIGN_OR_RETURN(QualifiedName name, GetQualifiedName(relation));
+  return ResolveTable(name);
+}
+
+Result<catalog::Table*> Editor::ResolveStoredRelation(const pg_query::RangeVar& relation) {
+  ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(relation));
+  ASSIGN_OR_RETURN(const Relation match, ResolveRelation(name));
+  if (match.is_materialized_view()) return match.table;
   return ResolveTable(name);
 }
 
@@ -138,33 +184,58 @@ Result<catalog::Role*> Editor::ResolveRole(const pg_query::RoleSpec& role, bool 
   return MakeError(sqlstate::kUndefinedObject, "invalid role OID: {}", id);
 }
 
-Result<bool> Editor::CheckCreation(const pg_query::RangeVar& relation, bool if_not_exists) {
+Result<catalog::RoleId> Editor::ResolveNewOwner(const pg_query::RoleSpec& role) {
+  ASSIGN_OR_RETURN(const catalog::Role* owner, ResolveRole(role));
+  if (catalog::HasPrivilegesOfRole(data().header, context_.role_id, owner->id()))
+    return owner->id();
+  return MakeError(sqlstate::kInsufficientPrivilege, "must be member of role \"{}\"",
+                   owner->name());
+}
+
+Result<catalog::SchemaId> Editor::ChooseCreationSchema(const std::string& schema_name,
+                                                       uint32_t privileges) {
+  if (schema_name.empty() && search_path_.schema_names.empty())
+    return MakeError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
+  ASSIGN_OR_RETURN(
+      const catalog::Schema* schema,
+      ResolveSchema(schema_name.empty() ? search_path_.schema_names[0] : schema_name, privileges));
+  RETURN_IF_ERROR(CheckRoleExists());
+  return schema->id();
+}
+
+Result<std::optional<catalog::SchemaId>> Editor::CheckCreation(const pg_query::RangeVar& relation,
+                                                               bool if_not_exists) {
   // An unlogged relation gets more durability than it asks for.
   if (relation.relpersistence() == "t") return MakeUnsupportedError("a temporary relation");
   ASSIGN_OR_RETURN(QualifiedName name, GetQualifiedName(relation));
-  RETURN_IF_ERROR(CheckSchema(name.schema));
-  if (name.schema.empty() && !context_.evaluation.is_public_in_search_path) {
-    return MakeError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
-  }
-  if (!HasPrivileges(data().header.schema_access(), catalog::PRIVILEGE_CREATE)) {
-    return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for schema public");
-  }
-  if (if_not_exists && FindRelation(name).exists()) {
+  RETURN_IF_ERROR(CheckDatabaseName(name));
+  ASSIGN_OR_RETURN(const catalog::SchemaId schema_id, ChooseCreationSchema(name.schema));
+  if (if_not_exists && FindRelation(schema_id, name.name).exists()) {
     AddNotice(fmt::format("relation \"{}\" already exists, skipping", name.name),
               sqlstate::kDuplicateTable);
-    return false;
+    return std::optional<catalog::SchemaId>();
   }
-  RETURN_IF_ERROR(CheckRelationNameIsFree(name.name));
-  if (std::ranges::find(data().header.roles(), context_.role_id, &catalog::Role::id) ==
-      data().header.roles().end()) {
-    return MakeError(sqlstate::kUndefinedObject, "role {} was concurrently dropped",
-                     context_.role_id);
-  }
-  return true;
+  RETURN_IF_ERROR(CheckRelationNameIsFree(schema_id, name.name));
+  return std::optional(schema_id);
 }
 
-Status Editor::CheckRelationNameIsFree(const std::string& name) {
-  if (!FindRelation(name).exists()) return {};
+Status Editor::CheckRoleExists() const {
+  if (std::ranges::count(draft_.catalog.header.roles(), context_.role_id, &catalog::Role::id) != 0)
+    return {};
+  return MakeError(sqlstate::kUndefinedObject, "role {} was concurrently dropped",
+                   context_.role_id);
+}
+
+Status Editor::CheckTypeNameIsFree(catalog::SchemaId schema_id, const std::string& name) {
+  const catalog::NameResolver names = GetNames();
+  if (names.FindType(names.GetSchemaName(schema_id), name) == nullptr &&
+      FindRelation(schema_id, name).table_or_view() == nullptr)
+    return {};
+  return MakeError(sqlstate::kDuplicateObject, "type \"{}\" already exists", name);
+}
+
+Status Editor::CheckRelationNameIsFree(catalog::SchemaId schema_id, const std::string& name) {
+  if (!FindRelation(schema_id, name).exists()) return {};
   return MakeError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
 }
 
@@ -176,47 +247,46 @@ Status Editor::CheckOwnership(const Relation& relation) const {
   const catalog::AccessControl& access = relation.sequence != nullptr ? relation.sequence->access()
                                          : relation.view != nullptr   ? relation.view->access()
                                                                       : relation.table->access();
-  if (catalog::HasPrivilegesOfRole(draft_.catalog.header, context_.role_id,
-                                   access.owner_role_id())) {
-    return {};
-  }
+
   const std::string object = relation.sequence != nullptr ? "sequence " + relation.sequence->name()
                              : relation.index != nullptr  ? "index " + relation.index->name()
                              : relation.view != nullptr   ? "view " + relation.view->name()
                                                           : "table " + relation.table->name();
+  return CheckOwnership(access, object);
+}
+
+Status Editor::CheckOwnership(const catalog::AccessControl& access,
+                              const std::string& object) const {
+  if (catalog::HasPrivilegesOfRole(draft_.catalog.header, context_.role_id, access.owner_role_id()))
+    return {};
   return MakeError(sqlstate::kInsufficientPrivilege, "must be owner of {}", object);
 }
 
-bool Editor::IsConstraintNameUsed(const std::string& name) const {
+bool Editor::IsConstraintNameUsed(catalog::SchemaId schema_id, const std::string& name) const {
   const auto& tables = draft_.catalog.tables;
   return std::any_of(tables.begin(), tables.end(), [&](const catalog::Table& table) {
-    return catalog::FindConstraint(table, name) != nullptr;
+    return table.schema_id() == schema_id && catalog::FindConstraint(table, name) != nullptr;
   });
 }
 
-std::string Editor::ChooseName(std::string_view table_name,
+std::string Editor::ChooseName(const catalog::Table& table,
                                const std::vector<std::string>& column_names, std::string_view label,
                                NameUse use) {
   const std::string columns = fmt::format("{}", fmt::join(column_names, "_"));
   for (int number = 0;; ++number) {
-    std::string name = MakeObjectName(
-        table_name, columns, number == 0 ? std::string(label) : fmt::format("{}{}", label, number));
-    if (use != NameUse::kConstraint && FindRelation(name).exists()) continue;
-    if (use != NameUse::kRelation && IsConstraintNameUsed(name)) continue;
+    std::string name =
+        MakeObjectName(table.name(), columns,
+                       number == 0 ? std::string(label) : fmt::format("{}{}", label, number));
+    if (use != NameUse::kConstraint && FindRelation(table.schema_id(), name).exists()) continue;
+    if (use != NameUse::kRelation && IsConstraintNameUsed(table.schema_id(), name)) continue;
     return name;
   }
 }
 
 TableExpressionOptions Editor::MakeExpressionOptions(const catalog::Table& table,
                                                      TableExpressionKind kind) const {
-  TableExpressionOptions options;
-  options.kind = kind;
-  options.table_name = table.name();
+  TableExpressionOptions options = MakeTableExpressionOptions(table, kind, GetNames());
   options.context = context_.evaluation;
-  for (const catalog::Column& column : table.columns()) {
-    options.columns.push_back(
-        {.id = column.id(), .name = column.name(), .type = GetColumnType(column)});
-  }
   return options;
 }
 
@@ -226,19 +296,7 @@ Result<catalog::Expression> Editor::CompileExpression(const pg_query::Node& expr
                                                       bool is_stored) const {
   TableExpressionOptions options = MakeExpressionOptions(table, kind);
   options.is_stored = is_stored;
-  ASSIGN_OR_RETURN(TableExpression compiled, CompileTableExpression(expression, options));
-  RETURN_IF_ERROR(AdmitMemory(compiled.sql.size()));
-  catalog::Expression result;
-  result.set_sql(compiled.sql);
-  result.set_source(compiled.text);
-  result.set_type_oid(compiled.type.oid);
-  result.mutable_column_ids()->Add(compiled.column_ids.begin(), compiled.column_ids.end());
-  if (kind == TableExpressionKind::kCheck) {
-    options.column_qualifier = "NEW";
-    ASSIGN_OR_RETURN(compiled, CompileTableExpression(expression, options));
-    result.set_trigger_sql(compiled.sql);
-  }
-  return result;
+  return CompileCatalogExpression(expression, std::move(options));
 }
 
 Result<QualifiedName> GetQualifiedName(const pg_query::RangeVar& relation) {
@@ -251,12 +309,7 @@ Result<QualifiedName> GetQualifiedName(const pg_query::RangeVar& relation) {
 Result<QualifiedName> GetQualifiedName(const std::vector<std::string>& parts) {
   if (parts.size() == 1) return QualifiedName{.name = parts[0]};
   if (parts.size() == 2) return QualifiedName{parts[0], parts[1]};
-  if (parts.size() == 3) {
-    if (parts[0] == "kintsugi") return QualifiedName{parts[1], parts[2]};
-    return MakeError(sqlstate::kFeatureNotSupported,
-                     "cross-database references are not implemented: \"{}\"",
-                     fmt::join(parts, "."));
-  }
+  if (parts.size() == 3) return QualifiedName{parts[1], parts[2], parts[0]};
   return MakeError(sqlstate::kSyntaxError, "improper relation name (too many dotted names): {}",
                    fmt::join(parts, "."));
 }
@@ -284,7 +337,9 @@ Status AddErrorDetail(const Status& status, std::string detail, std::string hint
 
 Status CheckRelationKind(const Relation& relation, const std::string& name,
                          pg_query::ObjectType type) {
-  if ((type == pg_query::OBJECT_TABLE && relation.is_table()) ||
+  if ((type ==
+           (relation.is_materialized_view() ? pg_query::OBJECT_MATVIEW : pg_query::OBJECT_TABLE) &&
+       relation.is_table()) ||
       (type == pg_query::OBJECT_VIEW && relation.view != nullptr) ||
       (type == pg_query::OBJECT_INDEX && relation.index != nullptr) ||
       (type == pg_query::OBJECT_SEQUENCE && relation.sequence != nullptr)) {
@@ -303,10 +358,15 @@ Result<catalog::Column*> ResolveColumn(catalog::Table* table, const std::string&
 }
 
 Status CheckStorageOptions(const NodeList& options) {
-  static constexpr std::array<std::string_view, 7> kIgnoredOptions = {
-      "deduplicate_items", "fillfactor",         "log_autovacuum_min_duration",
-      "parallel_workers",  "toast_tuple_target", "vacuum_index_cleanup",
-      "vacuum_truncate"};
+  static constexpr std::array<std::string_view, 9> kIgnoredOptions = {"deduplicate_items",
+                                                                      "fastupdate",
+                                                                      "gin_pending_list_limit",
+                                                                      "fillfactor",
+                                                                      "log_autovacuum_min_duration",
+                                                                      "parallel_workers",
+                                                                      "toast_tuple_target",
+                                                                      "vacuum_index_cleanup",
+                                                                      "vacuum_truncate"};
   for (const pg_query::Node& node : options) {
     const pg_query::DefElem& option = node.def_elem();
     if (!Contains(kIgnoredOptions, option.defname()) &&

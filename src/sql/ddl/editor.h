@@ -22,13 +22,21 @@ inline constexpr int kMaxKeyColumnCount = 32;
 struct QualifiedName {
   std::string schema;  // Empty if it was omitted.
   std::string name;
+  std::string database;  // Likewise.
 };
 
 // A table, an index, a sequence or a view. For an index, `table` is its table.
 struct Relation {
   bool exists() const { return table != nullptr || sequence != nullptr || view != nullptr; }
   catalog::Table* table_or_view() const { return is_table() ? table : view; }
+  catalog::SchemaId schema_id() const {
+    return table != nullptr  ? table->schema_id()
+           : view != nullptr ? view->schema_id()
+                             : sequence->schema_id();
+  }
+  // Includes materialized views.
   bool is_table() const { return table != nullptr && index == nullptr; }
+  bool is_materialized_view() const { return is_table() && table->has_materialized_query(); }
 
   catalog::Table* table = nullptr;
   catalog::Index* index = nullptr;
@@ -40,13 +48,16 @@ struct Relation {
 // the draft stay valid until their object is removed.
 class Editor {
  public:
-  Editor(Draft* draft, const EditContext& context) : draft_(*draft), context_(context) {}
+  Editor(Draft* draft, const EditContext& context);
 
   Draft& draft() { return draft_; }
   catalog::Definitions& data() { return draft_.catalog; }
   const EditContext& context() const { return context_; }
+  catalog::NameResolver GetNames() const { return {draft_.catalog, search_path_}; }
 
   void AddNotice(std::string message, std::string_view code = "00000");
+  // With `is_missing_ok`, turns the `error` for a missing object into a notice.
+  Status SkipIfMissing(const Status& error, bool is_missing_ok);
   std::vector<Error> TakeNotices() { return std::move(notices_); }
 
   catalog::ObjectId AllocateId();
@@ -56,36 +67,52 @@ class Editor {
   }
 
   Relation FindRelation(const QualifiedName& name);
-  Relation FindRelation(const std::string& name) {
-    return FindRelation(QualifiedName{std::string(catalog::kSchemaName), name});
-  }
+  Relation FindRelation(catalog::SchemaId schema_id, const std::string& name);
   catalog::Table* FindTable(TableId id);
   catalog::Sequence* FindSequence(catalog::ObjectId id);
   catalog::Role* FindRole(std::string_view name);
 
   // These fail if there is no such object.
+  // `privileges` are those that the role needs on the schema.
+  Result<catalog::Schema*> ResolveSchema(const std::string& name, uint32_t privileges);
+  Result<types::Type> ResolveType(const pg_query::TypeName& type_name);
   Result<Relation> ResolveRelation(const QualifiedName& name);
   // Also checks ownership. With `is_missing_ok`, a missing relation gives a notice and an empty
   // result.
   Result<Relation> ResolveAlteredRelation(const QualifiedName& name, bool is_missing_ok);
   Result<catalog::Table*> ResolveTable(const QualifiedName& name);
   Result<catalog::Table*> ResolveTable(const pg_query::RangeVar& relation);
+  // Also accepts a materialized view.
+  Result<catalog::Table*> ResolveStoredRelation(const pg_query::RangeVar& relation);
   Result<catalog::Table*> ResolveOwnedTable(const pg_query::RangeVar& relation);
   // Returns null for PUBLIC if `allows_public`.
   Result<catalog::Role*> ResolveRole(const pg_query::RoleSpec& role, bool allows_public = false);
 
-  // Checks that the role may create `relation`. Returns false, after a notice, if the name is taken
-  // and `if_not_exists` is set.
-  Result<bool> CheckCreation(const pg_query::RangeVar& relation, bool if_not_exists);
-  Status CheckRelationNameIsFree(const std::string& name);
+  // Requires membership of the role.
+  Result<catalog::RoleId> ResolveNewOwner(const pg_query::RoleSpec& role);
+
+  // The schema of a new object. An empty `schema_name` means the first one of the search path.
+  Result<catalog::SchemaId> ChooseCreationSchema(const std::string& schema_name,
+                                                 uint32_t privileges = catalog::PRIVILEGE_CREATE);
+  // Checks that the role may create `relation`, and returns its schema. Returns nullopt, after a
+  // notice, if the name is taken and `if_not_exists` is set.
+  Result<std::optional<catalog::SchemaId>> CheckCreation(const pg_query::RangeVar& relation,
+                                                         bool if_not_exists);
+  Status CheckRelationNameIsFree(catalog::SchemaId schema_id, const std::string& name);
+  // Tables and views have row types.
+  Status CheckTypeNameIsFree(catalog::SchemaId schema_id, const std::string& name);
+  Status CheckDatabaseName(const QualifiedName& name) const;
+  Status CheckRoleExists() const;
 
   bool IsSuperuser() const { return catalog::IsSuperuser(draft_.catalog.header, context_.role_id); }
   bool HasPrivileges(const catalog::AccessControl& access, uint32_t privileges) const;
   Status CheckOwnership(const Relation& relation) const;
+  // `object` is its kind and its name.
+  Status CheckOwnership(const catalog::AccessControl& access, const std::string& object) const;
 
   // PostgreSQL's generated names, "<table>_<columns>_<label>", numbered if they are taken.
   enum class NameUse { kRelation, kConstraint, kRelationAndConstraint };
-  std::string ChooseName(std::string_view table_name, const std::vector<std::string>& column_names,
+  std::string ChooseName(const catalog::Table& table, const std::vector<std::string>& column_names,
                          std::string_view label, NameUse use);
 
   TableExpressionOptions MakeExpressionOptions(const catalog::Table& table,
@@ -97,12 +124,17 @@ class Editor {
                                                 bool is_stored = false) const;
 
  private:
-  bool IsConstraintNameUsed(const std::string& name) const;
+  bool IsConstraintNameUsed(catalog::SchemaId schema_id, const std::string& name) const;
 
   Draft& draft_;
   const EditContext& context_;
+  catalog::SearchPath search_path_;
+  const CatalogTypeScope type_scope_{GetNames()};
   std::vector<Error> notices_;
 };
+
+// PostgreSQL's makeObjectName: shortens the longer part until the name fits.
+std::string MakeObjectName(std::string_view first, std::string_view second, std::string_view label);
 
 Result<QualifiedName> GetQualifiedName(const pg_query::RangeVar& relation);
 Result<QualifiedName> GetQualifiedName(const std::vector<std::string>& parts);

@@ -12,6 +12,9 @@
 namespace kintsugi::sql::ddl {
 
 // tables.cc
+// Adds a plain table without columns.
+catalog::Table* AddTable(Editor& editor, catalog::SchemaId schema_id,
+                         const pg_query::RangeVar& name);
 Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement);
 Status TruncateTables(Editor& editor, const pg_query::TruncateStmt& statement);
 // Checks the statement and does nothing else: there are no dead rows or statistics to maintain.
@@ -19,11 +22,16 @@ Status CheckVacuum(Editor& editor, const pg_query::VacuumStmt& statement);
 
 // views.cc
 Status CreateView(Editor& editor, const ParsedStatement& parsed);
+// These two leave the rows to their caller.
+Status CreateMaterializedView(Editor& editor, const ParsedStatement& parsed);
+Status SetPopulated(Editor& editor, const pg_query::RefreshMatViewStmt& statement);
 Status AlterView(Editor& editor, catalog::Table* view, const NodeList& commands);
 bool IsColumnUsedByView(const catalog::Definitions& catalog, TableId table_id,
                         catalog::ColumnId column_id);
 
 // distribution.cc
+// Adds the one-shard group of a new database.
+ColocationId AddPlainGroup(Editor& editor);
 // Ignores `request.table_name`.
 Status DistributeTable(Editor& editor, const DistributionRequest& request, catalog::Table* table);
 // Whether shards can enforce the foreign key between these kinds of tables.
@@ -36,11 +44,14 @@ Status AlterTable(Editor& editor, const pg_query::AlterTableStmt& statement);
 // columns.cc
 Status CheckColumnName(const std::string& name);
 Status CheckColumnType(const std::string& column_name, types::Type type);
-Result<types::Type> ResolveColumnType(const pg_query::ColumnDef& definition,
+Result<types::Type> ResolveColumnType(Editor& editor, const pg_query::ColumnDef& definition,
                                       const std::string& column_name);
 TableExpressionOptions MakeDefaultOptions(Editor& editor, const catalog::Table& table,
                                           const catalog::Column& column);
-// Appends the column's checks, keys and foreign keys to `*constraints`, as table constraints.
+Result<catalog::Column*> AppendColumn(Editor& editor, catalog::Table* table,
+                                      const std::string& name, types::Type type);
+// Appends the column's checks, keys and foreign keys to `*constraints`, as table constraints. A
+// generated column still needs SetGeneration.
 Result<catalog::Column*> AddColumn(Editor& editor, catalog::Table* table,
                                    const pg_query::ColumnDef& definition,
                                    std::vector<pg_query::Constraint>* constraints);
@@ -74,11 +85,14 @@ Status CheckForeignKeyTypes(const catalog::Table& table, const catalog::Constrai
                             const catalog::Table& referenced_table);
 
 // indexes.cc
-Status CreateIndex(Editor& editor, const pg_query::IndexStmt& statement);
+Status CreateIndex(Editor& editor, const ParsedStatement& parsed);
 Status AddKeyConstraint(Editor& editor, catalog::Table* table,
                         const pg_query::Constraint& definition);
-// A distributed table's unique indexes must include its distribution column.
-Status CheckUniqueIndexDistribution(const catalog::Table& table);
+// Requires that each key of `index`, if that is inverted, has an operator class for its type.
+Status CheckOperatorClasses(const Editor& editor, const catalog::Table& table,
+                            const catalog::Index& index);
+// Makes the commit build global indexes again.
+Status Reindex(Editor& editor, const pg_query::ReindexStmt& statement);
 
 // sequences.cc
 Status CreateSequence(Editor& editor, const pg_query::CreateSeqStmt& statement);
@@ -92,6 +106,7 @@ const catalog::Column* FindIdentityColumn(Editor& editor, const catalog::Sequenc
 
 // drop.cc
 Status DropSequence(Editor& editor, const catalog::Sequence& sequence, bool cascades);
+Status DropDatabaseContents(Editor& editor, catalog::DatabaseId database_id);
 Status DropObjects(Editor& editor, const pg_query::DropStmt& statement);
 Status DropColumn(Editor& editor, catalog::Table* table, const catalog::Column& column,
                   bool cascades);
@@ -105,7 +120,7 @@ Status SetComment(Editor& editor, const pg_query::CommentStmt& statement);
 // roles.cc
 Status CreateRole(Editor& editor, const pg_query::CreateRoleStmt& statement);
 Status AlterRole(Editor& editor, const pg_query::AlterRoleStmt& statement);
-// For ALTER ROLE ... SET and ALTER DATABASE ... SET. The caller has checked the database and the
+// For ALTER ROLE ... SET and ALTER DATABASE ... SET. The caller has checked the
 // parameter. The arguments are String nodes: the value of a SET, or the names that RESET ALL keeps.
 Status AlterSettingDefault(Editor& editor, const pg_query::Node& statement);
 Status DropRoles(Editor& editor, const pg_query::DropRoleStmt& statement);
@@ -114,6 +129,8 @@ Status GrantRoles(Editor& editor, const pg_query::GrantRoleStmt& statement);
 
 // privileges.cc
 Status GrantPrivileges(Editor& editor, const pg_query::GrantStmt& statement);
+// For objects other than relations.
+Status ChangeOwner(Editor& editor, const pg_query::AlterOwnerStmt& statement);
 Status ChangeOwner(Editor& editor, const Relation& relation, const pg_query::RoleSpec& owner);
 
 }  // namespace kintsugi::sql::ddl

@@ -25,8 +25,7 @@ const catalog::Index& AddExpiryIndex(Editor& editor, catalog::Table* table,
                                      const std::string& suffix) {
   const catalog::Column& column = *catalog::FindColumn(*table, table->expiry().column_id());
   catalog::Index index;
-  index.set_name(
-      editor.ChooseName(table->name(), {column.name()}, suffix, Editor::NameUse::kRelation));
+  index.set_name(editor.ChooseName(*table, {column.name()}, suffix, Editor::NameUse::kRelation));
   index.set_id(editor.AllocateId());
   index.add_keys()->set_column_id(column.id());
   return *table->add_indexes() = std::move(index);

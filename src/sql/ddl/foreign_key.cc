@@ -38,7 +38,7 @@ std::string ForeignKey::RenderMissingParentError(const Key& key) const {
                       .message = fmt::format(
                           "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
                           child.name(), constraint.name()),
-                      .table_name = child.name(),
+                      .table_name = catalog::GetFullName(child),
                       .constraint_name = constraint.name()},
                      detail);
 }
@@ -49,7 +49,7 @@ std::string ForeignKey::RenderStillReferencedError(const Key& key) const {
        .message = fmt::format("update or delete on table \"{}\" violates foreign key constraint "
                               "\"{}\" on table \"{}\"",
                               parent.name(), constraint.name(), child.name()),
-       .table_name = child.name(),
+       .table_name = catalog::GetFullName(child),
        .constraint_name = constraint.name()},
       RenderKeyDetail(parent, parent_column_ids(), key,
                       fmt::format(" is still referenced from table \"{}\".", child.name())));
@@ -63,7 +63,7 @@ std::string ForeignKey::RenderUnenforceableError() const {
            child.name(), parent.name()),
        .detail = "Distribute the referencing table before it gets rows, or distribute both tables "
                  "in one transaction.",
-       .table_name = child.name(),
+       .table_name = catalog::GetFullName(child),
        .constraint_name = constraint.name()});
 }
 

@@ -4,9 +4,13 @@
 
 #include <algorithm>
 
+#include "catalog/global_indexes.h"
+#include "catalog/null_guards.h"
 #include "sql/ddl/shard_schema.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/unique_violation.h"
+#include "sql/inverted_indexes.h"
+#include "types/index_functions.h"
 
 namespace kintsugi::sql::ddl {
 
@@ -47,10 +51,21 @@ struct AliasedKeys {
       const catalog::Column* column = catalog::FindColumn(table, key.column_id());
       const uint32_t type = column != nullptr ? column->type_oid() : key.expression().type_oid();
       aliases.push_back(fmt::format("k{}", aliases.size()));
-      names.push_back(column != nullptr ? column->name() : key.expression().source());
-      texts.push_back(RenderValueText(aliases.back(), type));
+      const catalog::IndexKey& visible_key =
+          GetVisibleIndex(table, index).keys(static_cast<int>(names.size()));
+      const catalog::Column* visible_column = catalog::FindColumn(table, visible_key.column_id());
+      names.push_back(visible_column != nullptr ? visible_column->name()
+                                                : visible_key.expression().source());
+      const std::string value = !index.is_null_guard()
+                                    ? aliases.back()
+                                    : fmt::format("nullif({}, {})", aliases.back(),
+                                                  types::RenderLiteral(types::GetNullKey(type)));
+      texts.push_back(RenderValueText(
+          value, type, column != nullptr ? column->enum_labels() : key.expression().enum_labels()));
       collated_aliases.push_back(aliases.back() + RenderCollation(type));
     }
+    names.resize(catalog::GetDeclaredKeys(index).size());
+    texts.resize(names.size());
   }
 
   std::string RenderDetail(std::string_view problem) const {
@@ -92,7 +107,7 @@ std::string RenderUniquenessCheck(const catalog::Table& table, const catalog::In
   const std::string raise =
       RenderRaise({.sqlstate = std::string(sqlstate::kUniqueViolation),
                    .message = fmt::format("could not create unique index \"{}\"", index.name()),
-                   .table_name = table.name(),
+                   .table_name = catalog::GetFullName(table),
                    .constraint_name = index.name()},
                   key.RenderDetail("is duplicated"));
   // The NULL test involves an aggregate, so that SQLite cannot skip any key's evaluation.
@@ -131,6 +146,12 @@ rpc::HiddenIndex MakeHiddenIndex(const catalog::Table& table, const catalog::Ind
   rpc::HiddenIndex hidden;
   hidden.set_name(std::move(name));
   hidden.set_table_name(catalog::GetPhysicalTableName(table.id()));
+  if (index.is_inverted()) {
+    for (const std::string& column : ListRowKeyNames(table)) hidden.add_key_sql(column);
+    hidden.set_predicate_sql(RenderPostingCall(table, index, hidden.name()));
+    hidden.set_create_sql(RenderCreateInvertedIndex(table, index, hidden.name()));
+    return hidden;
+  }
   std::vector<std::string> keys;
   for (const catalog::IndexKey& key : index.keys()) {
     const std::string value = ReplaceIdentifiers(RenderIndexKey(key), initial_values);

@@ -5,6 +5,9 @@
 #include <vector>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/namespaces.h"
+#include "sql/ddl/routines.h"
+#include "sql/ddl/user_types.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -17,11 +20,15 @@ constexpr uint32_t kSequencePrivileges =
     catalog::PRIVILEGE_USAGE | catalog::PRIVILEGE_SELECT | catalog::PRIVILEGE_UPDATE;
 constexpr uint32_t kSchemaPrivileges = catalog::PRIVILEGE_USAGE | catalog::PRIVILEGE_CREATE;
 
+constexpr uint32_t kDatabasePrivileges =
+    catalog::PRIVILEGE_CREATE | catalog::PRIVILEGE_TEMPORARY | catalog::PRIVILEGE_CONNECT;
+
 struct Target {
   std::string kind;
   std::string name;
   catalog::AccessControl* access = nullptr;
   uint32_t valid_privileges = 0;
+  catalog::RoleId owner_id = access->owner_role_id();
 };
 
 Target MakeTarget(catalog::Table* table) {
@@ -32,10 +39,21 @@ Target MakeTarget(catalog::Sequence* sequence) {
   return {"sequence", sequence->name(), sequence->mutable_access(), kSequencePrivileges};
 }
 
-Status CheckSchemaNames(const NodeList& nodes) {
-  for (const std::string& name : GetNames(nodes)) {
-    if (name == catalog::kSchemaName) continue;
-    return MakeError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+Target MakeTarget(catalog::Function* function) {
+  return {"function", function->name(), function->mutable_access(), catalog::PRIVILEGE_EXECUTE};
+}
+
+// For ALL TABLES or ALL SEQUENCES IN SCHEMA.
+template <typename Message>
+Status AddSchemaTargets(Editor& editor, const NodeList& schema_names,
+                        catalog::SharedList<Message>& objects, std::vector<Target>* targets) {
+  for (const std::string& name : GetNames(schema_names)) {
+    ASSIGN_OR_RETURN(const catalog::Schema* schema,
+                     editor.ResolveSchema(name, catalog::PRIVILEGE_USAGE));
+    const auto is_in_schema = [&](const Message& object) {
+      return object.schema_id() == schema->id();
+    };
+    for (Message* object : objects.EditIf(is_in_schema)) targets->push_back(MakeTarget(object));
   }
   return {};
 }
@@ -44,9 +62,30 @@ Result<std::vector<Target>> ResolveTargets(Editor& editor, const pg_query::Grant
   const pg_query::ObjectType type = statement.objtype();
   std::vector<Target> targets;
   if (type == pg_query::OBJECT_SCHEMA) {
-    RETURN_IF_ERROR(CheckSchemaNames(statement.objects()));
-    targets.push_back(
-        {"schema", "public", editor.data().header.mutable_schema_access(), kSchemaPrivileges});
+    for (const std::string& name : GetNames(statement.objects())) {
+      ASSIGN_OR_RETURN(catalog::Schema * schema,
+                       editor.ResolveSchema(name, catalog::PRIVILEGE_NONE));
+      targets.push_back({"schema", name, schema->mutable_access(), kSchemaPrivileges,
+                         catalog::GetSchemaAccess(editor.data().header, *schema).owner_role_id()});
+    }
+  } else if (IsFunctionType(type) && statement.targtype() == pg_query::ACL_TARGET_OBJECT) {
+    for (const pg_query::Node& object : statement.objects()) {
+      ASSIGN_OR_RETURN(auto* function, ResolveFunction(editor, object.object_with_args()));
+      targets.push_back(MakeTarget(function));
+    }
+  } else if (IsFunctionType(type)) {
+    for (const std::string& name : GetNames(statement.objects())) {
+      ASSIGN_OR_RETURN(const catalog::Schema* schema,
+                       editor.ResolveSchema(name, catalog::PRIVILEGE_USAGE));
+      for (catalog::Function& function : *editor.data().header.mutable_functions()) {
+        if (function.schema_id() == schema->id()) targets.push_back(MakeTarget(&function));
+      }
+    }
+  } else if (type == pg_query::OBJECT_DATABASE) {
+    for (const std::string& name : GetNames(statement.objects())) {
+      ASSIGN_OR_RETURN(catalog::Database * database, ResolveDatabase(editor, name));
+      targets.push_back({"database", name, database->mutable_access(), kDatabasePrivileges});
+    }
   } else if (type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_SEQUENCE) {
     return MakeUnsupportedError("a privilege on a " + DescribeObjectType(type));
   } else if (statement.targtype() == pg_query::ACL_TARGET_OBJECT) {
@@ -60,18 +99,11 @@ Result<std::vector<Target>> ResolveTargets(Editor& editor, const pg_query::Grant
                                                      : MakeTarget(relation.table_or_view()));
     }
   } else if (type == pg_query::OBJECT_TABLE) {
-    RETURN_IF_ERROR(CheckSchemaNames(statement.objects()));
-    for (catalog::Table* table : editor.data().tables.EditAll()) {
-      targets.push_back(MakeTarget(table));
-    }
-    for (catalog::Table* view : editor.data().views.EditAll()) {
-      targets.push_back(MakeTarget(view));
-    }
+    RETURN_IF_ERROR(AddSchemaTargets(editor, statement.objects(), editor.data().tables, &targets));
+    RETURN_IF_ERROR(AddSchemaTargets(editor, statement.objects(), editor.data().views, &targets));
   } else {
-    RETURN_IF_ERROR(CheckSchemaNames(statement.objects()));
-    for (catalog::Sequence* sequence : editor.data().sequences.EditAll()) {
-      targets.push_back(MakeTarget(sequence));
-    }
+    RETURN_IF_ERROR(
+        AddSchemaTargets(editor, statement.objects(), editor.data().sequences, &targets));
   }
   return targets;
 }
@@ -83,7 +115,8 @@ Result<uint32_t> ResolvePrivileges(const NodeList& nodes, const Target& target) 
     if (!node.access_priv().cols().empty()) return MakeUnsupportedError("a column privilege");
     const std::string name = absl::AsciiStrToUpper(node.access_priv().priv_name());
     catalog::Privilege privilege = catalog::PRIVILEGE_NONE;
-    if (!catalog::Privilege_Parse("PRIVILEGE_" + name, &privilege)) {
+    if (!catalog::Privilege_Parse("PRIVILEGE_" + (name == "TEMP" ? "TEMPORARY" : name),
+                                  &privilege)) {
       return MakeError(sqlstate::kSyntaxError, "unrecognized privilege type \"{}\"",
                        node.access_priv().priv_name());
     }
@@ -111,7 +144,7 @@ void UpdateGrant(catalog::AccessControl* access, catalog::RoleId role_id, uint32
 
 Status ApplyToTarget(Editor& editor, const pg_query::GrantStmt& statement, const Target& target) {
   ASSIGN_OR_RETURN(const uint32_t privileges, ResolvePrivileges(statement.privileges(), target));
-  const catalog::RoleId owner_id = target.access->owner_role_id();
+  const catalog::RoleId owner_id = target.owner_id;
   if (!catalog::HasPrivilegesOfRole(editor.data().header, editor.context().role_id, owner_id)) {
     return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}", target.kind,
                      target.name);
@@ -123,9 +156,7 @@ Status ApplyToTarget(Editor& editor, const pg_query::GrantStmt& statement, const
       if (role_id != owner_id) UpdateGrant(target.access, role_id, privileges, 0);
     } else if (role_id == owner_id && !role->is_superuser()) {
       return MakeUnsupportedError("revoking an owner's privileges");
-    } else if (role == nullptr && target.kind == "schema" &&
-               (privileges & catalog::PRIVILEGE_USAGE) != 0) {
-      return MakeUnsupportedError("revoking USAGE on schema public from PUBLIC");
+
     } else {
       UpdateGrant(target.access, role_id, 0, privileges);
     }
@@ -134,9 +165,9 @@ Status ApplyToTarget(Editor& editor, const pg_query::GrantStmt& statement, const
 }
 
 // The owner's earlier grant merges into the ownership, and so passes to the next owner.
-void SetOwner(const Target& target, catalog::RoleId role_id) {
-  target.access->set_owner_role_id(role_id);
-  UpdateGrant(target.access, role_id, 0, target.valid_privileges);
+void SetOwner(auto* object, catalog::RoleId role_id) {
+  object->mutable_access()->set_owner_role_id(role_id);
+  UpdateGrant(object->mutable_access(), role_id, 0, ~0U);
 }
 
 }  // namespace
@@ -153,28 +184,48 @@ Status GrantPrivileges(Editor& editor, const pg_query::GrantStmt& statement) {
   return {};
 }
 
-Status ChangeOwner(Editor& editor, const Relation& relation, const pg_query::RoleSpec& owner) {
-  ASSIGN_OR_RETURN(const catalog::Role* role, editor.ResolveRole(owner));
-  if (!catalog::HasPrivilegesOfRole(editor.data().header, editor.context().role_id, role->id())) {
-    return MakeError(sqlstate::kInsufficientPrivilege, "must be member of role \"{}\"",
-                     role->name());
+Status ChangeOwner(Editor& editor, const pg_query::AlterOwnerStmt& statement) {
+  const auto set_owner = [&](const auto& object) -> Status {
+    RETURN_IF_ERROR(object.status());
+    ASSIGN_OR_RETURN(const catalog::RoleId role_id, editor.ResolveNewOwner(statement.newowner()));
+    SetOwner(*object, role_id);
+    return {};
+  };
+  const pg_query::ObjectType type = statement.object_type();
+  const std::string& name = statement.object().string().sval();
+  if (IsFunctionType(type))
+    return set_owner(ResolveOwnedFunction(editor, statement.object().object_with_args()));
+  if (IsTypeKind(type))
+    return set_owner(ResolveOwnedType(editor, statement.object().list().items(), type));
+  if (type == pg_query::OBJECT_SCHEMA && statement.newowner().rolename() == "pg_database_owner" &&
+      editor.IsSuperuser()) {
+    ASSIGN_OR_RETURN(catalog::Schema * schema, ResolveOwnedSchema(editor, name));
+    SetOwner(schema, catalog::kDatabaseOwnerRoleId);
+    return {};
   }
+  if (type == pg_query::OBJECT_SCHEMA) return set_owner(ResolveOwnedSchema(editor, name));
+  if (type == pg_query::OBJECT_DATABASE) return set_owner(ResolveOwnedDatabase(editor, name));
+  return MakeUnsupportedError("changing the owner of a " + DescribeObjectType(type));
+}
+
+Status ChangeOwner(Editor& editor, const Relation& relation, const pg_query::RoleSpec& owner) {
+  ASSIGN_OR_RETURN(const catalog::RoleId role_id, editor.ResolveNewOwner(owner));
   if (relation.sequence != nullptr) {
     if (relation.sequence->owner_table_id() != 0 &&
-        relation.sequence->access().owner_role_id() != role->id()) {
+        relation.sequence->access().owner_role_id() != role_id) {
       return MakeError(sqlstate::kFeatureNotSupported, "cannot change owner of sequence \"{}\"",
                        relation.sequence->name());
     }
-    SetOwner(MakeTarget(relation.sequence), role->id());
+    SetOwner(relation.sequence, role_id);
     return {};
   }
   catalog::Table* table = relation.table_or_view();
-  SetOwner(MakeTarget(table), role->id());
+  SetOwner(table, role_id);
   const auto is_affected = [&](const catalog::Sequence& sequence) {
     return sequence.owner_table_id() == table->id();
   };
   for (catalog::Sequence* sequence : editor.data().sequences.EditIf(is_affected)) {
-    SetOwner(MakeTarget(sequence), role->id());
+    SetOwner(sequence, role_id);
   }
   return {};
 }

@@ -1,6 +1,10 @@
 #include <utility>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/namespaces.h"
+#include "sql/ddl/null_guards.h"
+#include "sql/ddl/routines.h"
+#include "sql/ddl/user_types.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -14,15 +18,16 @@ Result<catalog::Constraint*> ResolveConstraint(catalog::Table* table, const std:
 }
 
 Status RenameRelation(Editor& editor, const Relation& relation, const std::string& new_name) {
-  RETURN_IF_ERROR(editor.CheckRelationNameIsFree(new_name));
+  RETURN_IF_ERROR(editor.CheckRelationNameIsFree(relation.schema_id(), new_name));
   if (catalog::Table* table_or_view = relation.table_or_view()) {
+    RETURN_IF_ERROR(editor.CheckTypeNameIsFree(relation.schema_id(), new_name));
     table_or_view->set_name(new_name);
   } else if (relation.index != nullptr) {
     if (relation.index->constraint_id() != 0) {
       RETURN_IF_ERROR(CheckConstraintNameIsFree(*relation.table, new_name));
       (*ResolveConstraint(relation.table, relation.index->name()))->set_name(new_name);
     }
-    relation.index->set_name(new_name);
+    RenameIndex(relation.table, *relation.index, new_name);
   } else {
     relation.sequence->set_name(new_name);
     const auto is_affected = [&](const catalog::Table& table) {
@@ -48,7 +53,7 @@ Status RenameConstraint(Editor& editor, catalog::Table* table, const std::string
   ASSIGN_OR_RETURN(catalog::Constraint * constraint, ResolveConstraint(table, old_name));
   if (constraint->kind() == catalog::CONSTRAINT_PRIMARY_KEY ||
       constraint->kind() == catalog::CONSTRAINT_UNIQUE) {
-    return RenameRelation(editor, editor.FindRelation(old_name), new_name);
+    return RenameRelation(editor, editor.FindRelation(table->schema_id(), old_name), new_name);
   }
   RETURN_IF_ERROR(CheckConstraintNameIsFree(*table, new_name));
   constraint->set_name(new_name);
@@ -59,15 +64,22 @@ Status RenameConstraint(Editor& editor, catalog::Table* table, const std::string
 
 Status RenameObject(Editor& editor, const pg_query::RenameStmt& statement) {
   const pg_query::ObjectType type = statement.rename_type();
+  if (IsFunctionType(type)) return RenameFunction(editor, statement);
+  if (type == pg_query::OBJECT_TRIGGER) return RenameTrigger(editor, statement);
+  if (IsTypeKind(type)) return RenameType(editor, statement);
+  if (type == pg_query::OBJECT_SCHEMA)
+    return RenameSchema(editor, statement.subname(), statement.newname());
   if (type == pg_query::OBJECT_ROLE) {
     return RenameRole(editor, statement.subname(), statement.newname());
   }
   const bool is_table_part =
       type == pg_query::OBJECT_TABCONSTRAINT ||
       (type == pg_query::OBJECT_COLUMN && (statement.relation_type() == pg_query::OBJECT_TABLE ||
-                                           statement.relation_type() == pg_query::OBJECT_VIEW));
+                                           statement.relation_type() == pg_query::OBJECT_VIEW ||
+                                           statement.relation_type() == pg_query::OBJECT_MATVIEW));
   if (!is_table_part && type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_INDEX &&
-      type != pg_query::OBJECT_SEQUENCE && type != pg_query::OBJECT_VIEW) {
+      type != pg_query::OBJECT_SEQUENCE && type != pg_query::OBJECT_VIEW &&
+      type != pg_query::OBJECT_MATVIEW) {
     return MakeUnsupportedError("renaming a " + DescribeObjectType(type));
   }
   ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(statement.relation()));
@@ -75,7 +87,8 @@ Status RenameObject(Editor& editor, const pg_query::RenameStmt& statement) {
                    editor.ResolveAlteredRelation(name, statement.missing_ok()));
   if (!relation.exists()) return {};
   if (!is_table_part) {
-    if (type == pg_query::OBJECT_SEQUENCE || type == pg_query::OBJECT_VIEW) {
+    if (type == pg_query::OBJECT_SEQUENCE || type == pg_query::OBJECT_VIEW ||
+        type == pg_query::OBJECT_MATVIEW) {
       RETURN_IF_ERROR(CheckRelationKind(relation, name.name, type));
     }
     return RenameRelation(editor, relation, statement.newname());
@@ -89,10 +102,39 @@ Status RenameObject(Editor& editor, const pg_query::RenameStmt& statement) {
 
 Status SetComment(Editor& editor, const pg_query::CommentStmt& statement) {
   const pg_query::ObjectType type = statement.objtype();
+  if (IsFunctionType(type)) {
+    ASSIGN_OR_RETURN(catalog::Function * function,
+                     ResolveOwnedFunction(editor, statement.object().object_with_args()));
+    function->set_comment(statement.comment());
+    return {};
+  }
+  if (type == pg_query::OBJECT_TRIGGER) {
+    ASSIGN_OR_RETURN(catalog::Trigger * trigger,
+                     ResolveTrigger(editor, GetNames(statement.object().list().items())));
+    trigger->set_comment(statement.comment());
+    return {};
+  }
+  const auto set_comment = [&](const auto& object) {
+    if (object.ok()) (*object)->set_comment(statement.comment());
+    return object.status();
+  };
+  const std::string& simple_name = statement.object().string().sval();
+  if (IsTypeKind(type))
+    return set_comment(ResolveOwnedType(editor, statement.object().type_name().names(), type));
+  if (type == pg_query::OBJECT_SCHEMA) return set_comment(ResolveOwnedSchema(editor, simple_name));
+  if (type == pg_query::OBJECT_DATABASE)
+    return set_comment(ResolveOwnedDatabase(editor, simple_name));
+  if (type == pg_query::OBJECT_EXTENSION) {
+    // Dumps of PostgreSQL 10 and earlier repeat the built-in comment.
+    if (simple_name == "plpgsql" && statement.comment() == "PL/pgSQL procedural language")
+      return {};
+    return set_comment(ResolveOwnedExtension(editor, simple_name));
+  }
   const bool is_table_part =
       type == pg_query::OBJECT_COLUMN || type == pg_query::OBJECT_TABCONSTRAINT;
   if (!is_table_part && type != pg_query::OBJECT_TABLE && type != pg_query::OBJECT_INDEX &&
-      type != pg_query::OBJECT_SEQUENCE && type != pg_query::OBJECT_VIEW) {
+      type != pg_query::OBJECT_SEQUENCE && type != pg_query::OBJECT_VIEW &&
+      type != pg_query::OBJECT_MATVIEW) {
     return MakeUnsupportedError("COMMENT on a " + DescribeObjectType(type));
   }
   std::vector<std::string> parts = GetNames(statement.object().list().items());
@@ -104,7 +146,8 @@ Status SetComment(Editor& editor, const pg_query::CommentStmt& statement) {
   }
   ASSIGN_OR_RETURN(const QualifiedName name, GetQualifiedName(parts));
   ASSIGN_OR_RETURN(const Relation relation, editor.ResolveRelation(name));
-  if (type != pg_query::OBJECT_COLUMN || relation.view == nullptr) {
+  if (type != pg_query::OBJECT_COLUMN ||
+      (relation.view == nullptr && !relation.is_materialized_view())) {
     RETURN_IF_ERROR(
         CheckRelationKind(relation, name.name, is_table_part ? pg_query::OBJECT_TABLE : type));
   }

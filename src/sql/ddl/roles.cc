@@ -2,6 +2,7 @@
 #include <set>
 
 #include "sql/ddl/edits.h"
+#include "sql/ddl/namespaces.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -59,6 +60,8 @@ Status ApplyOption(Editor& editor, const pg_query::DefElem& option, catalog::Rol
   if (name == "password") return SetPassword(editor, option, role);
   if (name == "superuser") {
     role->set_is_superuser(is_enabled);
+  } else if (name == "createdb") {
+    role->set_can_create_databases(is_enabled);
   } else if (name == "canlogin") {
     role->set_can_login(is_enabled);
   } else if (name == "addroleto" || name == "rolemembers") {
@@ -103,12 +106,18 @@ Status CheckRoleIsUnused(const catalog::Definitions& data, const catalog::Role& 
     const std::string_view dependency = FindDependency(access, role.id());
     if (detail.empty() && !dependency.empty()) detail = fmt::format("{} {}", dependency, object);
   };
-  check(data.header.schema_access(), "schema public");
-  for (const catalog::Table& table : data.tables) check(table.access(), "table " + table.name());
-  for (const catalog::Table& view : data.views) check(view.access(), "view " + view.name());
-  for (const catalog::Sequence& sequence : data.sequences) {
-    check(sequence.access(), "sequence " + sequence.name());
-  }
+  const auto check_all = [&](const auto& objects, const char* prefix) {
+    for (const auto& object : objects) check(object.access(), prefix + object.name());
+  };
+  check_all(data.header.databases(), "database ");
+  check_all(data.header.schemas(), "schema ");
+  check_all(data.header.extensions(), "extension ");
+  check_all(data.header.subscriptions(), "subscription ");
+  check_all(data.header.functions(), "function ");
+  check_all(data.types, "type ");
+  check_all(data.tables, "table ");
+  check_all(data.views, "view ");
+  check_all(data.sequences, "sequence ");
   if (detail.empty()) return {};
   return AddErrorDetail(
       MakeError(sqlstate::kDependentObjectsStillExist,
@@ -158,13 +167,21 @@ Status AlterSettingDefault(Editor& editor, const pg_query::Node& statement) {
     ASSIGN_OR_RETURN(const catalog::Role* role, editor.ResolveRole(role_statement.role()));
     changed.set_role_id(role->id());
   }
-  if (changed.role_id() != editor.context().role_id) {
-    RETURN_IF_ERROR(CheckSuperuser(editor, alters_database ? "alter database" : "alter role"));
+  if (changed.names_database()) {
+    const std::string& name =
+        alters_database ? statement.alter_database_set_stmt().dbname() : role_statement.database();
+    ASSIGN_OR_RETURN(const catalog::Database* database, role_statement.has_role()
+                                                            ? ResolveDatabase(editor, name)
+                                                            : ResolveOwnedDatabase(editor, name));
+    changed.set_database_id(database->id());
   }
+  if (changed.role_id() != editor.context().role_id && !alters_database)
+    RETURN_IF_ERROR(CheckSuperuser(editor, "alter role"));
   const std::vector<std::string> arguments = GetNames(assignment.args());
   const auto has_same_scope = [&](const catalog::SettingDefault& entry) {
     return entry.role_id() == changed.role_id() &&
-           entry.names_database() == changed.names_database();
+           entry.names_database() == changed.names_database() &&
+           entry.database_id() == changed.database_id();
   };
   RemoveIf(
       editor.data().header.mutable_setting_defaults(), [&](const catalog::SettingDefault& entry) {

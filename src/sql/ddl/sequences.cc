@@ -52,12 +52,13 @@ Result<int64_t> GetIntegerOption(const Options& options, const std::string& name
   return value;
 }
 
-Status ApplyBounds(const Options& options, bool is_new, catalog::Sequence* sequence) {
+Status ApplyBounds(Editor& editor, const Options& options, bool is_new,
+                   catalog::Sequence* sequence) {
   bool resets_minimum = false;
   bool resets_maximum = false;
   if (const auto as = options.find("as"); as != options.end()) {
-    ASSIGN_OR_RETURN(const types::Type type, ResolveTypeName(as->second->arg().type_name()));
-    if (!IsIntegerType(type.oid)) {
+    ASSIGN_OR_RETURN(const types::Type type, editor.ResolveType(as->second->arg().type_name()));
+    if (!IsIntegerType(type.oid) || type.domain != types::oid::kInvalid) {
       return MakeError(sqlstate::kInvalidParameterValue,
                        "sequence type must be smallint, integer, or bigint");
     }
@@ -112,6 +113,10 @@ Status ApplyOwnedBy(Editor& editor, std::vector<std::string> parts, catalog::Seq
     return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                      "sequence must have same owner as table it is linked to");
   }
+  if (table->schema_id() != sequence->schema_id()) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "sequence must be in same schema as table it is linked to");
+  }
   ASSIGN_OR_RETURN(const catalog::Column* column, ResolveColumn(table, column_name));
   sequence->set_owner_table_id(table->id());
   sequence->set_owner_column_id(column->id());
@@ -130,7 +135,7 @@ Status ApplyOptions(Editor& editor, const Options& options, bool is_new,
     if (has_value_option) sequence->set_options_version(sequence->options_version() + 1);
   }
   sequence->set_increment(increment);
-  RETURN_IF_ERROR(ApplyBounds(options, is_new, sequence));
+  RETURN_IF_ERROR(ApplyBounds(editor, options, is_new, sequence));
 
   const int64_t default_start = increment > 0 ? sequence->minimum() : sequence->maximum();
   ASSIGN_OR_RETURN(const int64_t start,
@@ -190,11 +195,12 @@ const catalog::Column* FindIdentityColumn(Editor& editor, const catalog::Sequenc
 }
 
 Status CreateSequence(Editor& editor, const pg_query::CreateSeqStmt& statement) {
-  ASSIGN_OR_RETURN(const bool is_created,
+  ASSIGN_OR_RETURN(const std::optional<catalog::SchemaId> schema_id,
                    editor.CheckCreation(statement.sequence(), statement.if_not_exists()));
-  if (!is_created) return {};
+  if (!schema_id.has_value()) return {};
   catalog::Sequence* sequence = AddSequence(editor, statement.sequence().relname(),
                                             types::oid::kInt8, editor.context().role_id);
+  sequence->set_schema_id(*schema_id);
   sequence->set_is_unlogged(statement.sequence().relpersistence() == "u");
   return ApplyStatementOptions(editor, statement.options(), true, sequence);
 }
@@ -218,14 +224,15 @@ Result<catalog::Sequence*> CreateOwnedSequence(Editor& editor, const catalog::Ta
   std::string name;
   if (const auto option = options.find("sequence_name"); option != options.end()) {
     name = GetNames(option->second->arg().list().items()).back();
-    RETURN_IF_ERROR(editor.CheckRelationNameIsFree(name));
+    RETURN_IF_ERROR(editor.CheckRelationNameIsFree(table.schema_id(), name));
   } else {
-    name = editor.ChooseName(table.name(), {column.name()}, "seq", Editor::NameUse::kRelation);
+    name = editor.ChooseName(table, {column.name()}, "seq", Editor::NameUse::kRelation);
   }
   catalog::Sequence* sequence =
       AddSequence(editor, name, column.type_oid(), table.access().owner_role_id());
   RETURN_IF_ERROR(ApplyOptions(editor, options, true, sequence));
   sequence->set_owner_table_id(table.id());
+  sequence->set_schema_id(table.schema_id());
   sequence->set_is_unlogged(table.is_unlogged());
   sequence->set_owner_column_id(column.id());
   return sequence;

@@ -7,6 +7,7 @@
 #include "sql/ddl/editor.h"
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/sqlite_text.h"
+#include "sql/inverted_indexes.h"
 #include "types/type.h"
 
 namespace kintsugi::sql::ddl {
@@ -27,11 +28,6 @@ std::string RenderColumnDefinition(const catalog::Column& column) {
   return fmt::format("{}{} {}", catalog::GetPhysicalColumnName(column.id()),
                      count == 0 ? "" : fmt::format(" /* conversion {} */", count),
                      types::RenderColumnType(column.type_oid()));
-}
-
-std::vector<catalog::ColumnId> GetClusteringColumnIds(const catalog::Table& table) {
-  if (table.kind() == catalog::TABLE_REFERENCE) return {};
-  return GetPrimaryKeyColumnIds(table);
 }
 
 // The migration of one group, restricted to the tables that can differ.
@@ -181,6 +177,7 @@ class GroupMigration {
     }
     Add(SchemaStep::RENAME_TABLE, staged_name->second,
         fmt::format("ALTER TABLE {} RENAME TO {}", staged_name->second, name));
+    if (new_table->is_entry_table()) return;
     AlterTable(MakeStagedTable(*old_catalog_.FindTable(id), *new_table), *new_table);
   }
 
@@ -304,6 +301,18 @@ catalog::Definitions ProjectCatalog(const catalog::Catalog& catalog,
 
 }  // namespace
 
+std::vector<catalog::ColumnId> GetClusteringColumnIds(const catalog::Table& table) {
+  if (table.kind() == catalog::TABLE_REFERENCE || catalog::FindClusteringKey(table) == nullptr) {
+    return {};
+  }
+  return GetPrimaryKeyColumnIds(table);
+}
+
+bool HasSameKeys(const catalog::Table& old_table, const catalog::Table& new_table) {
+  return GetPrimaryKeyColumnIds(old_table) == GetPrimaryKeyColumnIds(new_table) &&
+         GetClusteringColumnIds(old_table) == GetClusteringColumnIds(new_table);
+}
+
 std::string RenderCreateTable(const catalog::Table& table, const std::string& name) {
   std::vector<std::string> columns;
   for (const catalog::Column& column : table.columns()) {
@@ -336,9 +345,18 @@ std::string RenderIndexKey(const catalog::IndexKey& key) {
 std::vector<SchemaObject> GenerateIndexes(const catalog::Table& table) {
   std::vector<SchemaObject> indexes;
   for (const catalog::Index& index : table.indexes()) {
-    if (index.is_primary() && table.kind() != catalog::TABLE_REFERENCE) continue;
+    if (index.is_primary() && !GetClusteringColumnIds(table).empty()) continue;
     // An expression may fail on a committed row.
     if (index.has_uniqueness_trigger() && HasExpressions(index)) continue;
+    if (index.is_inverted()) {
+      // Reference tables are in memory, and are searched without their indexes.
+      if (table.kind() != catalog::TABLE_REFERENCE)
+        indexes.push_back(
+            {Kind::kIndex, catalog::GetPhysicalIndexName(index.id()),
+             RenderCreateInvertedIndex(table, index, catalog::GetPhysicalIndexName(index.id())),
+             table.id()});
+      continue;
+    }
     std::vector<std::string> keys;
     for (const catalog::IndexKey& key : index.keys()) {
       keys.push_back(RenderIndexKey(key));
@@ -446,7 +464,7 @@ std::optional<std::vector<std::string>> FindDeferrableColumns(const catalog::Cat
     const catalog::Table* old_table = old_catalog.FindTable(id);
     const catalog::Table* new_table = new_catalog.FindTable(id);
     if (old_table == nullptr || new_table == nullptr ||
-        old_table->kind() == catalog::TABLE_REFERENCE ||
+        old_table->kind() == catalog::TABLE_REFERENCE || !HasSameKeys(*old_table, *new_table) ||
         SerializeCommonDefinition(*old_table, *new_table) !=
             SerializeCommonDefinition(*new_table, *old_table)) {
       return std::nullopt;

@@ -15,7 +15,10 @@
 // the difference between two of them, and cannot fail on data that has been validated.
 namespace kintsugi::sql::ddl {
 
-// A reference table always has a rowid, which is its row id.
+// Empty if the table has row ids, as a reference table always does.
+std::vector<catalog::ColumnId> GetClusteringColumnIds(const catalog::Table& table);
+// Compares the primary and the clustering keys.
+bool HasSameKeys(const catalog::Table& old_table, const catalog::Table& new_table);
 std::string RenderCreateTable(const catalog::Table& table, const std::string& name);
 // A select list with the table's columns, over its stored ones.
 std::string RenderConvertedColumns(const catalog::Table& table, const Conversions& conversions);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/ddl/index_plan.h"
+#include "sql/ddl/shard_schema.h"
 #include "sql/ddl/sqlite_text.h"
 
 namespace kintsugi::sql::ddl {
@@ -56,7 +57,7 @@ SizeEstimate MakeSizeEstimate(const catalog::Table& table, bool includes_table,
       });
   int64_t copy_count = 1;
   for (const catalog::Index* index : indexes) {
-    Key values = RenderColumns(GetPrimaryKeyColumnIds(table));
+    Key values = RenderColumns(GetClusteringColumnIds(table));
     std::ranges::move(RenderKeyValues(*index), std::back_inserter(values));
     sizes.push_back(RenderCellSize(values));
     is_bounded = is_bounded && std::ranges::all_of(index->keys(), &catalog::IndexKey::column_id);

@@ -6,6 +6,7 @@
 #include "types/functions.h"
 #include "types/row.h"
 #include "types/type.h"
+#include "types/user_types.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -148,7 +149,9 @@ std::string RenderKeyExists(std::string_view relation, const catalog::Table& tab
                      RenderKeyEquality(table, column_ids, RenderColumns(column_ids, "m."), key));
 }
 
-std::string RenderValueText(const std::string& operand, uint32_t type_oid) {
+std::string RenderValueText(const std::string& operand, uint32_t type_oid,
+                            std::string_view enum_labels) {
+  const types::EnumLabelScope scope(enum_labels);
   if (type_oid == types::oid::kBool) {
     return fmt::format("CASE {} WHEN 1 THEN 't' WHEN 0 THEN 'f' ELSE 'null' END", operand);
   }
@@ -169,7 +172,7 @@ std::string RenderKeyDetail(const catalog::Table& table, ColumnIdSpan column_ids
   for (size_t i = 0; i < column_ids.size(); ++i) {
     const catalog::Column& column = *catalog::FindColumn(table, column_ids[i]);
     names.push_back(column.name());
-    values.push_back(RenderValueText(key[i], column.type_oid()));
+    values.push_back(RenderValueText(key[i], column.type_oid(), column.enum_labels()));
   }
   return fmt::format("{} || {} || {}", RenderText("Key (" + Join(names) + ")=("),
                      Join(values, " || ', ' || "), RenderText(")" + std::string(suffix)));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/names.h"
 #include "common/status.h"
 #include "sql/tree/table_layout.h"
 #include "types/value.h"
@@ -61,7 +62,8 @@ std::string RenderKeyExists(std::string_view relation, const catalog::Table& tab
                             ColumnIdSpan column_ids, const Key& key);
 
 // The value as PostgreSQL prints it in an error's detail.
-std::string RenderValueText(const std::string& operand, uint32_t type_oid);
+std::string RenderValueText(const std::string& operand, uint32_t type_oid,
+                            std::string_view enum_labels = {});
 // "Key (a, b)=(1, 2)<suffix>".
 std::string RenderKeyDetail(const catalog::Table& table, ColumnIdSpan column_ids, const Key& key,
                             std::string_view suffix);

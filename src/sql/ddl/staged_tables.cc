@@ -165,8 +165,7 @@ std::set<TableId> FindCascadeSources(const catalog::Catalog& catalog, std::set<T
 bool HasSameStorage(const catalog::Table& old_table, const catalog::Table& new_table,
                     const Draft& draft) {
   return old_table.colocation_id() == new_table.colocation_id() &&
-         (new_table.kind() == catalog::TABLE_REFERENCE ||
-          GetPrimaryKeyColumnIds(old_table) == GetPrimaryKeyColumnIds(new_table)) &&
+         (new_table.kind() == catalog::TABLE_REFERENCE || HasSameKeys(old_table, new_table)) &&
          !draft.required_empty_tables.contains(new_table.id()) &&
          !draft.conversions.contains(new_table.id());
 }

@@ -1,12 +1,18 @@
 #include "sql/ddl/statement.h"
 
+#include <absl/strings/ascii.h>
+
 #include "common/memory_account.h"
 #include "sql/ddl/draft.h"
 #include "sql/ddl/dump_annotations.h"
 #include "sql/ddl/editor.h"
 #include "sql/ddl/edits.h"
 #include "sql/ddl/expiry.h"
-#include "sql/ddl/syntax_visitor.h"
+#include "sql/ddl/global_indexes.h"
+#include "sql/ddl/namespaces.h"
+#include "sql/ddl/routines.h"
+#include "sql/ddl/subscriptions.h"
+#include "sql/ddl/user_types.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -14,26 +20,9 @@ namespace {
 using pg_query::Node;
 
 std::string GetObjectKeyword(pg_query::ObjectType type) {
-  switch (type) {
-    case pg_query::OBJECT_INDEX:
-      return "INDEX";
-    case pg_query::OBJECT_SEQUENCE:
-      return "SEQUENCE";
-    case pg_query::OBJECT_VIEW:
-      return "VIEW";
-    case pg_query::OBJECT_ROLE:
-      return "ROLE";
-    default:
-      return "TABLE";
-  }
-}
-
-// The built-in extension always exists. A tool that lists extensions may ask for it again.
-Status CreateExtension(const pg_query::CreateExtensionStmt& statement) {
-  // Every PostgreSQL database has plpgsql, so schema dumps name it whether they use it or not.
-  const bool is_built_in = statement.extname() == "kintsugi" || statement.extname() == "plpgsql";
-  if (is_built_in && statement.if_not_exists()) return {};
-  return MakeUnsupportedError("CREATE EXTENSION");
+  const bool is_table_part =
+      type == pg_query::OBJECT_COLUMN || type == pg_query::OBJECT_TABCONSTRAINT;
+  return is_table_part ? "TABLE" : absl::AsciiStrToUpper(DescribeObjectType(type));
 }
 
 Status DispatchStatement(ddl::Editor& editor, const ParsedStatement& statement) {
@@ -44,12 +33,40 @@ Status DispatchStatement(ddl::Editor& editor, const ParsedStatement& statement) 
     case Node::kAlterTableStmt:
       RETURN_IF_ERROR(ddl::AlterTable(editor, node.alter_table_stmt()));
       return ddl::ApplyDumpAnnotations(editor, statement);
+    case Node::kCreateTableAsStmt:
+      return ddl::CreateMaterializedView(editor, statement);
+    case Node::kRefreshMatViewStmt:
+      return ddl::SetPopulated(editor, node.refresh_mat_view_stmt());
     case Node::kViewStmt:
       return ddl::CreateView(editor, statement);
     case Node::kCreateExtensionStmt:
-      return CreateExtension(node.create_extension_stmt());
+      return ddl::CreateExtension(editor, node.create_extension_stmt());
+    case Node::kAlterSubscriptionStmt:
+      return ddl::UpdateSubscription(editor, node.alter_subscription_stmt());
+    case Node::kDropSubscriptionStmt:
+      return ddl::RemoveSubscription(editor, node.drop_subscription_stmt());
+    case Node::kCreatedbStmt:
+      return ddl::CreateDatabase(editor, node.createdb_stmt());
+    case Node::kDropdbStmt:
+      return ddl::DropDatabase(editor, node.dropdb_stmt());
+    case Node::kCreateSchemaStmt:
+      return ddl::CreateSchema(editor, node.create_schema_stmt());
+    case Node::kAlterObjectSchemaStmt:
+      return ddl::MoveToSchema(editor, node.alter_object_schema_stmt());
+    case Node::kAlterOwnerStmt:
+      return ddl::ChangeOwner(editor, node.alter_owner_stmt());
+    case Node::kCreateEnumStmt:
+      return ddl::CreateEnum(editor, node.create_enum_stmt());
+    case Node::kAlterEnumStmt:
+      return ddl::AlterEnum(editor, statement);
+    case Node::kCreateDomainStmt:
+      return ddl::CreateDomain(editor, node.create_domain_stmt());
+    case Node::kAlterDomainStmt:
+      return ddl::AlterDomain(editor, node.alter_domain_stmt());
     case Node::kIndexStmt:
-      return ddl::CreateIndex(editor, node.index_stmt());
+      return ddl::CreateIndex(editor, statement);
+    case Node::kReindexStmt:
+      return ddl::Reindex(editor, node.reindex_stmt());
     case Node::kDropStmt:
       return ddl::DropObjects(editor, node.drop_stmt());
     case Node::kTruncateStmt:
@@ -58,6 +75,12 @@ Status DispatchStatement(ddl::Editor& editor, const ParsedStatement& statement) 
       return ddl::RenameObject(editor, node.rename_stmt());
     case Node::kCommentStmt:
       return ddl::SetComment(editor, node.comment_stmt());
+    case Node::kCreateFunctionStmt:
+      return ddl::CreateFunction(editor, statement);
+    case Node::kAlterFunctionStmt:
+      return ddl::AlterFunction(editor, node.alter_function_stmt());
+    case Node::kCreateTrigStmt:
+      return ddl::CreateTrigger(editor, statement);
     case Node::kCreateSeqStmt:
       return ddl::CreateSequence(editor, node.create_seq_stmt());
     case Node::kAlterSeqStmt:
@@ -82,20 +105,6 @@ Status DispatchStatement(ddl::Editor& editor, const ParsedStatement& statement) 
   }
 }
 
-// Replaces "type does not exist" with 0A000 if that type is the row type of a table or view.
-Status TranslateUndefinedType(ddl::Editor& editor, const pg_query::Node& statement, Status status) {
-  if (!status.HasCode(sqlstate::kUndefinedObject)) return status;
-  const std::string message = status.error().message;
-  pg_query::Node tree = statement;
-  ddl::VisitSyntax<pg_query::TypeName>(&tree, [&](const pg_query::TypeName& type_name) {
-    const Status type_status = ResolveTypeName(type_name).status();
-    if (type_status.ok() || type_status.error().message != message) return;
-    const std::string name = GetNames(type_name.names()).back();
-    if (editor.FindRelation(name).table_or_view() != nullptr) status = MakeRowTypeError(name);
-  });
-  return status;
-}
-
 }  // namespace
 
 bool IsDdlStatement(const Node& statement) { return !GetDdlCommandTag(statement).empty(); }
@@ -104,23 +113,63 @@ std::string GetDdlCommandTag(const Node& statement) {
   switch (statement.node_case()) {
     case Node::kCreateStmt:
       return "CREATE TABLE";
+    case Node::kCreateTableAsStmt:
+      return statement.create_table_as_stmt().objtype() == pg_query::OBJECT_MATVIEW
+                 ? "CREATE MATERIALIZED VIEW"
+                 : "";
+    case Node::kRefreshMatViewStmt:
+      return "REFRESH MATERIALIZED VIEW";
     case Node::kViewStmt:
       return "CREATE VIEW";
     case Node::kCreateExtensionStmt:
       return "CREATE EXTENSION";
+    case Node::kCreateSubscriptionStmt:
+      return "CREATE SUBSCRIPTION";
+    case Node::kAlterSubscriptionStmt:
+      return "ALTER SUBSCRIPTION";
+    case Node::kDropSubscriptionStmt:
+      return "DROP SUBSCRIPTION";
+    case Node::kCreatedbStmt:
+      return "CREATE DATABASE";
+    case Node::kDropdbStmt:
+      return "DROP DATABASE";
+    case Node::kCreateSchemaStmt:
+      return "CREATE SCHEMA";
+    case Node::kAlterObjectSchemaStmt:
+      return "ALTER " + GetObjectKeyword(statement.alter_object_schema_stmt().object_type());
+    case Node::kAlterOwnerStmt:
+      return "ALTER " + GetObjectKeyword(statement.alter_owner_stmt().object_type());
+    case Node::kCreateEnumStmt:
+      return "CREATE TYPE";
+    case Node::kAlterEnumStmt:
+      return "ALTER TYPE";
+    case Node::kCreateDomainStmt:
+      return "CREATE DOMAIN";
+    case Node::kAlterDomainStmt:
+      return "ALTER DOMAIN";
     case Node::kAlterTableStmt:
       return "ALTER " + GetObjectKeyword(statement.alter_table_stmt().objtype());
     case Node::kIndexStmt:
       return "CREATE INDEX";
+    case Node::kReindexStmt:
+      return "REINDEX";
     case Node::kDropStmt:
       return "DROP " + GetObjectKeyword(statement.drop_stmt().remove_type());
     case Node::kTruncateStmt:
       return "TRUNCATE TABLE";
     case Node::kRenameStmt:
       if (statement.rename_stmt().relation_type() == pg_query::OBJECT_VIEW) return "ALTER VIEW";
+      if (statement.rename_stmt().relation_type() == pg_query::OBJECT_MATVIEW)
+        return "ALTER MATERIALIZED VIEW";
       return "ALTER " + GetObjectKeyword(statement.rename_stmt().rename_type());
     case Node::kCommentStmt:
       return "COMMENT";
+    case Node::kCreateFunctionStmt:
+      return "CREATE FUNCTION";
+    case Node::kAlterFunctionStmt:
+      return "ALTER FUNCTION";
+    case Node::kCreateTrigStmt:
+      return "CREATE TRIGGER";
     case Node::kCreateSeqStmt:
       return "CREATE SEQUENCE";
     case Node::kAlterSeqStmt:
@@ -151,10 +200,11 @@ Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
   MemoryAccount account;
   account.Attach();
   Editor editor(draft, context);
-  RETURN_IF_ERROR(
-      TranslateUndefinedType(editor, *statement.node, DispatchStatement(editor, statement)));
+  RETURN_IF_ERROR(DispatchStatement(editor, statement));
   ActivatePendingExpiries(context, &draft->catalog);
   for (const catalog::Table& table : draft->catalog.tables) RETURN_IF_ERROR(CheckExpiry(table));
+  RETURN_IF_ERROR(CheckExpiryTriggers(draft->catalog));
+  RETURN_IF_ERROR(UpdateGlobalIndexes(draft));
   return editor.TakeNotices();
 }
 

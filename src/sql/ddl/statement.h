@@ -25,7 +25,11 @@ struct DistributionRequest {
   std::string distribution_type = "hash";
   std::string colocate_with = "default";
   std::optional<int64_t> shard_count;
+  std::optional<int64_t> placement_count;
   uint32_t dumped_group_id = 0;  // With 'none': tables that have the same one share a group.
 };
+
+// Fails with 22023 unless `placement_count` is in its range.
+Status CheckPlacementCountArgument(int64_t placement_count);
 
 }  // namespace kintsugi::sql

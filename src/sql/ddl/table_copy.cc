@@ -38,6 +38,8 @@ class IdMapping {
     for (catalog::Index& index : *table.mutable_indexes()) {
       index.set_id(Map(index.id()));
       index.set_constraint_id(Map(index.constraint_id()));
+      if (!index.has_global()) continue;
+      index.mutable_global()->set_entry_table_id(Map(index.global().entry_table_id()));
     }
     for (catalog::Constraint& constraint : *table.mutable_constraints()) {
       constraint.set_id(Map(constraint.id()));
@@ -45,11 +47,13 @@ class IdMapping {
       constraint.set_referenced_table_id(Map(constraint.referenced_table_id()));
     }
     SortById(table.mutable_constraints());
-    if (!table.has_query()) return;
-    for (catalog::ViewSource& source : *table.mutable_query()->mutable_sources()) {
+    if (!table.has_query() && !table.has_materialized_query()) return;
+    catalog::ViewQuery& query =
+        table.has_query() ? *table.mutable_query() : *table.mutable_materialized_query();
+    for (catalog::ViewSource& source : *query.mutable_sources()) {
       source.set_relation_id(Map(source.relation_id()));
     }
-    for (uint32_t& id : *table.mutable_query()->mutable_constraint_ids()) id = Map(id);
+    for (uint32_t& id : *query.mutable_constraint_ids()) id = Map(id);
   }
 
  private:
@@ -61,7 +65,7 @@ class IdMapping {
 void RenumberTable(TableId table_id, Draft* draft) {
   const IdMapping mapping(table_id, &draft->catalog);
   for (catalog::Table* table : draft->catalog.tables.EditAll()) {
-    if (table->id() == table_id) table->set_is_unwritten(true);
+    if (table->id() == table_id) table->set_is_unwritten(!table->is_entry_table());
     mapping.ApplyTo(*table);
   }
   draft->catalog.tables.SortById();
@@ -92,16 +96,32 @@ catalog::Table AddDroppedColumns(catalog::Table table, const Draft& draft) {
 }
 
 std::string RenderConvertedRows(const catalog::Table& stored_table, const catalog::Table& table,
-                                const Draft& draft, const Conversions& conversions) {
+                                const Draft& draft, const Conversions& conversions,
+                                const std::vector<std::string>& passed_values) {
   catalog::Table source_table = stored_table;
   const catalog::Table full_table = AddDroppedColumns(table, draft);
   for (const catalog::Column& column : full_table.columns()) {
     if (column.id() > stored_table.last_column_id()) *source_table.add_columns() = column;
   }
-  return fmt::format("SELECT {} FROM (SELECT {} FROM {})",
-                     RenderConvertedColumns(table, conversions),
-                     RenderProjection(source_table, stored_table.last_column_id(), ""),
+  std::string outputs = RenderConvertedColumns(table, conversions);
+  std::string inputs = RenderProjection(source_table, stored_table.last_column_id(), "");
+  for (size_t i = 0; i < passed_values.size(); ++i) {
+    outputs += fmt::format(", p{}", i);
+    inputs += fmt::format(", {} AS p{}", passed_values[i], i);
+  }
+  return fmt::format("SELECT {} FROM (SELECT {} FROM {})", outputs, inputs,
                      catalog::GetPhysicalTableName(table.id()));
+}
+
+std::string ApplyConversions(const std::string& sql, const catalog::Table& table,
+                             const Conversions& conversions) {
+  Replacements replacements;
+  for (const catalog::Column& column : table.columns()) {
+    if (!IsConverted(conversions, table.id(), column.id())) continue;
+    replacements[catalog::GetPhysicalColumnName(column.id())] = fmt::format(
+        "(({}){})", conversions.at(table.id()).at(column.id()), RenderCollation(column.type_oid()));
+  }
+  return ReplaceIdentifiers(sql, replacements);
 }
 
 std::string RenderAllColumnIds(const catalog::Table& table, const std::string& query) {

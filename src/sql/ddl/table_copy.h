@@ -20,9 +20,15 @@ catalog::Table MakeCopyTarget(catalog::Table table);
 catalog::Table AddDroppedColumns(catalog::Table table, const Draft& draft);
 
 // A query for the rows of `table` on a shard that has `stored_table`, with the table's columns.
+// `passed_values`, over the stored table, follow them as p0, p1, ...
 std::string RenderConvertedRows(const catalog::Table& stored_table, const catalog::Table& table,
-                                const Draft& draft, const Conversions& conversions);
+                                const Draft& draft, const Conversions& conversions,
+                                const std::vector<std::string>& passed_values = {});
 // Turns such a query into one with a column for each column id.
 std::string RenderAllColumnIds(const catalog::Table& table, const std::string& query);
+
+// Makes `sql`, which reads the table's columns, read their converted values.
+std::string ApplyConversions(const std::string& sql, const catalog::Table& table,
+                             const Conversions& conversions);
 
 }  // namespace kintsugi::sql::ddl

@@ -5,6 +5,8 @@
 
 #include "sql/ddl/edits.h"
 #include "sql/ddl/expiry.h"
+#include "sql/ddl/generated_columns.h"
+#include "sql/ddl/table_like.h"
 
 namespace kintsugi::sql::ddl {
 namespace {
@@ -78,7 +80,7 @@ Status CheckVacuumTarget(Editor& editor, const pg_query::VacuumRelation& target)
     }
     return {};
   }
-  ASSIGN_OR_RETURN(catalog::Table * table, editor.ResolveTable(name));
+  ASSIGN_OR_RETURN(catalog::Table * table, editor.ResolveStoredRelation(name));
   for (const std::string& column_name : column_names) {
     RETURN_IF_ERROR(ResolveColumn(table, column_name).status());
   }
@@ -87,37 +89,54 @@ Status CheckVacuumTarget(Editor& editor, const pg_query::VacuumRelation& target)
 
 }  // namespace
 
+catalog::Table* AddTable(Editor& editor, catalog::SchemaId schema_id,
+                         const pg_query::RangeVar& name) {
+  catalog::Table* table = editor.data().tables.Add();
+  table->set_id(editor.AllocateId());
+  table->set_name(name.relname());
+  table->set_schema_id(schema_id);
+  table->set_colocation_id(
+      catalog::FindDatabase(editor.data().header, editor.GetNames().path().database_id)
+          ->plain_colocation_id());
+  table->set_is_unwritten(true);
+  table->set_is_unlogged(name.relpersistence() == "u");
+  table->mutable_access()->set_owner_role_id(editor.context().role_id);
+  return table;
+}
+
 Status CreateTable(Editor& editor, const pg_query::CreateStmt& statement) {
   RETURN_IF_ERROR(
       CheckHandledFields(statement, {"relation", "table_elts", "options", "if_not_exists"}));
-  ASSIGN_OR_RETURN(const bool is_created,
+  ASSIGN_OR_RETURN(const std::optional<catalog::SchemaId> schema_id,
                    editor.CheckCreation(statement.relation(), statement.if_not_exists()));
-  if (!is_created) return {};
+  if (!schema_id.has_value()) return {};
+  RETURN_IF_ERROR(editor.CheckTypeNameIsFree(*schema_id, statement.relation().relname()));
 
-  catalog::Table* table = editor.data().tables.Add();
-  table->set_id(editor.AllocateId());
-  table->set_name(statement.relation().relname());
-  table->set_colocation_id(catalog::kPlainColocationId);
-  table->set_is_unwritten(true);
-  table->set_is_unlogged(statement.relation().relpersistence() == "u");
-  table->mutable_access()->set_owner_role_id(editor.context().role_id);
+  std::vector<TableLike> likes;
+  for (const pg_query::Node& element : statement.table_elts()) {
+    if (!element.has_table_like_clause()) continue;
+    ASSIGN_OR_RETURN(TableLike like, TableLike::Resolve(editor, element.table_like_clause()));
+    likes.push_back(std::move(like));
+  }
+  catalog::Table* table = AddTable(editor, *schema_id, statement.relation());
 
   std::vector<pg_query::Constraint> constraints;
+  size_t like_index = 0;
   for (const pg_query::Node& element : statement.table_elts()) {
     if (element.has_constraint()) {
       constraints.push_back(element.constraint());
       constraints.back().set_skip_validation(false);
     } else if (!element.has_column_def()) {
-      return MakeUnsupportedError("CREATE TABLE ... LIKE");
-    } else if (catalog::FindColumn(*table, element.column_def().colname()) != nullptr) {
-      return MakeError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once",
-                       element.column_def().colname());
+      RETURN_IF_ERROR(likes[like_index++].CopyColumns(editor, table));
     } else {
       RETURN_IF_ERROR(AddColumn(editor, table, element.column_def(), &constraints).status());
     }
   }
   if (table->columns().empty()) return MakeUnsupportedError("a table with no columns");
+  for (const pg_query::Node& element : statement.table_elts())
+    RETURN_IF_ERROR(SetGeneration(editor, table, element.column_def()));
   RETURN_IF_ERROR(AddConstraints(editor, table, std::move(constraints)));
+  for (const TableLike& like : likes) RETURN_IF_ERROR(like.CopyRules(editor, table));
   ASSIGN_OR_RETURN(const NodeList options, RemoveOidsOption(statement.options()));
   return SetTableOptions(editor, table, options);
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "rpc/deferred_checks.h"
+#include "sql/catalog_types.h"
 #include "sql/ddl/editor.h"
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/index_plan.h"
@@ -48,7 +49,17 @@ std::vector<RowRule> ListRowRules(const catalog::Table& table) {
   }
   std::sort(checks.begin(), checks.end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });
+  ptrdiff_t domain_rule_count = 0;
   for (const catalog::Constraint* check : checks) {
+    if (check->has_domain_rule()) {
+      const std::string& name = check->domain_rule().check_name();
+      rules.insert(rules.begin() + domain_rule_count++,
+                   {.violation = "NOT " + check->check().trigger_sql(),
+                    .code = name.empty() ? sqlstate::kNotNullViolation : sqlstate::kCheckViolation,
+                    .message = DescribeDomainViolation(check->domain_rule().domain_name(), name),
+                    .constraint_name = RenderText(name)});
+      continue;
+    }
     rules.push_back(
         {.violation = "NOT " + check->check().trigger_sql(),
          .code = sqlstate::kCheckViolation,
@@ -63,7 +74,8 @@ std::string RenderFailingRow(const catalog::Table& table, const Key& operands) {
   std::vector<std::string> values;
   for (int i = 0; i < table.columns_size(); ++i) {
     const catalog::Column& column = table.columns(i);
-    if (!column.name().empty()) values.push_back(RenderValueText(operands[i], column.type_oid()));
+    if (!column.name().empty())
+      values.push_back(RenderValueText(operands[i], column.type_oid(), column.enum_labels()));
   }
   return fmt::format("'Failing row contains (' || {} || ').'", Join(values, " || ', ' || "));
 }
@@ -115,7 +127,7 @@ void AddRowCheckTriggers(const catalog::Table& table, std::vector<SchemaObject>*
   const std::string raise = fmt::format(
       "SELECT kintsugi_raise(column2, column3, {}, {}, column4, column5) FROM (VALUES {}) "
       "WHERE column1 = ?{}",
-      detail, RenderText(table.name()), Join(errors), arguments.size());
+      detail, RenderText(catalog::GetFullName(table)), Join(errors), arguments.size());
   const std::string body =
       fmt::format("SELECT kintsugi_execute({}, {})", RenderText(raise), Join(arguments));
   const std::string name = catalog::GetPhysicalTableName(table.id());

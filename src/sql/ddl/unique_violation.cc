@@ -7,9 +7,12 @@
 #include <charconv>
 #include <set>
 
+#include "catalog/global_indexes.h"
+#include "catalog/null_guards.h"
 #include "sql/ddl/sqlite_text.h"
 #include "types/io.h"
 #include "types/row.h"
+#include "types/user_types.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -69,13 +72,14 @@ std::string DescribeKey(const catalog::Table& table, const catalog::Index& index
   }
   std::vector<std::string> names;
   std::vector<std::string> texts;
-  for (const catalog::IndexKey& key : index.keys()) {
-    const catalog::Column* column = catalog::FindColumn(table, key.column_id());
+  for (const catalog::IndexKey* key : catalog::GetDeclaredKeys(index)) {
+    const catalog::Column* column = catalog::FindColumn(table, key->column_id());
     if (column == nullptr) return "";
     const types::ValueView value = values[1 + (std::ranges::find(ids, column->id()) - ids.begin())];
-    if (value.is_null()) return "";
+    if (value.is_null() && !index.are_nulls_equal()) return "";
     names.push_back(types::QuoteIdentifier(column->name()));
-    texts.push_back(types::FormatText(column->type_oid(), value, {}));
+    const types::EnumLabelScope scope(column->enum_labels());
+    texts.push_back(value.is_null() ? "null" : types::FormatText(column->type_oid(), value, {}));
   }
   return fmt::format("Key ({})=({}) already exists.", ddl::Join(names), ddl::Join(texts));
 }
@@ -93,7 +97,7 @@ Error MakeUniqueViolation(const catalog::Table& table, const catalog::Index& ind
   return {
       .sqlstate = std::string(sqlstate::kUniqueViolation),
       .message = fmt::format("duplicate key value violates unique constraint \"{}\"", index.name()),
-      .table_name = table.name(),
+      .table_name = catalog::GetFullName(table),
       .constraint_name = index.name()};
 }
 
@@ -107,8 +111,14 @@ Status TranslateUniqueViolation(const Status& status, const catalog::Catalog& ca
   if (match.index == nullptr) return status;
   const std::string note = absl::HexStringToBytes(
       std::string(detail.substr(std::min(message.size() + 1, detail.size()))));
-  Error error = MakeUniqueViolation(*match.table, *match.index);
-  error.detail = DescribeKey(*match.table, *match.index, note);
+  const catalog::TableIndex named =
+      match.table->is_entry_table() ? catalog::FindIndexOfEntryTable(catalog, *match.table) : match;
+  Error error = MakeUniqueViolation(*named.table, *named.index);
+  if (std::ranges::count(catalog::GetVisibleIndex(*named.table, *named.index).keys(), 0U,
+                         &catalog::IndexKey::column_id) == 0) {
+    error.detail =
+        DescribeKey(*match.table, catalog::GetVisibleIndex(*match.table, *match.index), note);
+  }
   error.context = status.error().context;
   return error;
 }

@@ -1,4 +1,5 @@
 #include "sql/ddl/edits.h"
+#include "sql/ddl/user_types.h"
 #include "sql/lexer.h"
 #include "sql/view_compiler.h"
 #include "sql/view_query.h"
@@ -64,11 +65,30 @@ Status SetViewOptions(catalog::ViewQuery* query, const NodeList& options, bool r
 
 Result<CompiledView> CompileInDraft(Editor& editor, const std::string& text) {
   const catalog::Catalog catalog(editor.data());
-  return CompileView(text, {catalog, *editor.context().system_catalog},
+  return CompileView(text, {catalog, *editor.context().system_catalog, editor.GetNames().path()},
                      editor.context().evaluation);
 }
 
-Status AddViewColumns(const std::vector<ResultColumn>& outputs,
+Status CheckSchemaUsage(Editor& editor, const CompiledView& compiled) {
+  for (const catalog::SchemaId id : compiled.named_schema_ids) {
+    RETURN_IF_ERROR(editor
+                        .ResolveSchema(std::string(editor.GetNames().GetSchemaName(id)),
+                                       catalog::PRIVILEGE_USAGE)
+                        .status());
+  }
+  return {};
+}
+
+// Removes a final WITH [NO] DATA.
+std::string_view RemoveDataClause(std::string_view statement) {
+  const std::vector<Token> tokens = ReadTokens(statement);
+  const size_t with_index = tokens.size() - (tokens[tokens.size() - 2].IsKeyword("no") ? 3 : 2);
+  return tokens.back().IsKeyword("data") && tokens[with_index].IsKeyword("with")
+             ? statement.substr(0, tokens[with_index].offset)
+             : statement;
+}
+
+Status AddViewColumns(Editor& editor, const std::vector<ResultColumn>& outputs,
                       const std::vector<std::string>& aliases, catalog::Table* view) {
   if (aliases.size() > outputs.size()) {
     return MakeError(sqlstate::kSyntaxError,
@@ -85,8 +105,7 @@ Status AddViewColumns(const std::vector<ResultColumn>& outputs,
     catalog::Column& column = *view->add_columns();
     column.set_id(i + 1);
     column.set_name(name);
-    column.set_type_oid(output.type.oid);
-    column.set_type_modifier(output.type.typmod);
+    SetColumnType(editor, output.type, &column);
   }
   return {};
 }
@@ -119,11 +138,11 @@ Status ReplaceView(catalog::Table* view, const catalog::Table& definition) {
 // Binds the stored form, in which each star has become a list of column references.
 Status CheckStoredQuery(Editor& editor, const std::string& view_name) {
   const catalog::Catalog catalog(editor.data());
-  const catalog::Table& view = *catalog.FindView(view_name);
-  const Result<CompiledView> stored =
-      CompileInDraft(editor, FormatViewQuery(catalog, view, /*qualifies_names=*/true));
+  const catalog::Table& view = *catalog.FindTableOrView(catalog.FindRelationId(view_name));
+  const Result<CompiledView> stored = CompileInDraft(editor, FormatViewQuery(catalog, view));
   if (stored.ok()) {
-    if (std::ranges::equal(stored->query.output_names(), view.query().output_names())) return {};
+    if (std::ranges::equal(stored->query.output_names(), GetViewQuery(view).output_names()))
+      return {};
   } else if (!stored.status().HasCode(sqlstate::kAmbiguousColumn) &&
              !stored.status().HasCode(sqlstate::kSyntaxError)) {
     return stored.status();
@@ -143,25 +162,61 @@ Status CreateView(Editor& editor, const ParsedStatement& parsed) {
   catalog::Table definition;
   *definition.mutable_query() = compiled.query;
   RETURN_IF_ERROR(SetViewOptions(definition.mutable_query(), statement.options(), false));
-  RETURN_IF_ERROR(AddViewColumns(compiled.columns, GetNames(statement.aliases()), &definition));
+  RETURN_IF_ERROR(CheckSchemaUsage(editor, compiled));
+  RETURN_IF_ERROR(
+      AddViewColumns(editor, compiled.columns, GetNames(statement.aliases()), &definition));
 
   const std::string& name = statement.view().relname();
+  ASSIGN_OR_RETURN(const catalog::SchemaId schema_id,
+                   editor.ChooseCreationSchema(statement.view().schemaname()));
   const Status creation = editor.CheckCreation(statement.view(), false).status();
   if (statement.replace() && creation.HasCode(sqlstate::kDuplicateTable)) {
-    const Relation relation = editor.FindRelation(name);
+    const Relation relation = editor.FindRelation(schema_id, name);
     RETURN_IF_ERROR(editor.CheckOwnership(relation));
     RETURN_IF_ERROR(CheckRelationKind(relation, name, pg_query::OBJECT_VIEW));
     RETURN_IF_ERROR(ReplaceView(relation.view, definition));
   } else {
     RETURN_IF_ERROR(creation);
+    RETURN_IF_ERROR(editor.CheckTypeNameIsFree(schema_id, name));
     definition.set_id(editor.AllocateId());
     definition.set_name(name);
+    definition.set_schema_id(schema_id);
     definition.mutable_access()->set_owner_role_id(editor.context().role_id);
     *editor.data().views.Add() = std::move(definition);
     // A replay gives the view its reserved id, which other views' ids may exceed.
     editor.data().views.SortById();
   }
-  return CheckStoredQuery(editor, name);
+  return CheckStoredQuery(editor, catalog::MakeFullName(schema_id, name));
+}
+
+Status CreateMaterializedView(Editor& editor, const ParsedStatement& parsed) {
+  const pg_query::CreateTableAsStmt& statement = parsed.node->create_table_as_stmt();
+  const pg_query::IntoClause& target = statement.into();
+  RETURN_IF_ERROR(
+      CheckHandledFields(target, {"rel", "col_names", "options", "on_commit", "skip_data"}));
+  RETURN_IF_ERROR(CheckStorageOptions(target.options()));
+  if (target.rel().relpersistence() == "u")
+    return MakeUnsupportedError("an unlogged materialized view");
+  ASSIGN_OR_RETURN(const std::string text, ExtractQuery(RemoveDataClause(parsed.text)));
+  ASSIGN_OR_RETURN(const CompiledView compiled, CompileInDraft(editor, text));
+  RETURN_IF_ERROR(CheckSchemaUsage(editor, compiled));
+  ASSIGN_OR_RETURN(const std::optional<catalog::SchemaId> schema_id,
+                   editor.CheckCreation(target.rel(), statement.if_not_exists()));
+  if (!schema_id.has_value()) return {};
+  RETURN_IF_ERROR(editor.CheckTypeNameIsFree(*schema_id, target.rel().relname()));
+  if (compiled.columns.empty()) return MakeUnsupportedError("a materialized view with no columns");
+  catalog::Table* view = AddTable(editor, *schema_id, target.rel());
+  *view->mutable_materialized_query() = compiled.query;
+  view->set_is_unpopulated(target.skip_data());
+  RETURN_IF_ERROR(AddViewColumns(editor, compiled.columns, GetNames(target.col_names()), view));
+  return CheckStoredQuery(editor, catalog::GetFullName(*view));
+}
+
+Status SetPopulated(Editor& editor, const pg_query::RefreshMatViewStmt& statement) {
+  ASSIGN_OR_RETURN(catalog::Table * view, editor.ResolveStoredRelation(statement.relation()));
+  RETURN_IF_ERROR(CheckRelationKind({.table = view}, view->name(), pg_query::OBJECT_MATVIEW));
+  view->set_is_unpopulated(statement.skip_data());
+  return editor.CheckOwnership({.table = view});
 }
 
 Status AlterView(Editor& editor, catalog::Table* view, const NodeList& commands) {
@@ -181,8 +236,8 @@ Status AlterView(Editor& editor, catalog::Table* view, const NodeList& commands)
 
 bool IsColumnUsedByView(const catalog::Definitions& catalog, TableId table_id,
                         catalog::ColumnId column_id) {
-  for (const catalog::Table& view : catalog.views) {
-    for (const catalog::ViewSource& source : view.query().sources()) {
+  for (const catalog::Table* view : ListViews(catalog)) {
+    for (const catalog::ViewSource& source : GetViewQuery(*view).sources()) {
       if (source.relation_id() == table_id && Contains(source.used_column_ids(), column_id)) {
         return true;
       }

@@ -46,6 +46,7 @@ bool HasIndexOn(const Relation& rows, VariableId variable) {
     }
   }
   for (const catalog::Index& index : scan.table->indexes()) {
+    if (index.is_inverted()) continue;
     for (const catalog::IndexKey& key : index.keys()) {
       const VariableId key_variable = GetKeyVariable(scan, key);
       if (key_variable == variable) return true;
@@ -160,7 +161,51 @@ std::vector<JoinLoop> PlanJoinOrder(const Relation& join, size_t first_index,
   return loops;
 }
 
+// Whether `index` of the table `scan` holds all of its used columns.
+bool IsCoveringIndex(const Relation& scan, const catalog::Index& index) {
+  const catalog::Index* clustering_key = catalog::FindClusteringKey(*scan.table);
+  VariableSet columns;
+  for (const catalog::Index& other : scan.table->indexes()) {
+    if (&other != &index && &other != clustering_key) continue;
+    for (const catalog::IndexKey& key : other.keys()) columns.insert(GetKeyVariable(scan, key));
+  }
+  return &index == clustering_key || Includes(columns, scan.used_variables);
+}
+
+// Whether `relation` filters a table by comparing an indexed column with given values.
+bool SearchesIndexByValue(const Relation& relation) {
+  if (SkipFilter(relation).kind != Kind::kTable || IsRowSetScan(relation)) return false;
+  return std::ranges::any_of(relation.conditions, [&](const ExpressionPtr& condition) {
+    const bool compares_values = IsNativeEquality(*condition) ||
+                                 condition->kind == Expression::Kind::kIn ||
+                                 condition->kind == Expression::Kind::kAnyElement;
+    return compares_values && std::ranges::any_of(GetFreeVariables(*condition), [&](VariableId id) {
+             return HasIndexOn(relation, id);
+           });
+  });
+}
+
 }  // namespace
+
+bool GroupsManyUnorderedRows(const Relation& aggregation, bool may_stop_early) {
+  VariableSet key_columns;
+  for (const Definition& key : aggregation.keys)
+    key_columns.insert(GetHashedVariable(key.expression));
+  const auto is_stored_table = [](const Relation& node) {
+    return node.kind == Kind::kTable && !IsRowSet(node);
+  };
+  const auto is_served_by_index = [&](const Relation& node) {
+    const auto orders_groups = [&](const catalog::Index& index) {
+      return !index.is_inverted() && key_columns.contains(GetKeyVariable(node, index.keys(0))) &&
+             (may_stop_early || IsCoveringIndex(node, index));
+    };
+    return SearchesIndexByValue(node) ||
+           (is_stored_table(node) && std::ranges::any_of(node.table->indexes(), orders_groups));
+  };
+  const Relation& input = *aggregation.children[0];
+  return !IsRowSetScan(input) && ContainsRelation(input, is_stored_table) &&
+         !ContainsRelation(input, is_served_by_index);
+}
 
 bool IsSearchable(const Relation& relation, const ExpressionPtr& key) {
   const Relation& source = SkipFilter(relation);

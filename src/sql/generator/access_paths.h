@@ -41,6 +41,10 @@ bool NeedsTemporaryIndex(const Relation& relation, const ExpressionList& conditi
 // by `key`. Otherwise returns null.
 const Relation* FindOrderedScan(const Relation& relation, const ExpressionPtr& key);
 
+// Whether `aggregation` scans a table, and no index yields its groups in order without a lookup for
+// each row. If the reader `may_stop_early`, any index with that order will do.
+bool GroupsManyUnorderedRows(const Relation& aggregation, bool may_stop_early);
+
 struct JoinLoop {
   size_t child_index = 0;
   AccessPath path = AccessPath::kScan;

@@ -9,7 +9,7 @@ namespace {
 
 // Returns none for a table that is not stored by its primary key.
 std::vector<size_t> ListKeyIndexes(const Relation& scan) {
-  const catalog::Index* primary_key = catalog::FindPrimaryKey(*scan.table);
+  const catalog::Index* primary_key = catalog::FindClusteringKey(*scan.table);
   if (primary_key == nullptr) return {};
   std::vector<size_t> indexes;
   for (const catalog::IndexKey& key : primary_key->keys()) {

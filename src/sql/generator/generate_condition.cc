@@ -14,6 +14,16 @@ bool IsRowMembership(const Expression& condition) {
   return condition.kind == Expression::Kind::kInSubquery && condition.arguments.size() > 1;
 }
 
+// Whether `membership` lists the distribution values of a global index's entries. The shard's own
+// index ends with that column, so SQLite would search it for each pair of a key and such a value.
+bool IsEntryMembership(const Expression& membership) {
+  const auto defines_output = [&](const Relation& node) {
+    return node.kind == Relation::Kind::kTable && node.table->is_entry_table() &&
+           std::ranges::count(node.variables, membership.outputs[0]) != 0;
+  };
+  return ContainsRelation(*membership.relation, defines_output, /*enters_steps=*/true);
+}
+
 // Whether a subquery is reached through operands that never get COLLATE.
 bool HasUncollatedSubquery(const ExpressionPtr& value) {
   if (types::GetTypeInfo(value->type.oid).storage_class == types::StorageClass::kText) return false;
@@ -118,7 +128,7 @@ std::string SqlGenerator::RenderInSubquery(const Expression& expression, Usage u
   const std::string sql = fmt::format("(({}) IN {})", fmt::join(left, ", "), rows);
   // Both keep SQLite from searching an index for each row of the subquery, which loses rows.
   if (is_row_lookup && usage == Usage::kFilter) return fmt::format("CASE WHEN {} THEN 1 END", sql);
-  return is_row ? fmt::format("(+{})", sql) : sql;
+  return is_row || IsEntryMembership(expression) ? fmt::format("(+{})", sql) : sql;
 }
 
 // To tell false from NULL, SQLite scans the whole set after each miss. For a row without NULLs,
@@ -178,7 +188,10 @@ SqlGenerator::Block SqlGenerator::BuildLockFilter(const Relation& filter) {
     block = Wrap(block, filter.children[0]->used_variables);
   }
   AddConditions(filter.conditions, &block.conditions);
-  return block;
+  if (block.has_work_table) return block;
+  // SQLite must not test the conditions of an enclosing query first.
+  block.is_volatile = true;
+  return Wrap(block, filter.used_variables);
 }
 
 SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
@@ -194,6 +207,7 @@ SqlGenerator::Block SqlGenerator::BuildFilter(const Relation& filter) {
   }
   const Relation& child = *filter.children[0];
   Block block = BuildOpen(child);
+  if (child.kind == Relation::Kind::kTable) JoinSearchResults(filter, &block);
   for (const ExpressionPtr& condition : filter.conditions) {
     if (IsSamplingCondition(filter, *condition)) continue;
     const auto contains_subquery = [](const ExpressionPtr& item) {

@@ -475,7 +475,8 @@ SqlGenerator::Block SqlGenerator::BuildOperator(const Relation& relation) {
       return BuildCompute(relation);
     case Kind::kWindow:
     case Kind::kAggregate:
-      return BuildAggregation(relation);
+      return ShouldAggregateByHash(relation) ? BuildHashAggregation(relation)
+                                             : BuildAggregation(relation);
     case Kind::kOrder:
       return BuildOrder(relation);
     case Kind::kInnerJoin:

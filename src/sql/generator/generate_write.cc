@@ -41,7 +41,7 @@ std::string SqlGenerator::RenderInsert(const Relation& write) {
   const bool is_one_row =
       block.from.empty() && block.conditions.empty() && !block.is_closed && !block.IsOrdered();
   const bool needs_row_id = write.table->kind() != catalog::TABLE_REFERENCE &&
-                            catalog::FindPrimaryKey(*write.table) == nullptr;
+                            catalog::FindClusteringKey(*write.table) == nullptr;
   // SQLite would otherwise draw the row ids before it sorts.
   const bool sorts_first = needs_row_id && block.IsOrdered();
   block.is_volatile |= sorts_first;

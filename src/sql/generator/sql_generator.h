@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "common/status.h"
 #include "sql/tree/statement_context.h"
 
@@ -136,6 +137,10 @@ class SqlGenerator {
   std::string RenderWithClause() const;
   std::vector<std::string> GetTexts(const std::vector<VariableId>& variables);
 
+  // generate_hash_aggregation.cc
+  bool ShouldAggregateByHash(const Relation& relation) const;
+  Block BuildHashAggregation(const Relation& relation);
+
   // generate_condition.cc
   Block BuildFilter(const Relation& filter);
   Block BuildLockFilter(const Relation& filter);
@@ -146,6 +151,14 @@ class SqlGenerator {
   std::string RenderInSubquery(const Expression& expression, Usage usage);
   std::string RenderRowLookup(const Expression& membership, const std::vector<std::string>& row);
   bool HasCorrelatedSubquery(const Expression& expression) const;
+
+  // generate_search.cc
+  // `block` is that of the filter's child.
+  void JoinSearchResults(const Relation& filter, Block* block);
+  // Returns "" if the inverted `index` serves no condition of `filter`.
+  std::string RenderTokenQuery(const Relation& filter, const catalog::Index& index);
+  bool ImpliesPredicate(const Relation& filter, const catalog::Expression& predicate);
+  std::string RenderAsIndexDefinition(const ExpressionPtr& expression);
 
   // generate_join.cc
   Block BuildInnerJoin(const Relation& join);

@@ -116,7 +116,9 @@ Status Distributor::DistributeReferenceSource(Relation* relation, const WriteAct
     Gather(relation);
     return {};
   }
-  if (relation->IsStep()) return MakeUnsupportedError("nextval in an UPDATE of a reference table");
+  if (relation->IsStep())
+    return MakeUnsupportedError(
+        "nextval or a function that is not inlined, in an UPDATE of a reference table,");
   HoistHostCalls(relation);
   if (HasHostCall(*relation)) return MakeHostCallError();
   RETURN_IF_ERROR(GatherVolatileSubqueries(*relation));

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "catalog/global_indexes.h"
+#include "sql/index_maintenance.h"
 #include "types/io.h"
 
 namespace kintsugi::sql {
@@ -48,12 +50,20 @@ std::string DescribeRoute(const Step& step, const catalog::Catalog& catalog) {
   }
 }
 
+std::string DescribeIndex(TableId entry_table_id, const catalog::Catalog& catalog) {
+  return "global index " +
+         catalog::FindIndexOfEntryTable(catalog, *catalog.FindTable(entry_table_id)).index->name();
+}
+
 std::string DescribeStep(const Step& step, const catalog::Catalog& catalog) {
   if (step.route == Route::kRoutine) return "Call a function for each row";
   if (step.route == Route::kNextSequenceValue) {
     return "Draw from sequence " + catalog.FindSequence(step.sequence_id)->name();
   }
   std::string action = step.locks_rows ? "Lock and read" : "Read";
+  if (step.global_index_id != 0) {
+    action = "Read " + DescribeIndex(catalog.FindIndex(step.global_index_id).table->id(), catalog);
+  }
   if (step.IsWrite()) action = "Write " + catalog.FindTable(step.written_table_id)->name();
   return action + " " + DescribeRoute(step, catalog);
 }
@@ -69,29 +79,41 @@ std::set<size_t> GetReadStepNumbers(const Step& step) {
   return numbers;
 }
 
-std::vector<std::string> ListStepLines(const Step& step, size_t index,
-                                       const catalog::Catalog& catalog, bool is_verbose) {
+std::vector<std::string> ListStepLines(const ExplainedStatement& statement, size_t index,
+                                       const catalog::Catalog& catalog) {
+  const Step& step = statement.plan.steps[index];
   std::vector<std::string> lines = {
       fmt::format("Step {}: {}", index + 1, DescribeStep(step, catalog))};
   if (const std::set<size_t> numbers = GetReadStepNumbers(step); !numbers.empty()) {
     lines.push_back(fmt::format("  Input steps: {}", fmt::join(numbers, ", ")));
+  }
+  if (!statement.table_accesses.empty()) {
+    for (const std::string& access : statement.table_accesses[index])
+      lines.push_back("  " + access);
   }
   if (step.colocation_id != 0 && (step.IsWrite() || step.locks_rows)) {
     lines.emplace_back(step.route != Route::kAllShards || step.key_search
                            ? "  Locks: its rows"
                            : "  Locks: whole shards");
   }
-  if (is_verbose && !step.sql.empty()) lines.push_back("  SQLite: " + step.sql);
+  if (statement.options.is_verbose && !step.sql.empty()) lines.push_back("  SQLite: " + step.sql);
   return lines;
 }
 
 }  // namespace
 
-Plan MakeExplainPlan(Plan plan, const catalog::Catalog& catalog, const ExplainOptions& options) {
+Plan MakeExplainPlan(ExplainedStatement statement, const catalog::Catalog& catalog) {
+  Plan& plan = statement.plan;
+  const ExplainOptions& options = statement.options;
   std::vector<std::vector<std::string>> descriptions;
   RowSource lines{.kind = RowSource::Kind::kValues, .column_count = 1};
   for (const Step& step : plan.steps) {
-    descriptions.push_back(ListStepLines(step, descriptions.size(), catalog, options.is_verbose));
+    descriptions.push_back(ListStepLines(statement, descriptions.size(), catalog));
+    for (const auto& index : plan.index_maintenance) {
+      if (&step != &plan.steps.back()) break;
+      descriptions.back().push_back("  Then update " +
+                                    DescribeIndex(index->entry_table_id, catalog));
+    }
     for (const std::string& line : descriptions.back()) {
       lines.values.push_back({.constant = types::Value::Text(line)});
     }
@@ -107,7 +129,8 @@ Plan MakeExplainPlan(Plan plan, const catalog::Catalog& catalog, const ExplainOp
   plan.steps = {
       {.sql = "SELECT c1 FROM kintsugi_rows(-1)", .inputs = {std::move(lines)}, .column_count = 1}};
   plan.counted_step.reset();
-  return plan;
+  plan.is_unique_lookup = false;
+  return std::move(plan);
 }
 
 }  // namespace kintsugi::sql

@@ -22,7 +22,14 @@ struct Analysis {
   std::vector<std::vector<std::string>> step_descriptions;
 };
 
-// Returns a plan whose rows describe the steps of `plan`.
-Plan MakeExplainPlan(Plan plan, const catalog::Catalog& catalog, const ExplainOptions& options);
+struct ExplainedStatement {
+  Plan plan;
+  ExplainOptions options;
+  // Empty, or for each step the lines that say how it reads its tables.
+  std::vector<std::vector<std::string>> table_accesses;
+};
+
+// Returns a plan whose rows describe the steps of statement.plan.
+Plan MakeExplainPlan(ExplainedStatement statement, const catalog::Catalog& catalog);
 
 }  // namespace kintsugi::sql

@@ -14,6 +14,11 @@ bool IsKeyVariable(const ExpressionPtr& expression, const Location& location) {
          AreKeyTypesCompatible(expression->type.oid, location.key_type.oid);
 }
 
+bool IsExactKeyVariable(const ExpressionPtr& expression, const Location& location) {
+  return IsKeyVariable(expression, location) &&
+         location.key_variables.at(GetHashedVariable(expression));
+}
+
 bool IsCorrelatedKey(const ShardKey& key) {
   return key.rows == nullptr && !GetFreeVariables(*key.value).empty();
 }
@@ -53,6 +58,9 @@ class KeyFinder {
       for (size_t i = 0; i < 2 && keys.empty(); ++i) {
         if (IsKeyVariable(arguments[i], location_)) AddKey(arguments[1 - i], false, &keys);
       }
+    } else if (condition.kind == Kind::kNotDistinct && arguments[1]->kind == Kind::kOnce &&
+               IsExactKeyVariable(arguments[0], location_)) {
+      AddKey(arguments[1], false, &keys);  // The value of a global index's entry, or NULL.
     } else if (condition.kind == Kind::kIn && IsKeyVariable(arguments[0], location_)) {
       for (size_t i = 1; i < arguments.size(); ++i) {
         if (!AddKey(arguments[i], false, &keys)) return {};

@@ -206,11 +206,17 @@ class ConditionPusher {
     return remaining;
   }
 
+  // PostgreSQL makes it a join or a subplan, and pushes neither into a subquery.
+  static bool IsRowDependentSubquery(const Expression& node) {
+    return node.relation != nullptr &&
+           (node.kind == Expression::Kind::kInSubquery || IsCorrelated(*node.relation));
+  }
+
   static bool CanPassThrough(const Relation& relation, const Expression& condition) {
     if (IsVolatile(condition) || ReadsDefinitions(condition, relation.definitions)) return false;
     switch (relation.kind) {
       case Kind::kCompute:
-        return true;
+        return !relation.ends_locking_query || !ContainsNode(condition, IsRowDependentSubquery);
       case Kind::kAggregate:
         return !relation.keys.empty() && !ReadsDefinitions(condition, relation.keys);
       case Kind::kWindow:

@@ -122,7 +122,7 @@ bool HasOnlySuppliedRows(const Relation& source, const catalog::Table& table) {
     return true;
   }
   // SQLite draws the row id of a VALUES clause once more for a BEFORE trigger, which replay omits.
-  if (catalog::FindPrimaryKey(table) == nullptr) return false;
+  if (catalog::FindClusteringKey(table) == nullptr) return false;
   return source.kind == Relation::Kind::kValues && source.rows.size() == 1 &&
          std::ranges::all_of(source.rows[0], IsExactExpression);
 }

@@ -44,17 +44,21 @@ std::vector<LockedScan> ListLockedScans(Relation* query, const std::vector<Varia
 }
 
 std::map<uint32_t, std::vector<ShardKey>> FindChangedValues(const Relation& write) {
+  return FindListedValues(FindTargetFilter(write));
+}
+
+std::map<uint32_t, std::vector<ShardKey>> FindListedValues(const Relation* filter) {
   std::map<uint32_t, std::vector<ShardKey>> values;
-  const Relation* filter = FindTargetFilter(write);
   if (filter == nullptr) return values;
+  const catalog::Table& table = *filter->children[0]->table;
   VariableSet tested_variables;
   for (const ExpressionPtr& condition : filter->conditions) {
     tested_variables.merge(GetFreeVariables(*condition));
   }
-  for (int i = 0; i < write.table->columns_size(); ++i) {
+  for (int i = 0; i < table.columns_size(); ++i) {
     const VariableId variable = filter->children[0]->variables[i];
     if (!tested_variables.contains(variable)) continue;
-    const catalog::Column& column = write.table->columns(i);
+    const catalog::Column& column = table.columns(i);
     Location location{.kind = Location::Kind::kShards,
                       .key_type = GetColumnType(column),
                       .key_variables = {{variable, true}}};

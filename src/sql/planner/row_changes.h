@@ -17,4 +17,7 @@ std::vector<LockedScan> ListLockedScans(Relation* query, const std::vector<Varia
 // `write` changes has one.
 std::map<uint32_t, std::vector<ShardKey>> FindChangedValues(const Relation& write);
 
+// The same for the rows that pass `filter`, which is null or the parent of a table's scan.
+std::map<uint32_t, std::vector<ShardKey>> FindListedValues(const Relation* filter);
+
 }  // namespace kintsugi::sql

@@ -12,7 +12,7 @@ namespace {
 using Kind = Relation::Kind;
 
 const catalog::Column* FindKeyColumn(const catalog::Table& table) {
-  const catalog::Index* index = catalog::FindPrimaryKey(table);
+  const catalog::Index* index = catalog::FindClusteringKey(table);
   return index == nullptr ? nullptr : catalog::FindColumn(table, index->keys(0).column_id());
 }
 

@@ -1,10 +1,12 @@
 #include "sql/planner/row_locks.h"
 
 #include <algorithm>
+#include <iterator>
 #include <set>
 #include <utility>
 
 #include "sql/parser.h"
+#include "sql/planner/key_search.h"
 #include "sql/tree/table_layout.h"
 
 namespace kintsugi::sql {
@@ -13,19 +15,13 @@ namespace {
 using Kind = Relation::Kind;
 using ColumnIds = std::set<catalog::ColumnId>;  // Id 0 stands for the row id.
 
-// Returns no columns unless a foreign key could reference the index.
-ColumnIds ListKeyColumns(const catalog::Index& index) {
-  ColumnIds ids;
-  for (const catalog::IndexKey& key : index.keys()) ids.insert(key.column_id());
-  return index.is_unique() && !index.has_predicate() && !ids.contains(0) ? ids : ColumnIds();
-}
-
 // Only FOR UPDATE conflicts with the lock of a referencing row, which may be on any unique key.
 std::set<ColumnIds> ListLockedKeys(const Relation& scan) {
   std::set<ColumnIds> keys;
-  if (catalog::FindPrimaryKey(*scan.table) == nullptr) keys.insert(ColumnIds{0});
+  const catalog::Index* clustering_key = catalog::FindClusteringKey(*scan.table);
+  if (clustering_key == nullptr) keys.insert(ColumnIds{0});
   for (const catalog::Index& index : scan.table->indexes()) {
-    if (index.is_primary() || (scan.lock_modes & lock_mode::kUpdate) != 0)
+    if (&index == clustering_key || (scan.lock_modes & lock_mode::kUpdate) != 0)
       keys.insert(ListKeyColumns(index));
   }
   keys.erase(ColumnIds());
@@ -38,6 +34,21 @@ bool ReturnsChildRows(const Relation& relation) {
          relation.kind == Kind::kLeftJoin;
 }
 
+// Whether PostgreSQL reads no row of the operator's child that the operator does not return or
+// count.
+bool IsStreaming(const Relation& relation) {
+  return relation.kind == Kind::kCompute ||
+         (relation.kind == Kind::kOrder && relation.order_keys.empty());
+}
+
+// Moves the sort and the limit of `order` into a new child, which keeps the rows of the offset.
+void SplitOffset(Relation* order) {
+  if (order->limit == nullptr) return;
+  const RelationPtr first_rows = MakeRelation(*order);
+  first_rows->keeps_offset_rows = true;
+  order->children = {first_rows};
+}
+
 void InsertFilter(Relation* relation, ExpressionList conditions) {
   InsertParent(Kind::kFilter, relation);
   relation->location = relation->children[0]->location;
@@ -47,7 +58,7 @@ void InsertFilter(Relation* relation, ExpressionList conditions) {
 
 class RowLocker {
  public:
-  explicit RowLocker(StatementContext* context) : context_(context) {}
+  RowLocker(StatementContext* context, bool has_limit) : context_(context), has_limit_(has_limit) {}
 
   // `write` is the one in whose step `relation` runs, if any.
   Status LockRows(Relation* relation, const WriteAction* write) {
@@ -60,6 +71,7 @@ class RowLocker {
   struct Calls {
     ExpressionList conditions;
     bool skips_locked_rows = false;
+    bool is_from_subquery = false;  // They have passed a Relation::ends_locking_query.
   };
 
   // Appends the calls that a filter above `relation` must still make.
@@ -78,17 +90,36 @@ class RowLocker {
     if (relation->write && relation->write->conflict)
       LockConflictingRow(*relation->table, &*relation->write->conflict);
     Calls limited_calls;
-    const bool is_limited = relation->kind == Kind::kOrder && relation->limit != nullptr;
+    const bool has_offset = relation->offset != nullptr && !relation->keeps_offset_rows;
+    const bool is_limited = relation->kind == Kind::kOrder && (relation->limit || has_offset);
     for (Relation* operand : GetOperands(*relation)) {
       if (ReturnsChildRows(*relation) &&
           std::ranges::count(relation->children, operand, &RelationPtr::get) != 0) {
         RETURN_IF_ERROR(
-            CollectCalls(operand, relation, write, is_limited ? &limited_calls : calls));
+            CollectChildCalls(operand, relation, write, is_limited ? &limited_calls : calls));
       } else {
         RETURN_IF_ERROR(LockRows(operand, write));
       }
     }
+    calls->is_from_subquery |= relation->ends_locking_query;
+    if (has_offset && !limited_calls.conditions.empty()) {
+      SplitOffset(relation);
+      relation = relation->children[0].get();
+    }
     return AddLockFilter(relation, std::move(limited_calls));
+  }
+
+  Status CollectChildCalls(Relation* child, Relation* parent, const WriteAction* write,
+                           Calls* calls) {
+    Calls child_calls;
+    RETURN_IF_ERROR(CollectCalls(child, parent, write, &child_calls));
+    if (child_calls.is_from_subquery && !IsStreaming(*parent)) {
+      return AddLockFilter(child, std::move(child_calls));
+    }
+    std::ranges::move(child_calls.conditions, std::back_inserter(calls->conditions));
+    calls->skips_locked_rows |= child_calls.skips_locked_rows;
+    calls->is_from_subquery |= child_calls.is_from_subquery;
+    return {};
   }
 
   void AddScan(Relation* scan, Relation* parent, Calls* calls) {
@@ -116,11 +147,12 @@ class RowLocker {
                                          {call, conflict->condition, MakeNull(types::oid::kBool)});
   }
 
-  static Status AddLockFilter(Relation* relation, Calls calls) {
+  Status AddLockFilter(Relation* relation, Calls calls) const {
     if (calls.conditions.empty()) return {};
-    // Each shard would lock its own first rows, which other sessions would then skip.
-    if (calls.skips_locked_rows && !relation->location.IsSingleShard()) {
-      return MakeUnsupportedError("SKIP LOCKED without an equality on the distribution column");
+    // Other sessions would skip the rows beyond the limit.
+    if (calls.skips_locked_rows && !relation->location.IsSingleShard() && has_limit_ &&
+        !HasLimit(*relation)) {
+      return MakeSkipLockedError();
     }
     InsertFilter(relation, std::move(calls.conditions));
     relation->is_lock_filter = true;
@@ -159,13 +191,23 @@ class RowLocker {
   }
 
   StatementContext* const context_;
+  const bool has_limit_;  // Anywhere in the statement.
   std::set<const Relation*> visited_;
 };
 
 }  // namespace
 
+std::set<catalog::ColumnId> ListKeyColumns(const catalog::Index& index) {
+  ColumnIds ids;
+  for (const catalog::IndexKey& key : index.keys()) ids.insert(key.column_id());
+  return index.is_unique() && !index.has_predicate() && !ids.contains(0) ? ids : ColumnIds();
+}
+
 Status AddRowLocks(const std::vector<Relation*>& roots, StatementContext* context) {
-  RowLocker locker(context);
+  const auto contains_limit = [](const Relation* root) {
+    return ContainsRelation(*root, HasLimit, /*enters_steps=*/true);
+  };
+  RowLocker locker(context, std::ranges::any_of(roots, contains_limit));
   for (Relation* root : roots) RETURN_IF_ERROR(locker.LockRows(root, /*write=*/nullptr));
   return {};
 }

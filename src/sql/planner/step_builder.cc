@@ -4,11 +4,14 @@
 
 #include "catalog/catalog.h"
 #include "sql/deferred_error.h"
+#include "sql/planner/index_lookups.h"
 #include "sql/planner/key_restriction.h"
 #include "sql/planner/key_search.h"
 #include "sql/planner/normalize.h"
 #include "sql/planner/replay_safety.h"
+#include "sql/planner/row_changes.h"
 #include "sql/planner/row_key.h"
+#include "sql/planner/row_locks.h"
 
 namespace kintsugi::sql {
 namespace {
@@ -93,11 +96,18 @@ class StepBuilder::Environment : public SqlEnvironment {
     return input;
   }
 
+  // By their first variables.
+  const std::map<VariableId, TableScan>& scans() const { return scans_; }
+
   void AddScan(const Relation& scan) override {
     step_->locks_rows |= scan.is_locked && !step_->IsWrite();
     step_->fails_if_locked |= scan.fails_if_locked;
     step_->skips_locked_rows |= scan.skips_locked_rows;
     step_->scans_shard_tables |= scan.table->kind() != catalog::TABLE_REFERENCE;
+    if (scan.table->is_entry_table()) step_->global_index_id = scan.table->indexes(0).id();
+    if (scan.table->kind() != catalog::TABLE_REFERENCE) {
+      scans_[scan.variables[0]] = {.table_id = scan.table->id()};
+    }
     std::vector<TableId>& ids = step_->reference_table_ids;
     if (scan.table->kind() == catalog::TABLE_REFERENCE &&
         std::find(ids.begin(), ids.end(), scan.table->id()) == ids.end()) {
@@ -141,6 +151,7 @@ class StepBuilder::Environment : public SqlEnvironment {
   const Location& location_;
   std::map<std::pair<ValueSource::Kind, size_t>, size_t> parameter_numbers_;
   std::map<InputKey, size_t> input_numbers_;
+  std::map<VariableId, TableScan> scans_;
 };
 
 Result<ValueSource> StepBuilder::GetValueSource(const ExpressionPtr& value) {
@@ -167,6 +178,13 @@ Result<ValueSource> StepBuilder::GetValueSource(const ExpressionPtr& value) {
     }
     source.index =
         AppendStep(std::move(step), std::vector<VariableId>(source.column + 1)).source.index;
+  } else if (const Expression* subquery = FindEntrySubquery(*value)) {
+    // It has at most one row, so no further step has to check that.
+    RETURN_IF_ERROR(distributor_->Distribute(subquery->relation.get()));
+    MarkUsedVariables(subquery->relation.get(), {subquery->outputs[0]});
+    ASSIGN_OR_RETURN(const Rows rows, GetRows(*subquery->relation));
+    source.index = rows.source.index;
+    source.column = std::ranges::find(rows.columns, subquery->outputs[0]) - rows.columns.begin();
   } else {
     const bool is_wrapped = value->kind == Expression::Kind::kOnce;
     ASSIGN_OR_RETURN(source, AddEvaluation({is_wrapped ? value->arguments[0] : value}));
@@ -253,6 +271,7 @@ Result<StepBuilder::Rows> StepBuilder::AddQuery(const Relation& relation,
   Environment environment(this, &step, relation.location);
   ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateQuery(relation, columns));
   RETURN_IF_ERROR(SetRoute(relation, &step));
+  RETURN_IF_ERROR(AddScans(relation, environment, &step));
   if (step.locks_rows) RETURN_IF_ERROR(AddKeySearch(relation, columns, &environment, &step));
   step.defers_error = is_conditional_ && !step.locks_rows;
   if (columns.empty()) columns.push_back(0);
@@ -287,6 +306,7 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
   generator.set_checks_work(!step.is_replay_safe);
   ASSIGN_OR_RETURN(step.sql, generator.GenerateWrite(write, columns));
   RETURN_IF_ERROR(SetRoute(write, &step));
+  RETURN_IF_ERROR(AddScans(write, environment, &step));
   if (write.table->kind() == catalog::TABLE_REFERENCE) step.route = Route::kReferenceWrite;
   if (action.partitioned_rows != nullptr) {
     step.route = Route::kPartitionedInput;
@@ -297,8 +317,55 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
   return AppendStep(std::move(step), std::move(columns));
 }
 
+Status StepBuilder::AddScans(const Relation& relation, const Environment& environment, Step* step) {
+  if (environment.scans().empty()) return {};
+  // A scan with several parents maps to null.
+  std::map<VariableId, const Relation*> filters;
+  for (const Relation* parent : ListRelations(const_cast<Relation*>(&relation))) {
+    for (const Relation* child : GetOperands(*parent)) {
+      if (child->kind != Kind::kTable) continue;
+      const bool is_filter = parent->kind == Kind::kFilter && parent->children[0].get() == child;
+      const auto [entry, is_new] = filters.emplace(child->variables[0], parent);
+      if (!is_new || !is_filter) entry->second = nullptr;
+    }
+  }
+  for (const auto& [variable, scan] : environment.scans()) {
+    step->scans.push_back(scan);
+    if (const Relation* filter = filters[variable])
+      RETURN_IF_ERROR(SetUniqueKey(*filter, &step->scans.back()));
+  }
+  return {};
+}
+
+Status StepBuilder::SetUniqueKey(const Relation& filter, TableScan* scan) {
+  const catalog::Table& table = *filter.children[0]->table;
+  const std::map<uint32_t, std::vector<ShardKey>> values = FindListedValues(&filter);
+  for (const catalog::Index& index : table.indexes()) {
+    const std::set<catalog::ColumnId> ids = ListKeyColumns(index);
+    // The locks of a value are under its distribution key.
+    const bool has_key =
+        table.kind() != catalog::TABLE_DISTRIBUTED || ids.contains(table.distribution_column_id());
+    if (ids.empty() || !has_key ||
+        !std::ranges::all_of(ids, [&](auto id) { return values.contains(id); }))
+      continue;
+    for (const catalog::ColumnId id : ids) {
+      TableScan::Column column{
+          id, catalog::FindColumn(table, id)->type_oid(),
+          table.kind() == catalog::TABLE_DISTRIBUTED && id == table.distribution_column_id()};
+      for (const ShardKey& key : values.at(id)) {
+        ASSIGN_OR_RETURN(ValueSource source, GetValueSource(key.value));
+        column.values.push_back({std::move(source), key.is_array});
+      }
+      scan->unique_key.push_back(std::move(column));
+    }
+    break;
+  }
+  return {};
+}
+
 Status StepBuilder::AddKeySearch(const Relation& relation, const std::vector<VariableId>& columns,
                                  Environment* environment, Step* step) {
+  if (step->skips_locked_rows) return AddCandidateSearch(relation, columns, environment, step);
   const std::optional<SearchedRows> searched = FindSearchedRows(relation);
   if (!searched || step->is_replay_safe) return {};
   // A postponed foreign key check must see the statement's writes, which the snapshot lacks.
@@ -307,13 +374,55 @@ Status StepBuilder::AddKeySearch(const Relation& relation, const std::vector<Var
   ASSIGN_OR_RETURN(
       search.sql,
       SqlGenerator(context_, environment).GenerateQuery(*searched->rows, {searched->key}));
+  return AddRestrictedSql(relation, columns, searched->key, environment, step);
+}
+
+Status StepBuilder::AddCandidateSearch(const Relation& relation,
+                                       const std::vector<VariableId>& columns,
+                                       Environment* environment, Step* step) {
+  const Location& location = step->IsWrite() ? relation.write->location : relation.location;
+  if (location.IsSingleShard() || !ContainsRelation(relation, HasLimit)) return {};
+  const std::optional<SearchedRows> first = FindFirstRows(relation);
+  if (!first) return MakeSkipLockedError();
+  step->key_search.emplace();
+  // A list of keys is an input already, which the executor can narrow.
+  if (std::ranges::count(step->inputs, RowSource::Kind::kShardKeys, &RowSource::kind) == 0) {
+    RETURN_IF_ERROR(AddRestrictedSql(relation, columns, first->key, environment, step));
+  }
+
+  const Relation& order = *first->rows;
+  std::vector<VariableId> variables = ListUsedVariables(order);
+  Step search;
+  Environment search_environment(this, &search, order.location);
+  ASSIGN_OR_RETURN(search.sql,
+                   SqlGenerator(context_, &search_environment).GenerateQuery(order, variables));
+  RETURN_IF_ERROR(SetRoute(order, &search));
+  RETURN_IF_ERROR(AddScans(order, search_environment, &search));
+  search.locks_rows = search.touches_only_keys = false;
+  const Rows candidates = AppendStep(std::move(search), variables);
+
+  Relation& merge = *evaluations_.emplace_back(MakeRelation(order));
+  merge.children = {MakeRelation({.kind = Kind::kInput,
+                                  .variables = std::move(variables),
+                                  .source = candidates.source,
+                                  .used_variables = order.used_variables})};
+  merge.location = {};
+  const bool was_conditional = std::exchange(is_conditional_, false);
+  const Status status = AddQuery(merge, {first->key}).status();
+  is_conditional_ = was_conditional;
+  return status;
+}
+
+Status StepBuilder::AddRestrictedSql(const Relation& relation,
+                                     const std::vector<VariableId>& columns, VariableId key,
+                                     Environment* environment, Step* step) {
   const size_t input_count = step->inputs.size();
   SqlGenerator generator(context_, environment);
   generator.set_checks_work(step->IsWrite());
-  generator.RestrictScan(searched->key, input_count + 1);
-  ASSIGN_OR_RETURN(search.restricted_sql, step->IsWrite()
-                                              ? generator.GenerateWrite(relation, columns)
-                                              : generator.GenerateQuery(relation, columns));
+  generator.RestrictScan(key, input_count + 1);
+  ASSIGN_OR_RETURN(step->key_search->restricted_sql,
+                   step->IsWrite() ? generator.GenerateWrite(relation, columns)
+                                   : generator.GenerateQuery(relation, columns));
   KINTSUGI_CHECK(step->inputs.size() == input_count);
   return {};
 }

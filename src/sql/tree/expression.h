@@ -71,8 +71,12 @@ struct Expression {
     kParameter,  // Client parameter `id` (0-based).
     kVariable,   // Variable `id`.
     kCall,       // `call` on the arguments.
-    kCast,       // The argument, converted to `type` under `coercion`.
-    kHostCall,   // The coordinator's function `text` on the arguments.
+    // The argument, converted to `type` under `coercion`. If `id` is 1, `type` is a domain, and the
+    // argument is a kCase that checks its constraints on the value in the default branch.
+    kCast,
+    // The coordinator's function `text` on the arguments. In a table's expression, it is the user
+    // function with that stored name, and `guard` is its body if that can be inlined.
+    kHostCall,
     kAnd,
     kOr,
     kNot,

@@ -252,7 +252,7 @@ bool DependsOnRowOrder(const Relation& relation) {
 
 bool IsMaterialized(const CommonTable& table) {
   return table.is_declared_materialized.value_or(table.reference_count > 1) ||
-         IsVolatile(*table.body);
+         IsVolatile(*table.body) || ContainsRelation(*table.body, &Relation::ends_locking_query);
 }
 
 bool HasAtMostOneRow(const Relation& relation) {

@@ -71,6 +71,9 @@ struct ConflictClause {
   std::vector<std::string> keys;
   std::vector<types::Oid> key_types;
   std::string predicate;
+  uint32_t index_id = 0;  // The arbiter, or 0 for any index.
+  // The global arbiters whose entries the source has read. See bind_global_conflicts.cc.
+  std::vector<uint32_t> resolved_index_ids;
   // DO UPDATE has assignments. Its expressions read these, which parallel the table's columns.
   std::vector<VariableId> existing_variables;
   std::vector<VariableId> excluded_variables;
@@ -171,6 +174,9 @@ struct Relation {
   bool skips_locked_rows = false;
   bool is_lock_filter =
       false;  // Its conditions may be tested only on the rows that its child returns.
+  // The top of a query with a locking clause. No operator above it reduces the locked rows, except
+  // for a pushed condition and a LIMIT without ORDER BY.
+  bool ends_locking_query = false;
   bool is_read_first = false;       // Another part of the statement writes the table.
   bool is_inner_loop = false;       // A join must return its rows in order for each preceding row.
   bool is_select_item = false;      // A routine that a select list calls, and not FROM.

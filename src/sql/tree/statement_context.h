@@ -12,6 +12,10 @@
 #include "sql/tree/expression.h"
 #include "sql/tree/relation.h"
 
+namespace kintsugi::catalog {
+class Expression;
+}  // namespace kintsugi::catalog
+
 namespace kintsugi::sql {
 
 struct Variable {
@@ -33,6 +37,9 @@ struct SubquerySyntax {
 // The state that all passes over one statement share.
 class StatementContext {
  public:
+  // Keeps the statement's types::UserTypeScope for the passes that follow the binder.
+  std::shared_ptr<const void>& type_scope() { return type_scope_; }
+
   VariableId AddVariable(Variable variable) {
     variables_.push_back(variable);
     return static_cast<VariableId>(variables_.size() - 1);
@@ -67,6 +74,10 @@ class StatementContext {
   const std::set<std::pair<size_t, size_t>>& equal_literals() const { return equal_literals_; }
   const ExpressionList& literal_checks() const { return literal_checks_; }
 
+  UserCode user_code;
+  // The keys and predicates of global indexes, over the scan that has this first variable.
+  std::map<std::pair<VariableId, const catalog::Expression*>, ExpressionPtr> index_expressions;
+
  private:
   using ConstantPairs = std::vector<std::pair<const Expression*, const Expression*>>;
 
@@ -80,6 +91,7 @@ class StatementContext {
   std::set<size_t> fixed_literals_;
   std::set<std::pair<size_t, size_t>> equal_literals_;
   ExpressionList literal_checks_;
+  std::shared_ptr<const void> type_scope_;
 };
 
 // Keeps the first row, in the order of `order_keys`, for each value of `distinct_keys`.

@@ -5,12 +5,15 @@
 
 #include "catalog/catalog.h"
 #include "types/type.h"
+#include "types/user_types.h"
 
 // Positions of a table's columns among the variables of a scan or a write.
 namespace kintsugi::sql {
 
 inline types::Type GetColumnType(const catalog::Column& column) {
-  return {column.type_oid(), column.type_modifier()};
+  types::Type type(column.type_oid(), column.type_modifier());
+  if (column.domain_id() != 0) type.domain = types::GetDomainOid(column.domain_id());
+  return type;
 }
 
 // Requires that the table has the column.

@@ -136,6 +136,7 @@ struct ExecuteResult {
   int64_t previous_row_id = 0;
   std::vector<rpc::DeferredCheck> deferred_checks;
   std::vector<rpc::KeyEvent> key_events;  // Without duplicates.
+  std::string captured_rows;              // See rpc::CapturedTable.
 };
 
 }  // namespace kintsugi::storage

@@ -7,7 +7,6 @@
 #include <algorithm>
 
 #include "common/probe.h"
-#include "storage/execution/row_identity.h"
 #include "storage/execution/sqlite_connection.h"
 #include "types/hash.h"
 #include "types/row.h"
@@ -18,32 +17,6 @@ namespace {
 
 using Columns = google::protobuf::RepeatedPtrField<rpc::LockRules::Column>;
 using UniqueKey = rpc::LockRules::UniqueKey;
-
-// Hashes the value of a key, so that equal values agree whatever the order of the columns. A
-// PREPARE entry stores the results.
-class ValueHasher {
- public:
-  explicit ValueHasher(uint32_t index_id = 0) : hash_(index_id) {}
-
-  void AddColumn(uint32_t column_id, types::Oid type, types::ValueView value) {
-    has_null_ |= value.is_null();
-    hash_ += HashStoredValue(
-        column_id, types::ValueView::Integer(static_cast<int64_t>(types::HashValue(type, value))));
-  }
-  // Placements may differ in the row ids that SQLite chose, so those rows share one lock.
-  void AddRowId(int64_t row_id) {
-    AddColumn(0, types::oid::kInt8,
-              types::ValueView::Integer(std::max(row_id, kFirstReplicatedRowId - 1)));
-  }
-  // A value with a NULL equals no other, and needs no lock.
-  std::optional<uint64_t> GetHash() const {
-    return has_null_ ? std::nullopt : std::optional(hash_);
-  }
-
- private:
-  uint64_t hash_;
-  bool has_null_ = false;
-};
 
 struct LockCall {
   LockedValue value;
@@ -78,6 +51,26 @@ std::optional<LockCall> ParseLockCall(std::span<sqlite3_value*> arguments) {
 uint32_t ParseId(std::string_view text) {
   uint32_t id = 0;
   return absl::SimpleAtoi({text.data(), text.size()}, &id) ? id : 0;
+}
+
+// Returns the distribution keys under which `request` uses its tables, or none for all their rows.
+std::span<const uint64_t> GetKeyHashes(const rpc::Request& request) {
+  if (request.write().has_row_key()) return {};
+  return {request.key_hashes().data(), static_cast<size_t>(request.key_hashes_size())};
+}
+std::span<const uint64_t> GetKeyHashes(const rpc::Request& request,
+                                       const rpc::LockRules::Table& table) {
+  return table.has_distribution_column() ? GetKeyHashes(request) : std::span<const uint64_t>();
+}
+
+// Unlike RowChange::digest, this omits the row id of a new row, which differs between executions.
+uint64_t HashChange(const RowChange& change) {
+  uint64_t hash = HashStoredValue(change.old_row.row_id, types::ValueView::Text(change.table_name));
+  hash = HashStoredValue(hash, types::ValueView::Integer(change.operation));
+  for (const RowImage* row : {&change.old_row, &change.new_row}) {
+    for (const types::ValueView value : row->values) hash = HashStoredValue(hash, value);
+  }
+  return hash;
 }
 
 bool HasExpressionKey(const rpc::LockRules::Table& table) {
@@ -174,6 +167,7 @@ const LockCollector::Table* LockCollector::FindTable(TableId table_id) const {
 
 Status LockCollector::AddChange(const RowChange& change) {
   ++change_count_;
+  if (digest_) *digest_ += HashChange(change);
   const std::string_view name = change.table_name;
   const Table* table = name.starts_with('t') ? FindTable(ParseId(name.substr(1))) : nullptr;
   if (table == nullptr) {
@@ -183,6 +177,11 @@ Status LockCollector::AddChange(const RowChange& change) {
   ASSIGN_OR_RETURN(const TableLayout* layout, change.GetLayout());
   const RowValues old_row(*layout, change.old_row, is_complete_);
   const RowValues new_row(*layout, change.new_row, is_complete_);
+  // A new row without a unique value has no other lock that conflicts with kRead.
+  if (KINTSUGI_SAFETY_RULE("lock_written_tables")) {
+    const RowValues& row = change.new_row.exists() ? new_row : old_row;
+    locks_.AddIntentions(table->id(), row.HashDistributionKey(*table), lock_mode::kWrite);
+  }
   if (KINTSUGI_SAFETY_RULE("lock_referenced_rows")) LockParents(*table, old_row, new_row);
   return LockUniqueKeys(*table, change, old_row, new_row);
 }
@@ -234,6 +233,7 @@ void LockCollector::LockRow(std::span<sqlite3_value*> arguments) {
   if (!call || !KINTSUGI_SAFETY_RULE("lock_selected_rows")) return;
   has_several_locked_rows_ |= first_locked_key_ == call->key_id;
   if (!first_locked_key_) first_locked_key_ = call->key_id;
+  if (digest_) *digest_ += call->key_id ^ call->value.value_hash;
   locks_.LockValue(call->value, call->modes);
 }
 
@@ -277,13 +277,34 @@ bool LockCollector::AwaitNotedValues(std::string_view note) {
 
 void LockCollector::AwaitAllRemovals() {
   for (const Table& table : rules_.tables()) {
-    if (!table.has_distribution_column() || request_.key_hashes().empty()) {
-      locks_.LockTable(table.id(), lock_mode::kAwaitRemove);
-      continue;
-    }
-    for (const uint64_t key_hash : request_.key_hashes())
-      locks_.LockKey(table.id(), key_hash, lock_mode::kAwaitRemove);
+    locks_.LockKeys(table.id(), GetKeyHashes(request_, table), lock_mode::kAwaitRemove);
   }
+}
+
+void LockCollector::LockTables() {
+  using namespace lock_mode;  // NOLINT(google-build-using-namespace)
+  for (const Table& table : rules_.tables()) {
+    const std::span<const uint64_t> key_hashes = GetKeyHashes(request_, table);
+    locks_.LockKeys(table.id(), key_hashes, kWrite | kUpdate | kRemove);
+    for (const rpc::LockRules::ForeignKey& key : table.foreign_keys()) {
+      locks_.LockKeys(key.parent_table_id(), key_hashes, kKeyShare | kDereference);
+    }
+  }
+  for (const TableId id : request_.write().table_use().locked_table_ids()) {
+    locks_.LockKeys(id, GetKeyHashes(request_), kUpdate);
+  }
+}
+
+void LockCollector::LockScannedTables() {
+  const rpc::TableUse& use = request_.write().table_use();
+  for (const auto* ids : {&use.scanned_table_ids(), &use.locked_table_ids()}) {
+    for (const TableId id : *ids) locks_.LockKeys(id, GetKeyHashes(request_), lock_mode::kRead);
+  }
+}
+
+uint64_t LockCollector::HashOutcome(const Status& status, std::string_view rows) const {
+  if (!status.ok()) return HashStoredValue(0, types::ValueView::Text(status.error().sqlstate));
+  return HashStoredValue(digest_.value_or(0), types::ValueView::Blob(rows));
 }
 
 void LockCollector::AppendLocks(std::vector<ShardLock>* locks) {

@@ -35,6 +35,17 @@ class LockCollector final : public RowChangeConsumer {
   // one.
   void NoteUniqueViolation(const Error& error, std::string_view note);
 
+  // Instead of an execution: locks all rows that the request could change, lock or reference.
+  void LockTables();
+  // Adds kRead for the tables of rpc::TableUse.
+  void LockScannedTables();
+
+  // HashOutcome() requires that this precedes the execution. It tells executions apart that have
+  // changed, locked or returned different rows, or have failed differently.
+  void EnableDigest() { digest_ = 0; }
+  bool has_digest() const { return digest_.has_value(); }
+  uint64_t HashOutcome(const Status& status, std::string_view rows) const;
+
   // Appends the locks. Call it once, after the execution, even if that has failed.
   void AppendLocks(std::vector<ShardLock>* locks);
   // If false, the rules do not cover a change, and the statement needs an exclusive lock.
@@ -61,6 +72,7 @@ class LockCollector final : public RowChangeConsumer {
   RowLockSet locks_;
   bool is_complete_;
   uint64_t change_count_ = 0;
+  std::optional<uint64_t> digest_;
   uint64_t proposed_row_count_ = 0;
   // The table and columns of the first LockRow(), which each further row repeats.
   std::optional<uint64_t> first_locked_key_;

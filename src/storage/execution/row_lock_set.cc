@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "storage/execution/row_change.h"
+#include "storage/execution/row_identity.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -39,6 +40,40 @@ void AppendSortedLocks(const LockMap& source, bool escalates, std::vector<ShardL
 
 }  // namespace
 
+std::vector<ShardLock> MakeKeyLocks(std::span<const uint64_t> key_hashes, LockModes mode) {
+  std::vector<ShardLock> locks;
+  locks.reserve(1 + key_hashes.size());
+  locks.push_back({kShardTag, key_hashes.empty() ? mode : GetIntention(mode)});
+  for (const uint64_t key_hash : key_hashes) locks.push_back({key_hash, mode});
+  return locks;
+}
+
+void SerializeLocks(std::span<const ShardLock> locks, rpc::LockList* list) {
+  for (const ShardLock& lock : locks) {
+    list->add_tags(lock.tag);
+    list->add_modes(lock.modes);
+  }
+}
+
+std::vector<ShardLock> ParseLocks(const rpc::LockList& list) {
+  std::vector<ShardLock> locks(std::min(list.tags_size(), list.modes_size()));
+  for (int index = 0; index < std::ssize(locks); ++index) {
+    locks[index] = {list.tags(index), list.modes(index)};
+  }
+  return locks;
+}
+
+void ValueHasher::AddColumn(uint32_t column_id, types::Oid type, types::ValueView value) {
+  has_null_ |= value.is_null();
+  hash_ += HashStoredValue(
+      column_id, types::ValueView::Integer(static_cast<int64_t>(types::HashValue(type, value))));
+}
+
+void ValueHasher::AddRowId(int64_t row_id) {
+  AddColumn(0, types::oid::kInt8,
+            types::ValueView::Integer(std::max(row_id, kFirstReplicatedRowId - 1)));
+}
+
 bool HasConflict(const LockMap& held_locks, ShardLock lock) {
   const auto held = held_locks.find(lock.tag);
   return held != held_locks.end() && (held->second & GetConflictingModes(lock.modes)) != 0;
@@ -52,18 +87,23 @@ bool HasConflict(const LockMap& held_locks, const LockedValue& value, LockModes 
 }
 
 void RowLockSet::LockValue(const LockedValue& value, LockModes modes) {
+  AddIntentions(value.table_id, value.key_hash, modes);
   Table& table = GetTable(value.table_id);
-  table.modes |= GetIntention(modes);
-  AddKeyLock(table, value.key_hash, GetIntention(modes));
   if (!table.locks_values) return;
   table.value_locks[MakeValueTag(value)] |= modes;
   table.locks_values = table.value_locks.size() <= max_value_count_;
 }
 
-void RowLockSet::LockKey(TableId table_id, uint64_t key_hash, LockModes modes) {
+void RowLockSet::LockKeys(TableId table_id, std::span<const uint64_t> key_hashes, LockModes modes) {
+  Table& table = GetTable(table_id);
+  table.modes |= key_hashes.empty() ? modes : GetIntention(modes);
+  for (const uint64_t key_hash : key_hashes) AddKeyLock(table, key_hash, modes);
+}
+
+void RowLockSet::AddIntentions(TableId table_id, uint64_t key_hash, LockModes modes) {
   Table& table = GetTable(table_id);
   table.modes |= GetIntention(modes);
-  AddKeyLock(table, key_hash, modes);
+  AddKeyLock(table, key_hash, GetIntention(modes));
 }
 
 void RowLockSet::AppendLocks(std::vector<ShardLock>* locks) const {
@@ -81,10 +121,10 @@ RowLockSet::Table& RowLockSet::GetTable(TableId table_id) {
   return table != tables_.end() ? *table : tables_.emplace_back(Table{.id = table_id});
 }
 
-void RowLockSet::AddKeyLock(Table& table, uint64_t key_hash, LockModes modes) {
+void RowLockSet::AddKeyLock(Table& table, uint64_t key_hash, LockModes modes) const {
   if (!table.locks_keys) return;
   table.key_locks[MakeKeyTag(table.id, key_hash)] |= modes;
-  table.locks_keys = table.key_locks.size() <= kMaxKeyCount;
+  table.locks_keys = table.key_locks.size() <= kMaxKeyCount || max_value_count_ == SIZE_MAX;
 }
 
 }  // namespace kintsugi::storage

@@ -9,6 +9,7 @@
 
 #include "storage/execution/sqlite_connection.h"
 #include "storage/execution/statement_run.h"
+#include "storage/execution/virtual_table.h"
 #include "types/row.h"
 #include "types/sqlite_functions.h"
 
@@ -195,21 +196,9 @@ template <int ColumnCount>
 constexpr sqlite3_module kModule = {
     .xConnect = ConnectTable<ColumnCount>,
     .xBestIndex = ChoosePlan,
-    .xDisconnect =
-        [](sqlite3_vtab* table) {
-          delete static_cast<RowsTable*>(table);
-          return SQLITE_OK;
-        },
-    .xOpen =
-        [](sqlite3_vtab*, sqlite3_vtab_cursor** cursor) {
-          *cursor = new RowsCursor;
-          return SQLITE_OK;
-        },
-    .xClose =
-        [](sqlite3_vtab_cursor* cursor) {
-          delete &GetCursor(cursor);
-          return SQLITE_OK;
-        },
+    .xDisconnect = DisconnectTable<RowsTable>,
+    .xOpen = OpenCursor<RowsCursor>,
+    .xClose = CloseCursor<RowsCursor>,
     .xFilter = StartScan,
     .xNext = [](sqlite3_vtab_cursor* cursor) { return GetCursor(cursor).Advance(); },
     .xEof = [](sqlite3_vtab_cursor* cursor) { return GetCursor(cursor).row == nullptr ? 1 : 0; },

@@ -9,8 +9,10 @@
 #include "storage/execution/hidden_index.h"
 #include "storage/execution/internal_sql.h"
 #include "storage/execution/pending_triggers.h"
+#include "storage/execution/posting_writer.h"
 #include "storage/execution/schema_reversal.h"
 #include "storage/execution/sqlite_connection.h"
+#include "types/search_tokens.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -54,13 +56,21 @@ Status DropTrigger(Database& database, const SchemaStep& step) {
   return RunSql(database, drop[0]);
 }
 
-// Returns false, and changes nothing, if the table or index `name` is small or absent.
+// Returns false, and changes nothing, if the table or index `name` is small or absent. One with a
+// damaged page counts as large, since DROP would fail on it.
 Result<bool> DetachIfLarge(Database& database, const std::string& name) {
   if (database.connection().vfs().writer() == nullptr) return false;
   bool is_large = false;
   RETURN_IF_ERROR(ChangeFile(database, [&](sqlite3* handle) {
+    Vfs& vfs = database.connection().vfs();
+    vfs.set_tolerates_damage(true);
     int code = MeasureTree(handle, name, &is_large);
-    if (code != SQLITE_OK || !is_large) return code;
+    vfs.set_tolerates_damage(false);
+    if (!vfs.TakeLostPageError().ok()) {
+      is_large = true;
+    } else if (code != SQLITE_OK || !is_large) {
+      return code;
+    }
     // No pending trigger may outlive its table.
     code = CreatePendingTriggers(handle);
     return code == SQLITE_OK ? DetachTrees(handle, name) : code;
@@ -92,7 +102,37 @@ Status DropIfPresent(Database& database, const SchemaStep& step) {
   return DropTableOrIndex(database, lost_step);
 }
 
+bool IsInverted(std::string_view sql) {
+  return sql.find(types::kPostingCallPrefix) != std::string_view::npos;
+}
+
+Status RunUntriggeredSql(Database& database, const std::string& sql) {
+  return database.ExecuteScript(sql, {.is_replay = true, .may_skip_triggers = true}).status;
+}
+
+Status DropPostingTable(Database& database, const std::string& index_name) {
+  SchemaStep drop;
+  drop.set_kind(SchemaStep::DROP_TABLE);
+  drop.set_name(GetPostingTableName(index_name));
+  drop.set_sql("DROP TABLE " + drop.name());
+  ASSIGN_OR_RETURN(const bool is_present, HasTable(database, drop.name()));
+  return is_present ? DropTableOrIndex(database, drop) : Status();
+}
+
+// One script, so that a posting table exists only beside its complete index.
+Status CreateIndex(Database& database, SchemaStep step) {
+  if (IsInverted(step.sql()))
+    step.set_sql(RenderCreatePostingTable(step.name()) + "; " + step.sql());
+  return RunSql(database, step);
+}
+
 Status AddEntries(Database& database, const SchemaStep& step) {
+  if (IsInverted(step.sql())) {
+    // As below, the leader has ruled out a user error.
+    const ExecuteResult result =
+        database.ExecuteScript(step.sql(), {.is_replay = true, .may_skip_triggers = true});
+    return result.outcome == ExecuteOutcome::kUserError ? Status() : result.status;
+  }
   ExecuteResult selected;
   if (!step.sql().empty()) {
     rpc::Statement query;
@@ -111,13 +151,20 @@ Status AddEntries(Database& database, const SchemaStep& step) {
 Status PublishIndex(Database& database, const SchemaStep& step) {
   ASSIGN_OR_RETURN(const auto state, ReadHiddenIndexState(database, step.hidden_index().name()));
   // The shard had no rows, or an operator has accepted the loss of the build's entries.
-  if (state != HiddenIndexState::kComplete) return RunSql(database, step);
+  if (state != HiddenIndexState::kComplete) return CreateIndex(database, step);
+  if (IsInverted(step.sql())) {
+    RETURN_IF_ERROR(RunUntriggeredSql(
+        database,
+        fmt::format("ALTER TABLE {} RENAME TO {}", GetPostingTableName(step.hidden_index().name()),
+                    GetPostingTableName(step.name()))));
+  }
   return ChangeFile(database, [&](sqlite3* handle) { return PublishHiddenIndex(handle, step); });
 }
 
 Status DropHiddenIndexIfExists(Database& database, const std::string& name) {
   ASSIGN_OR_RETURN(const auto state, ReadHiddenIndexState(database, name));
   if (state == HiddenIndexState::kAbsent) return {};
+  RETURN_IF_ERROR(DropPostingTable(database, name));
   ASSIGN_OR_RETURN(const bool is_detached, DetachIfLarge(database, name));
   return ChangeFile(database, [&](sqlite3* handle) {
     const int code = is_detached ? SQLITE_OK : RunScript(handle, "DROP INDEX " + name);
@@ -154,12 +201,19 @@ Status ApplyStep(Database& database, const SchemaStep& step) {
           database, [&](sqlite3* handle) { return AddPendingTrigger(handle, name, step.sql()); });
     case SchemaStep::DROP_TRIGGER:
       return DropTrigger(database, step);
-    case SchemaStep::DROP_TABLE:
+    case SchemaStep::CREATE_INDEX:
+      return CreateIndex(database, step);
     case SchemaStep::DROP_INDEX:
+      RETURN_IF_ERROR(DropPostingTable(database, name));
+      [[fallthrough]];
+    case SchemaStep::DROP_TABLE:
       return DropIfPresent(database, step);
     case SchemaStep::DECLARE_HIDDEN_INDEX:
       return {};
     case SchemaStep::CREATE_HIDDEN_INDEX:
+      if (IsInverted(step.hidden_index().predicate_sql()))
+        RETURN_IF_ERROR(
+            RunUntriggeredSql(database, RenderCreatePostingTable(step.hidden_index().name())));
       return ChangeFile(database, [&](sqlite3* handle) {
         return CreateHiddenIndex(handle, step.hidden_index());
       });

@@ -7,6 +7,7 @@
 #include "storage/execution/hidden_index.h"
 #include "storage/execution/lock_collector.h"
 #include "storage/execution/pending_triggers.h"
+#include "storage/execution/posting_search.h"
 #include "storage/execution/row_identity.h"
 #include "storage/execution/rows_module.h"
 #include "storage/execution/sqlite_optimizations.h"
@@ -54,6 +55,17 @@ void NoteKey(sqlite3_context* call, int argument_count, sqlite3_value** argument
       .current_run()
       ->NoteKey({arguments, static_cast<size_t>(argument_count)});
   sqlite3_result_int(call, 1);
+}
+
+// Returns NULL, so that the index whose predicate calls it stays empty.
+void NotePostings(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
+  SqliteConnection& connection = GetConnection(sqlite3_user_data(call));
+  if (connection.current_run() == nullptr) return;
+  Status status =
+      connection.current_run()->NotePostings({arguments, static_cast<size_t>(argument_count)});
+  if (status.ok()) return;
+  connection.context().error = std::move(status);
+  sqlite3_result_error(call, "kintsugi_note_postings failed", -1);
 }
 
 // Implements kintsugi_note_event(constraint_id, table_id).
@@ -248,6 +260,12 @@ int SqliteConnection::InstallCallbacks() {
   install("kintsugi_is_row_locked", -1, ReportLockedRow);
   install("kintsugi_check_work", 0, CheckStatementWork);
   install("kintsugi_execute", -1, ExecuteNestedQuery);
+  if (code == SQLITE_OK) {
+    code = sqlite3_create_function(handle(), "kintsugi_note_postings", -1,
+                                   SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS, this,
+                                   NotePostings, nullptr, nullptr);
+  }
+  if (code == SQLITE_OK) code = InstallSearchModule(this);
   if (code == SQLITE_OK) code = InstallDistinctCount(this);
   if (code == SQLITE_OK) code = InstallHideFunction(handle());
   if (code == SQLITE_OK) code = InstallRowIdentityFunctions(this);
@@ -419,6 +437,7 @@ Status SqliteConnection::TranslateError(int code, ExecuteOutcome* outcome) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState, "a page is not in memory");
   }
   *outcome = ExecuteOutcome::kUserError;
+  RETURN_IF_ERROR(vfs_.TakeLostPageError());
   if (!function_error.ok()) return function_error;
   Error error{.sqlstate = std::string(FindUserErrorCode(code, message)),
               .message = std::string(message)};

@@ -92,6 +92,7 @@ class SqliteConnection {
   uint64_t written_row_bytes = 0;
   bool has_created_triggers = false;  // See ExecuteResult::has_reset_schema.
   std::shared_ptr<ChangedRowFilter> changed_row_filter;
+  RowChangeConsumer* row_change_consumer = nullptr;  // If set, it gets the changes of every write.
 
  private:
   struct Closer {

@@ -150,6 +150,10 @@ void StatementRun::Deactivate() {
   result_->may_skip_triggers = MaySkipTriggers();
   random_state_ = connection_.context().random_state;
   Vfs& vfs = connection_.vfs();
+  vfs.set_tolerates_lost_pages(false);
+  if (Status status = vfs.TakeLostPageError(); !status.ok() && result_->ok()) {
+    Fail(ExecuteOutcome::kUserError, std::move(status));
+  }
   if (vfs.has_missing_page()) missing_page_number_ = vfs.TakeMissingPageNumber();
   if (result_->ok() && !is_writing_ && limits_.is_enforced()) {
     const Status status = CheckRowsInTransit(result_->rows.size());
@@ -162,6 +166,10 @@ void StatementRun::Deactivate() {
     result_->effect_digest = write_set_.digest();
     if (options_.records_reference_rows) row_sources_.CopyVisitedRows(&result_->reference_rows);
     return;
+  }
+  // No other placement has a lost page, so a client's write fails alone, though with a revert.
+  if (IsLostPageError(result_->status) && statement_.has_context() && !options_.is_replay) {
+    result_->outcome = ExecuteOutcome::kUserError;
   }
   *result_ = {.outcome = result_->outcome,
               .status = result_->status,
@@ -250,8 +258,17 @@ bool StatementRun::BeginWrite(bool is_large) {
   return has_savepoint_;
 }
 
+bool StatementRun::WritePostings() {
+  if (!posting_writer_.has_noted_rows()) return true;
+  is_writing_postings_ = true;
+  const int code = posting_writer_.Flush([this] { return ChargeWork(kWorkPerRow) || MustStop(); });
+  is_writing_postings_ = false;
+  return code == SQLITE_OK || FailWithCode(code);
+}
+
 bool StatementRun::EndWrite() {
   prepared_.Release();
+  if (!WritePostings()) return false;
   if (change_resolver_) limits_.set_resolved_bytes(change_resolver_->GetTailBytes());
   if (!row_hook_status_.ok() || !limits_.CheckCompletion()) return FailWithStopReason();
   if (missing_page_number_ != 0) {
@@ -369,6 +386,8 @@ bool StatementRun::RunInsertChecks() {
 }
 
 bool StatementRun::RunDeferredStatements() {
+  if (!WritePostings()) return false;
+  if (row_capture_) row_capture_->BeginCascades();
   // Outside a transaction, a deferred constraint is due after all the statement's actions.
   std::vector<DeferredStatement> final_checks;
   for (; !deferred_statements_.empty(); deferred_statements_.pop_front()) {
@@ -395,7 +414,7 @@ bool StatementRun::RunDeferredStatement(const DeferredStatement& deferred) {
     result_->status = {};
   }
   prepared_.Release();
-  return true;
+  return WritePostings();
 }
 
 bool StatementRun::DeferViolation(const DeferredStatement& failed) {
@@ -433,6 +452,7 @@ bool StatementRun::HandleProgress() {
 // count(*) walks a whole table in one instruction, which only an interrupt can stop. An interrupt
 // would also stop the other cursors of the connection.
 ReadMode StatementRun::HandlePageRead() {
+  connection_.vfs().set_tolerates_lost_pages(options_.is_read_only && statement_.has_context());
   if (ChargeWork(kWorkPerPageRead) && connection_.open_cursor_count == 0) {
     sqlite3_interrupt(connection_.handle());
   }
@@ -440,7 +460,7 @@ ReadMode StatementRun::HandlePageRead() {
 }
 
 void StatementRun::HandleRowChange(RowChange& change) {
-  if (!row_hook_status_.ok() || missing_page_number_ != 0) return;
+  if (!row_hook_status_.ok() || missing_page_number_ != 0 || is_writing_postings_) return;
   // A coordinator's database is neither logged nor compared.
   if (connection_.vfs().writer() == nullptr && !write_set_.has_consumers()) return;
   row_hook_status_ = write_set_.AddChange(change);
@@ -455,10 +475,16 @@ void StatementRun::HandleRowChange(RowChange& change) {
 void StatementRun::AddWriteSetConsumers() {
   if (insert_checker_) write_set_.AddConsumer(*insert_checker_);
   if (connection_.changed_row_filter) write_set_.AddConsumer(*connection_.changed_row_filter);
+  if (connection_.row_change_consumer != nullptr)
+    write_set_.AddConsumer(*connection_.row_change_consumer);
   if (const rpc::TransactionState& state = statement_.transaction_state();
       !state.tracked_keys().empty()) {
     write_set_.AddConsumer(
         key_event_collector_.emplace(state, options_.random_salt, result_->key_events));
+  }
+  if (const rpc::TransactionState& state = statement_.transaction_state();
+      !state.captured_tables().empty()) {
+    write_set_.AddConsumer(row_capture_.emplace(state, result_->captured_rows));
   }
   if (lock_collector() != nullptr) write_set_.AddConsumer(*lock_collector());
   if (options_.is_logged && IsResolved(statement_)) AddChangeResolver();
@@ -488,7 +514,8 @@ bool StatementRun::FailWithCode(int code) {
   if (status.HasCode(sqlstate::kUniqueViolation) && lock_collector() != nullptr) {
     lock_collector()->NoteUniqueViolation(status.error(), noted_key_);
   }
-  if (status.HasCode(sqlstate::kUniqueViolation) && !noted_key_.empty()) {
+  if (status.HasCode(sqlstate::kUniqueViolation) && !noted_key_.empty() &&
+      status.error().constraint_name.empty()) {
     Error error = status.error();
     error.detail += "\n" + absl::BytesToHexString(noted_key_);
     status = std::move(error);

@@ -12,6 +12,8 @@
 #include "storage/execution/execution.h"
 #include "storage/execution/insert_checker.h"
 #include "storage/execution/key_event_collector.h"
+#include "storage/execution/posting_writer.h"
+#include "storage/execution/row_capture.h"
 #include "storage/execution/row_sources.h"
 #include "storage/execution/sqlite_connection.h"
 #include "storage/execution/statement_limits.h"
@@ -54,6 +56,10 @@ class StatementRun {
   Status DeferStatement(std::span<sqlite3_value*> arguments);
   // Implements kintsugi_note_key(values...), whose last values a unique violation reports.
   void NoteKey(std::span<sqlite3_value*> values);
+  // Implements kintsugi_note_postings(...).
+  Status NotePostings(std::span<sqlite3_value*> arguments) {
+    return is_writing_ ? posting_writer_.NoteRow(arguments) : Status();
+  }
   // Implements kintsugi_is_upsert().
   bool IsUpsert() const { return statement_.sql().find(" ON CONFLICT") != std::string::npos; }
   std::vector<rpc::KeyEvent>& key_events() { return result_->key_events; }
@@ -75,6 +81,7 @@ class StatementRun {
   bool StepToEnd();
   bool PrepareConstraints(bool uses_insert_checks);
   bool RunInsertChecks();
+  bool WritePostings();
   bool RunDeferredStatements();
   // Returns whether the failure belongs to a deferred constraint, and then adds it to the result.
   bool RunDeferredStatement(const DeferredStatement& deferred);
@@ -120,6 +127,9 @@ class StatementRun {
   WriteSet write_set_;
   std::optional<ChangeResolver> change_resolver_;
   std::optional<KeyEventCollector> key_event_collector_;
+  std::optional<RowCapture> row_capture_;
+  PostingWriter posting_writer_{connection_};
+  bool is_writing_postings_ = false;  // Each placement derives these rows by itself.
   std::list<DeferredStatement> deferred_statements_;
   uint64_t deferred_bytes_ = 0;
   std::string noted_key_;  // Row codec.

@@ -69,8 +69,14 @@ struct VfsCallbacks {
     if (is_partial && status.ok())
       std::memcpy(output.data(), page + offset % kPageSize, output.size());
     if (!is_partial && status.ok()) RepairFragmentCount(output.data(), vfs.source_->GetPageCount());
-    if (!status.HasCode(kNotCachedCode)) return ReportStatus(file, std::move(status));
-    vfs.missing_page_number_ = page_number;
+    if (status.HasCode(kNotCachedCode)) {
+      vfs.missing_page_number_ = page_number;
+    } else if ((vfs.tolerates_lost_pages_ && IsLostPageError(status)) ||
+               (vfs.tolerates_damage_ && status.HasCode(sqlstate::kDataCorrupted))) {
+      vfs.lost_page_error_ = std::move(status);
+    } else {
+      return ReportStatus(file, std::move(status));
+    }
     // This code fails only the statement. SQLITE_IOERR would roll back the whole transaction.
     return SQLITE_PROTOCOL;
   }

@@ -29,6 +29,11 @@ class Vfs {
   Status TakeFault() { return std::exchange(fault_, Status()); }
   // The page for which a read with ReadMode::kOnlyCached failed, or zero.
   PageNumber TakeMissingPageNumber() { return std::exchange(missing_page_number_, 0); }
+  // While set, a lost page is no fault, and fails only its statement, which must not write.
+  void set_tolerates_lost_pages(bool tolerates) { tolerates_lost_pages_ = tolerates; }
+  // The same for every page that fails its checksum.
+  void set_tolerates_damage(bool tolerates) { tolerates_damage_ = tolerates; }
+  Status TakeLostPageError() { return std::exchange(lost_page_error_, {}); }
   bool has_missing_page() const { return missing_page_number_ != 0; }
   uint64_t GetJournalBytes() const { return journal_ == nullptr ? 0 : journal_->size_bytes(); }
   // Call it when no savepoint is left.
@@ -62,6 +67,9 @@ class Vfs {
   std::function<ReadMode()> page_read_observer_;
   Status fault_;
   PageNumber missing_page_number_ = 0;
+  bool tolerates_lost_pages_ = false;
+  bool tolerates_damage_ = false;
+  Status lost_page_error_;
   bool discards_statement_journal_ = false;
 };
 

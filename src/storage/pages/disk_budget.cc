@@ -11,6 +11,8 @@ constexpr int64_t kMaxUnmeasuredBytes = 2 << 20;
 constexpr int64_t kMinRetentionLimitBytes = 16 << 20;
 // A volume that is far below a large min_free_disk_bytes must still be able to recover.
 constexpr int64_t kMaxRecoveryReserveBytes = 1 << 30;
+// A trim frees whole segments.
+constexpr int64_t kMinAwaitedExcessBytes = 1 << 20;
 
 int64_t GetRecoveryReserveBytes(const DiskLimits& limits) {
   return std::min(limits.min_free_disk_bytes, kMaxRecoveryReserveBytes);
@@ -43,6 +45,14 @@ uint64_t DiskBudget::GetRetentionLimitBytes() const {
 
 bool DiskBudget::IsLogFull() const {
   return IsLogOversized() && free_bytes_ < GetRecoveryReserveBytes(limits_) / 8;
+}
+
+bool DiskBudget::ShouldAwaitTrim() const {
+  const int64_t excess_bytes = log_excess_bytes_;
+  // Uncommitted pages have no reservation yet. Each page may need space in the redo file, and for a
+  // snapshot's old version.
+  return may_await_trim_ && excess_bytes > kMinAwaitedExcessBytes &&
+         free_bytes_ < excess_bytes + 2 * std::max<int64_t>(reserved_bytes_, excess_bytes);
 }
 
 void DiskBudget::NoteLogWrite(int64_t size_bytes) {

@@ -63,6 +63,11 @@ class DiskBudget {
   void NoteLogWrite(int64_t size_bytes);
   // Whether the log exceeds its retention by more than the space that it leaves free.
   bool IsLogOversized() const { return free_bytes_ < log_excess_bytes_; }
+  // Whether writers must pause until the log has been trimmed, because the space that it leaves
+  // would soon not hold the checkpoint that releases it.
+  bool ShouldAwaitTrim() const;
+  // False while no checkpoint can shorten the log.
+  void set_may_await_trim(bool may_await_trim) { may_await_trim_ = may_await_trim; }
 
   // These fail with 53100.
 
@@ -94,6 +99,7 @@ class DiskBudget {
   std::atomic<int64_t> temporary_bytes_ = 0;
   std::atomic<int64_t> unmeasured_bytes_ = 0;
   std::atomic<int64_t> log_excess_bytes_ = 0;
+  std::atomic<bool> may_await_trim_ = true;
 };
 
 // Space for pages that a checkpoint will have to write. It must not outlive its budget.

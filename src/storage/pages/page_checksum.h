@@ -20,6 +20,11 @@ void SetPageChecksum(PageNumber page_number, char* page);
 // Fails with XX001. `path` is for the message.
 Status VerifyPageChecksum(PageNumber page_number, const char* page, std::string_view path);
 
+// A lost page is a copy's substitute for a page that its source could not read: zeros, with the
+// complement of their checksum. VerifyPageChecksum() fails for it, with IsLostPageError().
+void MarkPageAsLost(PageNumber page_number, char* page);
+bool IsLostPageError(const Status& status);
+
 // Reads the database's page count from page 1.
 PageNumber ParsePageCount(const char* first_page);
 

@@ -25,6 +25,7 @@ struct ShardPaths {
   std::string GetRedo() const { return prefix + ".redo"; }
   std::string GetTemporary() const { return prefix + ".tmp"; }
   std::string GetQuarantine() const { return prefix + ".quarantined"; }
+  std::string GetOriginal() const { return prefix + ".original"; }
   std::string GetDamageMark() const { return prefix + ".damaged"; }
 
   std::string prefix;

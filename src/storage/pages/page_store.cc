@@ -3,9 +3,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstring>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "storage/pages/btree_page.h"
 #include "storage/pages/eviction_file.h"
 #include "storage/pages/non_blocking_scope.h"
@@ -15,6 +17,12 @@ namespace {
 
 // A transaction with more pages than this is bulk work for the PagePool.
 constexpr size_t kBulkPageCount = 4096;
+// A snapshot that retains less is not worth the CPU time of deltas.
+const ShrinkableLimit<uint64_t> kMinDeltaRetainedBytes("snapshot.min_delta_retained_bytes",
+                                                       256 << 10, 1);
+constexpr size_t kDeltaBatchPageCount = 256;
+// Overlapping reads must not stall a checkpoint.
+constexpr std::chrono::milliseconds kDeltaLockTimeout{20};
 
 PageHandle FindInMap(const PageMap& pages, PageNumber page_number) {
   const auto entry = pages.find(page_number);
@@ -326,6 +334,12 @@ Status PageSnapshot::FindPages(PageNumber first_page_number, std::span<PageHandl
 }
 
 Status PageSnapshot::ReadPage(PageNumber page_number, char* output, ReadMode mode) {
+  const std::shared_lock lock(deltas_mutex_);
+  RETURN_IF_ERROR(ReadBasePage(page_number, output, mode));
+  return deltas_.Apply(page_number, output, mode);
+}
+
+Status PageSnapshot::ReadBasePage(PageNumber page_number, char* output, ReadMode mode) {
   PageHandle page;
   RETURN_IF_ERROR(FindPages(page_number, {&page, 1}));
   if (!page) {
@@ -340,6 +354,7 @@ Status PageSnapshot::ReadPage(PageNumber page_number, char* output, ReadMode mod
 
 Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> output,
                                ReadMode mode) {
+  const std::shared_lock lock(deltas_mutex_);
   absl::InlinedVector<PageHandle, 1> pages(output.size() / kPageSize);
   RETURN_IF_ERROR(FindPages(first_page_number, pages));
   const PageFile* file = store_->GetFile();
@@ -367,30 +382,76 @@ Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> out
       status = file->checksums().VerifyEntry(page_number, page, entries[index]);
     }
     RETURN_IF_ERROR(store_->NoteReadStatus(page_number, std::move(status)));
+    RETURN_IF_ERROR(deltas_.Apply(page_number, page, ReadMode::kCached));
   }
   return {};
 }
 
-uint64_t PageSnapshot::GetReplacedPageCount() const {
+uint64_t PageSnapshot::GetRetainedBytes() const {
   const std::lock_guard lock(store_->mutex_);
-  return replaced_pages_.size();
+  return replaced_pages_.size() * kPageSize + deltas_.GetSizeBytes();
+}
+
+std::set<PageNumber> PageSnapshot::ListChangedPages() const {
+  const std::lock_guard lock(store_->mutex_);
+  std::set<PageNumber> page_numbers = deltas_.ListPages();
+  for (const auto& [page_number, page] : replaced_pages_) page_numbers.insert(page_number);
+  for (PageNumber page_number = page_count_; page_number > store_->page_count_; --page_number) {
+    page_numbers.insert(page_number);
+  }
+  return page_numbers;
 }
 
 void PageSnapshot::PreservePages(const PageMap& pages) {
+  const uint64_t retained_bytes = GetRetainedBytes();
+  if (retained_bytes == 0) return;
+  bool makes_deltas = retained_bytes >= kMinDeltaRetainedBytes;
   std::vector<PageNumber> page_numbers;
-  std::unique_lock lock(store_->mutex_);
-  for (const auto& [page_number, page] : replaced_pages_) {
-    if (!page) page_numbers.push_back(page_number);
-  }
-  lock.unlock();
-  for (const PageNumber page_number : page_numbers) {
-    if (!pages.contains(page_number)) continue;
-    if (Status status = PreservePage(page_number); !status.ok()) {
+  for (auto page = pages.begin(); page != pages.end() && page->first <= page_count_; ++page) {
+    std::unique_lock lock(store_->mutex_);
+    const auto replaced = replaced_pages_.find(page->first);
+    if (replaced == replaced_pages_.end()) continue;
+    const bool is_in_file = replaced->second == nullptr;
+    lock.unlock();
+    if (Status status = is_in_file ? PreservePage(page->first) : Status(); !status.ok()) {
       lock.lock();
       failure_ = std::move(status);
       return;
     }
+    if (makes_deltas && deltas_.AcceptsDelta(page->first)) page_numbers.push_back(page->first);
+    if (page_numbers.size() == kDeltaBatchPageCount) {
+      makes_deltas = ConvertToDeltas(std::exchange(page_numbers, {}), pages).ok();
+    }
   }
+  std::ignore = ConvertToDeltas(page_numbers, pages);  // A failure leaves whole pages.
+}
+
+Status PageSnapshot::ConvertToDeltas(std::span<const PageNumber> page_numbers,
+                                     const PageMap& pages) {
+  PageDeltas::Batch batch(store_->pool());
+  for (const PageNumber page_number : page_numbers) {
+    char old_page[kPageSize];
+    char base_page[kPageSize];
+    RETURN_IF_ERROR(ReadPage(page_number, old_page, ReadMode::kCached));
+    RETURN_IF_ERROR(pages.at(page_number)->Read(base_page));
+    RETURN_IF_ERROR(batch.Add(page_number, old_page, base_page));
+  }
+  RETURN_IF_ERROR(batch.Flush());
+  if (!batch.SavesSpace()) return {};
+  std::vector<PageHandle> obsolete_pages;  // Freed after the locks are released.
+  const std::unique_lock deltas_lock(deltas_mutex_,
+                                     std::chrono::system_clock::now() + kDeltaLockTimeout);
+  if (!deltas_lock) return MakeError(sqlstate::kObjectInUse, "the snapshot is being read");
+  const std::lock_guard lock(store_->mutex_);
+  deltas_.AddBatch(std::move(batch), [&](PageNumber page_number) {
+    // The base must be the store's current version, which its next commit then retains.
+    if (page_number > store_->page_count_ || store_->committed_pages_.contains(page_number)) {
+      return false;
+    }
+    obsolete_pages.push_back(std::move(replaced_pages_.extract(page_number).mapped()));
+    return true;
+  });
+  return {};
 }
 
 Status PageSnapshot::PreservePage(PageNumber page_number) {

@@ -4,12 +4,15 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <set>
+#include <shared_mutex>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "common/status.h"
 #include "storage/pages/checkpoint.h"
+#include "storage/pages/page_deltas.h"
 #include "storage/pages/page_file_update.h"
 
 namespace kintsugi::storage {
@@ -130,7 +133,8 @@ class PageStore : public std::enable_shared_from_this<PageStore> {
 };
 
 // The pages of one commit: the store, under the old version of each page that was committed since.
-// Thread-safe.
+// Checkpoints turn a long-lived snapshot's old versions into PageDeltas. The snapshot then tracks
+// the delta's base as it tracked the page. Thread-safe.
 class PageSnapshot : public PageSource {
  public:
   PageSnapshot(std::shared_ptr<PageStore> store, PageNumber page_count);
@@ -140,16 +144,22 @@ class PageSnapshot : public PageSource {
   // Reads and verifies consecutive pages.
   Status ReadPages(PageNumber first_page_number, std::span<char> output,
                    ReadMode mode = ReadMode::kCached);
-  // The number of its pages that later commits have replaced.
-  uint64_t GetReplacedPageCount() const;
+  // The size of the old versions that it keeps.
+  uint64_t GetRetainedBytes() const;
+  // Its pages that later commits have replaced or cut off.
+  std::set<PageNumber> ListChangedPages() const;
   const PageStore& store() const { return *store_; }
 
  private:
   friend class PageStore;
 
-  // Copies those of `pages` that it needs from the file. A failure breaks only this snapshot.
+  // Copies those of a checkpoint's `pages` that it needs from the file. A failure breaks only this
+  // snapshot.
   void PreservePages(const PageMap& pages);
   Status PreservePage(PageNumber page_number);
+  // Replaces the old versions of `page_numbers`, which are preserved, by deltas from `pages`.
+  Status ConvertToDeltas(std::span<const PageNumber> page_numbers, const PageMap& pages);
+  Status ReadBasePage(PageNumber page_number, char* output, ReadMode mode);
   // Fills in the null elements of `pages`, except those that are in the file.
   Status FindPages(PageNumber first_page_number, std::span<PageHandle> pages) const;
 
@@ -158,6 +168,9 @@ class PageSnapshot : public PageSource {
   // The store's mutex guards these. A null page is in the file until a checkpoint preserves it.
   PageMap replaced_pages_;
   Status failure_;
+  // Held throughout a read, so that it gets a delta with its own base. Precedes the store's mutex.
+  std::shared_timed_mutex deltas_mutex_;
+  PageDeltas deltas_;  // Changed only by a checkpoint, which holds both mutexes.
 };
 
 // The store's last commit or a snapshot, under a connection's uncommitted pages.

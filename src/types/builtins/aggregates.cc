@@ -259,8 +259,9 @@ void AddWindowFunctions(Registry& registry) {
 void RegisterAggregates(Registry& registry) {
   AddSums(registry);
   AddWindowFunctions(registry);
-  for (Oid type : {kInt2, kInt4, kInt8, kOid, kFloat4, kFloat8, kNumeric, kText, kBpchar, kDate,
-                   kTime, kTimestamp, kTimestamptz, kInterval, kAnyArray}) {
+  for (Oid type :
+       {kInt2, kInt4, kInt8, kOid, kFloat4, kFloat8, kNumeric, kText, kBpchar, kDate, kTime,
+        kTimestamp, kTimestamptz, kInterval, kAnyArray, kAnyEnum, kInet, kCitext}) {
     for (const char* name : {"min", "max"}) {
       Entry& entry = registry.Declare(name, {type}, type, FunctionKind::kAggregate);
       entry.SetSqliteName(name).SetSplit(entry, entry);

@@ -249,7 +249,7 @@ void RegisterArrayFunctions(Registry& registry) {
   registry.Add("&&", {kAnyArray, kAnyArray}, kBool,
                [](const ArrayView& a, const ArrayView& b) { return HasElement(a, b, true); });
   AddDimensionFunctions(registry);
-  registry.Declare("unnest", {kUnsupportedUserType}, kRecord, FunctionKind::kSetReturning);
+  registry.Declare("unnest", {kTsvector}, kRecord, FunctionKind::kSetReturning);
   registry.AddSetFunction("pg_options_to_table", {kTextArray}, kRecord, GenerateOptions)
       .SetOutputColumns({{"option_name", kText}, {"option_value", kText}});
   registry.AddSetFunction("unnest", {kAnyArray}, kAnyElement, GenerateElements);

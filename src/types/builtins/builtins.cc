@@ -7,13 +7,19 @@ Registry::Registry() {
        {RegisterAggregates,        RegisterArrayFunctions,        RegisterCasts,
         RegisterComparisons,       RegisterDateTimeFields,        RegisterDateTimeFormatting,
         RegisterDateTimeFunctions, RegisterDateTimeParsing,       RegisterEncodingFunctions,
-        RegisterFloatFunctions,    RegisterIndexFunctions,        RegisterIntegerFunctions,
-        RegisterInternalFunctions, RegisterJsonConstructors,      RegisterJsonFunctions,
+        RegisterEnumFunctions,     RegisterExtensionFunctions,    RegisterFloatFunctions,
+        RegisterIndexFunctions,    RegisterIntegerFunctions,      RegisterInternalFunctions,
+        RegisterJsonConstructors,  RegisterJsonFunctions,         RegisterNetworkFunctions,
         RegisterNumberFormatting,  RegisterNumericFunctions,      RegisterOrderedSetAggregates,
         RegisterPatternFunctions,  RegisterStatisticalAggregates, RegisterStringFunctions}) {
     register_group(*this);
   }
   RegisterCCollationVariants(*this);
+  RegisterBitFunctions(*this);
+  RegisterCitextFunctions(*this);
+  RegisterTextSearchFunctions(*this);
+  RegisterSearchTokenFunctions(*this);
+  RegisterTrigramFunctions(*this);
 }
 
 }  // namespace kintsugi::types

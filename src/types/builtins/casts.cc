@@ -71,7 +71,8 @@ void AddNumberCasts(Registry& registry) {
 }
 
 void AddOidCasts(Registry& registry) {
-  for (Oid type : {kOid, kRegproc, kRegprocedure, kRegclass, kRegtype, kRegnamespace, kRegrole}) {
+  for (Oid type :
+       {kOid, kRegproc, kRegprocedure, kRegclass, kRegtype, kRegnamespace, kRegrole, kRegconfig}) {
     registry.AddCast(kInt2, type, kImplicit, [](Oid value) { return value; });
     registry.AddCast(kInt4, type, kImplicit, [](Oid value) { return value; });
     registry.AddCast(kInt8, type, kImplicit, [](int64_t value) {

@@ -73,8 +73,9 @@ void RegisterComparisons(Registry& registry) {
   AddComparisons(registry, {kInt2, kInt4, kInt8});
   AddComparisons(registry, {kFloat4, kFloat8});
   AddComparisons(registry, {kText, kName});
-  for (Oid type : {kBool, kBytea, kChar, kOid, kXid, kBpchar, kNumeric, kDate, kTime, kTimestamp,
-                   kTimestamptz, kInterval, kUuid, kJsonb, kAnyArray}) {
+  for (Oid type : {kBool,     kBytea,   kChar,      kOid,         kXid,      kBpchar, kNumeric,
+                   kDate,     kTime,    kTimestamp, kTimestamptz, kInterval, kUuid,   kJsonb,
+                   kAnyArray, kAnyEnum, kInet,      kBit,         kVarbit,   kCitext, kTsvector}) {
     AddComparisons(registry, {type});
   }
   AddComparableCast(registry, kDate, kTimestamp);

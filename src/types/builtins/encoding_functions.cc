@@ -4,6 +4,7 @@
 #include <openssl/evp.h>
 
 #include "types/builtins/builtins.h"
+#include "types/builtins/digests.h"
 #include "types/values/text.h"
 
 namespace kintsugi::types {
@@ -75,37 +76,12 @@ string_view ConvertEncoding(string_view bytes, string_view encoding) {
   return bytes;
 }
 
-std::string ComputeDigest(const EVP_MD* algorithm, string_view bytes) {
-  unsigned char digest[EVP_MAX_MD_SIZE];
-  unsigned size = 0;
-  if (EVP_Digest(bytes.data(), bytes.size(), digest, &size, algorithm, nullptr) != 1) {
-    Fail(sqlstate::kInternalError, "could not compute {} digest", EVP_MD_get0_name(algorithm));
-  }
-  return {reinterpret_cast<const char*>(digest), size};
-}
-
 size_t CheckIndex(int64_t index, size_t count) {
   if (index < 0 || std::cmp_greater_equal(index, count)) {
     Fail(sqlstate::kArraySubscriptError, "index {} out of valid range, 0..{}", index,
          static_cast<int64_t>(count) - 1);
   }
   return index;
-}
-
-// Replay depends on these exact values, with and without a key.
-std::string GenerateUuid(const Call& call) {
-  constexpr size_t kUuidBytes = 16;
-  std::string bytes;
-  AppendBigEndian(DrawRandomBits(call.context), &bytes);
-  AppendBigEndian(DrawRandomBits(call.context) ^ call.context->statement_timestamp, &bytes);
-  if (const auto [high, low] = call.context->uuid_key; high != 0 || low != 0) {
-    AppendBigEndian(high, &bytes);
-    AppendBigEndian(low, &bytes);
-    bytes = ComputeDigest(EVP_sha256(), bytes).substr(0, kUuidBytes);
-  }
-  bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);  // Version 4.
-  bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);  // RFC 4122 variant.
-  return bytes;
 }
 
 }  // namespace
@@ -136,7 +112,7 @@ void RegisterEncodingFunctions(Registry& registry) {
                  result[CheckIndex(index, bytes.size())] = value;
                  return result;
                });
-  registry.Add("gen_random_uuid", {}, kUuid, GenerateUuid).SetVolatile();
+  registry.Add("gen_random_uuid", {}, kUuid, GenerateRandomUuid).SetVolatile();
 }
 
 }  // namespace kintsugi::types

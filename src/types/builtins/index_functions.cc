@@ -119,7 +119,18 @@ ResolvedCall SelectPathRevision(ResolvedCall call, std::span<const ValueView> pa
   return call;
 }
 
+ValueView GetNullKey(Oid type) {
+  const StorageClass storage_class = GetTypeInfo(type).storage_class;
+  const bool is_number =
+      storage_class == StorageClass::kInteger || storage_class == StorageClass::kReal;
+  return is_number ? ValueView::Blob("") : ValueView::Integer(0);
+}
+
 void RegisterIndexFunctions(Registry& registry) {
+  registry
+      .Add("non-null key", {oid::kAnyElement}, oid::kAnyElement,
+           [](const Call& call) { return call[0].is_null() ? GetNullKey(call.types[0]) : call[0]; })
+      .SetNonStrict();
   using namespace oid;  // NOLINT(google-build-using-namespace)
   registry.Add("$correctly_rounded", {kInt8, kFloat8}, kFloat8, EvaluateCorrectlyRounded)
       .SetVariadic();

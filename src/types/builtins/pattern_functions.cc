@@ -1,5 +1,7 @@
 // LIKE, SIMILAR TO and regular expressions.
 
+#include <algorithm>
+
 #include "types/builtins/builtins.h"
 #include "types/values/regex.h"
 #include "types/values/text.h"
@@ -12,6 +14,13 @@ using std::string_view;
 
 constexpr size_t kMaxUnchargedRetryBytes = 8;
 
+// It is short, so that searching for it takes linear time.
+string_view GetLiteralPrefix(string_view pattern) {
+  const string_view start = pattern.substr(0, kMaxUnchargedRetryBytes);
+  const auto is_special = [](char byte) { return byte == '_' || byte == '%' || byte == '\\'; };
+  return {start.begin(), std::find_if(start.begin(), start.end(), is_special)};
+}
+
 // Only the latest % is ever retried, so the time is at most the product of the lengths.
 bool MatchLike(string_view text, string_view pattern, bool is_text) {
   const auto skip_character = [is_text](string_view* rest) {
@@ -19,6 +28,7 @@ bool MatchLike(string_view text, string_view pattern, bool is_text) {
   };
   std::optional<string_view> retry_pattern;
   string_view retry_text;
+  string_view retry_prefix;  // Literal bytes at the start of `retry_pattern`.
   while (!text.empty()) {
     if (pattern == "\\") {
       ThrowFailure(sqlstate::kInvalidEscapeSequence,
@@ -30,6 +40,7 @@ bool MatchLike(string_view text, string_view pattern, bool is_text) {
       if (pattern.empty()) return true;
       retry_pattern = pattern;
       retry_text = text;
+      retry_prefix = GetLiteralPrefix(pattern);
     } else if (pattern.starts_with('_')) {
       pattern.remove_prefix(1);
       skip_character(&text);
@@ -41,6 +52,8 @@ bool MatchLike(string_view text, string_view pattern, bool is_text) {
       if (repeated_bytes > kMaxUnchargedRetryBytes) CheckWork(EstimateWorkForBytes(repeated_bytes));
       skip_character(&retry_text);
       pattern = *retry_pattern;
+      // The first byte of a character occurs in no other position of valid UTF-8.
+      retry_text.remove_prefix(std::min(retry_text.find(retry_prefix), retry_text.size()));
       text = retry_text;
     } else {
       return false;
@@ -218,7 +231,6 @@ void DeclareUnsupportedOverloads(Registry& registry) {
   registry.Declare("regexp_substr", {kText, kText, kInt4, kInt4}, kText);
   registry.Declare("regexp_substr", {kText, kText, kInt4, kInt4, kText}, kText);
   registry.Declare("regexp_substr", {kText, kText, kInt4, kInt4, kText, kInt4}, kText);
-  registry.Declare("@@", {kText, kText}, kBool);
 }
 
 // Removes a \x escape of more than six digits from `*pattern`, and returns it as a \U escape.

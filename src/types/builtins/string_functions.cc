@@ -385,7 +385,8 @@ void RegisterStringFunctions(Registry& registry) {
   registry.Add("character_length", {kText}, kInt4, GetLength);
   registry.Add("octet_length", {kBpchar}, kInt4, [](string_view text) { return text.size(); });
   // The overloads of catalog functions that the coordinator lacks.
-  for (const std::string_view name : {"has_schema_privilege", "has_table_privilege"}) {
+  for (const std::string_view name :
+       {"has_database_privilege", "has_schema_privilege", "has_table_privilege"}) {
     registry.Declare(name, {kOid, kText, kText}, kBool);
     registry.Declare(name, {kOid, kOid, kText}, kBool);
   }

@@ -10,6 +10,15 @@
 namespace kintsugi::types {
 namespace {
 
+// Rises with CompareValues() among non-NULL values of one type. NaN is text, and so the largest.
+uint64_t MapToOrderedInteger(ValueView value) {
+  constexpr uint64_t kSignBit = uint64_t{1} << 63;
+  if (value.storage_class() == StorageClass::kInteger) return value.integer() ^ kSignBit;
+  if (value.storage_class() != StorageClass::kReal) return UINT64_MAX;
+  const auto bits = std::bit_cast<uint64_t>(value.real());
+  return value.real() < 0 ? ~bits : bits | kSignBit;
+}
+
 // One group or window frame. Rows go straight to the accumulator, except that DISTINCT and ORDER BY
 // need them all first, and a window needs them again if the accumulator cannot remove a row.
 class Aggregation {
@@ -23,7 +32,7 @@ class Aggregation {
     sorter_ = std::make_unique<RowSorter>(
         connection, argument_count + descriptor_.keys.size(),
         [this](RowSorter::Row left, RowSorter::Row right) { return CompareRows(left, right); },
-        descriptor_.is_distinct);
+        [this](RowSorter::Row row) { return GetSortPrefix(row); }, descriptor_.is_distinct);
   }
 
   // `values` are the arguments and then the sort keys.
@@ -94,6 +103,16 @@ class Aggregation {
       order = CompareKeys({descriptor_.types[i], false, false}, left[i], right[i]);
     }
     return order;
+  }
+
+  uint64_t GetSortPrefix(RowSorter::Row row) const {
+    constexpr uint64_t kWorkPerSortedRow = 16;
+    CheckWork(kWorkPerSortedRow);
+    const bool has_key = !descriptor_.keys.empty();
+    const Descriptor::Key key = has_key ? descriptor_.keys[0] : Descriptor::Key{};
+    const ValueView value = row[has_key ? argument_count_ : 0];
+    if (value.is_null()) return key.are_nulls_first ? 0 : UINT64_MAX;
+    return key.is_descending ? ~MapToOrderedInteger(value) : MapToOrderedInteger(value);
   }
 
   bool IsIgnored(std::span<const ValueView> arguments) const {

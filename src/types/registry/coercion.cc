@@ -2,6 +2,7 @@
 
 #include "types/io.h"
 #include "types/registry/registry.h"
+#include "types/values/bit_string.h"
 #include "types/values/calendar.h"
 #include "types/values/numeric_text.h"
 #include "types/values/text.h"
@@ -19,7 +20,7 @@ bool IsElementwise(Oid source, Oid target) {
 Volatility GetTextConversionVolatility(Oid type) {
   const Category category = GetTypeInfo(type).category;
   return category == Category::kArray || category == Category::kTimespan ||
-                 IsInputContextDependent(type)
+                 category == Category::kEnum || IsInputContextDependent(type)
              ? Volatility::kStable
              : Volatility::kImmutable;
 }
@@ -36,6 +37,9 @@ Value ApplyTypmod(Value value, Type type, bool is_explicit) {
       if (type.typmod < 4) return value;
       return EncodeResult(FitToLength(value.bytes(), type.typmod - 4, type.oid == oid::kBpchar,
                                       is_explicit, &scratch));
+    case oid::kBit:
+    case oid::kVarbit:
+      return Value::Text(FitBitString(std::string(value.bytes()), type, is_explicit));
     case oid::kTime:
     case oid::kTimestamp:
     case oid::kTimestamptz:
@@ -47,9 +51,9 @@ Value ApplyTypmod(Value value, Type type, bool is_explicit) {
   }
 }
 
-Value ConvertElements(ValueView value, Type target, bool is_explicit,
+Value ConvertElements(ValueView value, Oid source, Type target, bool is_explicit,
                       const EvaluationContext& context) {
-  const ArrayView array = DecodeArray(value);
+  const ArrayView array = DecodeArray(value, source);
   const Type element_type(GetElementType(target.oid), target.typmod);
   std::vector<Value> elements;
   size_t size_bytes = 0;
@@ -65,8 +69,9 @@ Value ConvertType(ValueView value, Oid source, Type target, const EvaluationCont
   if (source == target.oid) return Value(value);
   if (const CastEntry* entry = Registry::Get().FindCast(source, target.oid)) {
     if (!entry->convert) return Value(value);
+    const ValueView arguments[] = {value, ValueView::Integer(target.typmod)};
     // Conversions only read the context.
-    return entry->convert({{&value, 1}, {}, const_cast<EvaluationContext*>(&context)});
+    return entry->convert({arguments, {}, const_cast<EvaluationContext*>(&context)});
   }
   // The fields of an interval literal's type decide how it is read: INTERVAL '1' DAY.
   const bool is_interval_literal = source == oid::kUnknown && target.oid == oid::kInterval;
@@ -114,10 +119,10 @@ Value ConvertValue(ValueView value, Oid source, Type target, bool is_explicit,
                    const EvaluationContext& context) {
   if (value.is_null()) return {};
   if (IsElementwise(source, target.oid))
-    return ConvertElements(value, target, is_explicit, context);
+    return ConvertElements(value, source, target, is_explicit, context);
   Value converted = ConvertType(value, source, target, context);
   if (target.typmod >= 0 && GetElementType(target.oid) != oid::kInvalid) {
-    return ConvertElements(converted, target, is_explicit, context);
+    return ConvertElements(converted, target.oid, target, is_explicit, context);
   }
   return ApplyTypmod(std::move(converted), target, is_explicit);
 }

@@ -83,8 +83,11 @@ Entry& Registry::AddEntry(std::string_view name, std::span<const Oid> parameters
       XXH3_64bits_withSeed(parameters.data(), parameters.size() * sizeof(Oid), name_hash) >> 33;
   entry.implementation.needs_argument_types =
       std::any_of(parameters.begin(), parameters.end(), IsPolymorphic);
-  const bool is_unique = by_id_.emplace(entry.implementation.id, &entry.function).second;
-  if (!is_unique) FailCheck(fmt::format("function {} has a unique id", name), __FILE__, __LINE__);
+  KINTSUGI_CHECK(entries_.size() <= kIdSlotCount / 2);
+  auto& slot = by_id_[FindIdSlot(entry.implementation.id)];
+  if (slot.second != nullptr)
+    FailCheck(fmt::format("function {} has a unique id", name), __FILE__, __LINE__);
+  slot = {entry.implementation.id, &entry.function};
   by_name_[entry.function.name].push_back(&entry.function);
   return entry;
 }
@@ -117,10 +120,23 @@ std::span<const Function* const> Registry::FindOverloads(std::string_view name) 
   return entry->second;
 }
 
-const Function* Registry::FindById(int64_t id) const {
-  const auto entry = by_id_.find(id);
-  return entry == by_id_.end() ? nullptr : entry->second;
+const Function& Registry::GetOverload(std::string_view name,
+                                      const std::vector<Oid>& parameters) const {
+  const std::span<const Function* const> overloads = FindOverloads(name);
+  const auto match = std::ranges::find(overloads, parameters, &Function::parameter_types);
+  KINTSUGI_CHECK(match != overloads.end());
+  return **match;
 }
+
+size_t Registry::FindIdSlot(int64_t id) const {
+  size_t index = static_cast<uint64_t>(id) % kIdSlotCount;
+  while (by_id_[index].first != id && by_id_[index].second != nullptr) {
+    index = (index + 1) % kIdSlotCount;
+  }
+  return index;
+}
+
+const Function* Registry::FindById(int64_t id) const { return by_id_[FindIdSlot(id)].second; }
 
 const Function& Registry::GetInternal(std::string_view name) const {
   const std::span<const Function* const> overloads = FindOverloads(name);

@@ -128,7 +128,7 @@ Value EncodeResult(T result, bool is_blob = false) {
   } else if constexpr (requires { result.has_value(); }) {
     return result ? EncodeResult(*std::move(result), is_blob) : Value();
   } else {
-    return Value::Text(result.Encode());
+    return EncodeResult(result.Encode(), is_blob);
   }
 }
 
@@ -206,6 +206,8 @@ class Registry {
   void AddIdentityCast(Oid source, Oid target, CoercionContext context);
 
   std::span<const Function* const> FindOverloads(std::string_view name) const;
+  // Requires that it exists.
+  const Function& GetOverload(std::string_view name, const std::vector<Oid>& parameters) const;
   const Function* FindById(int64_t id) const;
   const Function& GetInternal(std::string_view name) const;
   const CastEntry* FindCast(Oid source, Oid target) const;
@@ -218,12 +220,16 @@ class Registry {
   // A copy of `original` without an implementation, whose id derives from `tag` too.
   Entry& AddVariant(std::string_view tag, const Function& original);
   Entry& GetEntry(const Function& function);
+  // Returns the index in `by_id_` of `id`, or of the empty slot that it would take.
+  size_t FindIdSlot(int64_t id) const;
   Entry& AddScalar(std::string_view name, Parameters parameters, Oid result_type,
                    ScalarFunction evaluate);
 
   std::deque<Entry> entries_;
   absl::flat_hash_map<std::string, std::vector<const Function*>> by_name_;
-  absl::flat_hash_map<int64_t, const Function*> by_id_;
+  // Open addressing. Ids are hashes already, and each call in a statement looks one up.
+  static constexpr size_t kIdSlotCount = 1 << 13;
+  std::vector<std::pair<int64_t, const Function*>> by_id_{kIdSlotCount};
   absl::flat_hash_map<std::pair<Oid, Oid>, CastEntry> casts_;
 };
 

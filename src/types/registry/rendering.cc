@@ -7,6 +7,7 @@
 #include "types/io.h"
 #include "types/registry/descriptor.h"
 #include "types/registry/registry.h"
+#include "types/user_types.h"
 #include "types/values/text.h"
 
 namespace kintsugi::types {
@@ -143,9 +144,17 @@ std::string RenderCast(std::string sql, Type source, Type target, CoercionContex
                        bool is_in_index) {
   const std::optional<Cast> cast = FindCast(source.oid, target.oid);
   if (source == target || (cast && cast->is_identity && target.typmod < 0)) return sql;
-  const std::string arguments[] = {std::move(sql), std::to_string(source.oid),
-                                   std::to_string(target.oid), std::to_string(target.typmod),
-                                   coercion == CoercionContext::kExplicit ? "1" : "0"};
+  std::vector<std::string> arguments = {std::move(sql), std::to_string(source.oid),
+                                        std::to_string(target.oid), std::to_string(target.typmod),
+                                        coercion == CoercionContext::kExplicit ? "1" : "0"};
+  if (const Oid type = IsEnumOrEnumArray(source.oid) ? source.oid : target.oid;
+      IsEnumOrEnumArray(type)) {
+    // Only the error for an invalid label needs the name.
+    arguments.push_back(
+        RenderTextLiteral(type == source.oid ? "" : FormatType(GetEnumOid(GetUserTypeId(type)))));
+    arguments.push_back(RenderHexLiteral(FindEnumLabels(type).value_or("")));
+    return RenderInternalCall("$enum_cast", arguments);
+  }
   const bool uses_float_digits = !is_in_index && PrintsFloat(source.oid, target.oid);
   return RenderInternalCall(uses_float_digits ? "$cast_with_float_digits" : "$cast", arguments);
 }

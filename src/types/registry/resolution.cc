@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "types/overloads.h"
 #include "types/postgres_names.h"
 #include "types/registry/registry.h"
+#include "types/user_types.h"
 
 namespace kintsugi::types {
 namespace {
@@ -53,6 +55,8 @@ std::optional<Bindings> BindArguments(const Function& function, Types arguments)
       return std::nullopt;
     }
   }
+  if (std::ranges::count(function.parameter_types, oid::kAnyEnum) != 0 && !IsEnum(bindings.element))
+    return std::nullopt;
   if (!compatible_types.empty()) {
     const Result<Oid> common = SelectCommonType(compatible_types, "");
     if (!common.ok()) return std::nullopt;
@@ -201,7 +205,7 @@ std::string DescribeCall(std::string_view name, Types arguments, bool is_operato
   }
   std::string list;
   for (Oid argument : arguments) list += (list.empty() ? "" : ", ") + FormatType(argument);
-  return fmt::format("{}({})", name, list);
+  return fmt::format("{}({})", name.substr(name.find('.') + 1), list);  // Without an extension.
 }
 
 Result<ResolvedCall> Resolve(std::string_view name, Types arguments, bool is_operator) {
@@ -240,6 +244,11 @@ std::vector<const Function*> ListSupportedFunctions() {
     }
   }
   return functions;
+}
+
+std::vector<const Function*> SelectOverloads(std::span<const Function* const> overloads,
+                                             std::span<const Oid> argument_types) {
+  return SelectCandidates(overloads, argument_types);
 }
 
 Result<ResolvedCall> ResolveFunction(std::string_view name, std::span<const Oid> argument_types) {

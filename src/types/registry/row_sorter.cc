@@ -15,6 +15,11 @@ namespace {
 constexpr size_t kMaxRunMemoryBytes = 8 << 20;
 constexpr size_t kBlockSizeBytes = 16 << 10;  // The merge holds one block of each run.
 
+struct SortEntry {
+  uint64_t prefix;
+  const ValueView* values;
+};
+
 }  // namespace
 
 // A sequence of blocks, each its size in 8 bytes and then whole rows.
@@ -100,17 +105,19 @@ class RowSorter::RunReader {
   std::vector<ValueView> row_;
 };
 
-RowSorter::RowSorter(sqlite3* connection, size_t column_count, Comparator compare, bool is_distinct)
+RowSorter::RowSorter(sqlite3* connection, size_t column_count, Comparator compare,
+                     PrefixFunction get_prefix, bool is_distinct)
     : connection_(connection),
       column_count_(column_count),
       compare_(std::move(compare)),
+      get_prefix_(std::move(get_prefix)),
       is_distinct_(is_distinct) {}
 
 RowSorter::~RowSorter() = default;
 
 void RowSorter::AddRow(Row row) {
   AppendRow(row, &buffer_);
-  const size_t view_bytes = ++buffered_row_count_ * (sizeof(Row) + row.size_bytes());
+  const size_t view_bytes = ++buffered_row_count_ * (sizeof(SortEntry) + row.size_bytes());
   if (buffer_.size() + view_bytes >= kMaxRunMemoryBytes) WriteRun();
 }
 
@@ -123,15 +130,19 @@ void RowSorter::VisitSortedRows(const Visitor& visit) {
 void RowSorter::DrainBuffer(const Visitor& visit) {
   std::vector<ValueView> values(buffered_row_count_ * column_count_);
   KINTSUGI_CHECK(RowReader(buffer_).ReadRow(values));
-  std::vector<Row> rows(buffered_row_count_);
-  for (size_t index = 0; index < rows.size(); ++index) {
-    rows[index] = Row(values).subspan(index * column_count_, column_count_);
+  std::vector<SortEntry> entries(buffered_row_count_);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const Row row = Row(values).subspan(index * column_count_, column_count_);
+    entries[index] = {get_prefix_(row), row.data()};
   }
-  std::stable_sort(rows.begin(), rows.end(),
-                   [this](Row left, Row right) { return compare_(left, right) < 0; });
-  for (size_t index = 0; index < rows.size(); ++index) {
-    if (!is_distinct_ || index == 0 || compare_(rows[index - 1], rows[index]) != 0)
-      visit(rows[index]);
+  const auto is_less = [this](SortEntry left, SortEntry right) {
+    if (left.prefix != right.prefix) return left.prefix < right.prefix;
+    return compare_({left.values, column_count_}, {right.values, column_count_}) < 0;
+  };
+  std::stable_sort(entries.begin(), entries.end(), is_less);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!is_distinct_ || index == 0 || is_less(entries[index - 1], entries[index]))
+      visit({entries[index].values, column_count_});
   }
   buffer_.clear();
   buffered_row_count_ = 0;

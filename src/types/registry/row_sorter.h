@@ -19,10 +19,13 @@ class RowSorter {
   using Row = std::span<const ValueView>;
   // Returns a negative number, zero or a positive number.
   using Comparator = std::function<int(Row left, Row right)>;
+  // Rows with different prefixes are in the order of those, which saves calls of the Comparator.
+  using PrefixFunction = std::function<uint64_t(Row row)>;
   using Visitor = std::function<void(Row row)>;
 
   // If `is_distinct`, only the first of equal rows is visited.
-  RowSorter(sqlite3* connection, size_t column_count, Comparator compare, bool is_distinct);
+  RowSorter(sqlite3* connection, size_t column_count, Comparator compare, PrefixFunction get_prefix,
+            bool is_distinct);
   ~RowSorter();
 
   void AddRow(Row row);
@@ -40,6 +43,7 @@ class RowSorter {
   sqlite3* const connection_;
   const size_t column_count_;
   const Comparator compare_;
+  const PrefixFunction get_prefix_;
   const bool is_distinct_;
   std::string buffer_;  // Encoded rows that are in no run yet.
   size_t buffered_row_count_ = 0;

@@ -198,7 +198,7 @@ Value TakeBinaryArray(Type type, std::string_view* input, const EvaluationContex
 }
 
 void AppendArray(Oid type, ValueView array, const EvaluationContext& context, std::string* output) {
-  const ArrayView view = DecodeArray(array);
+  const ArrayView view = DecodeArray(array, type);
   const bool is_vector = IsVectorType(type);
   if (!is_vector && view.lower_bound != 1) {
     output->append(fmt::format("[{}:{}]=", view.lower_bound,
@@ -216,8 +216,9 @@ void AppendArray(Oid type, ValueView array, const EvaluationContext& context, st
   if (!is_vector) output->push_back('}');
 }
 
-void AppendBinaryArray(ValueView array, std::string* output) {
-  const ArrayView view = DecodeArray(array);
+void AppendBinaryArray(Oid type, ValueView array, const EvaluationContext& context,
+                       std::string* output) {
+  const ArrayView view = DecodeArray(array, type);
   const auto& elements = view.elements;
   AppendBigEndian<int32_t>(elements.empty() ? 0 : 1, output);
   const bool has_null = std::find(elements.begin(), elements.end(), ValueView()) != elements.end();
@@ -229,7 +230,7 @@ void AppendBinaryArray(ValueView array, std::string* output) {
   std::string bytes;
   for (ValueView element : elements) {
     bytes.clear();
-    if (!element.is_null()) AppendBinary(view.element_type, element, &bytes);
+    if (!element.is_null()) AppendBinary(view.element_type, element, context, &bytes);
     AppendBigEndian<int32_t>(element.is_null() ? -1 : static_cast<int32_t>(bytes.size()), output);
     output->append(bytes);
   }

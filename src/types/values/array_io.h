@@ -13,7 +13,8 @@ namespace kintsugi::types {
 Value ParseArray(Type type, std::string_view input, const EvaluationContext& context);
 Value TakeBinaryArray(Type type, std::string_view* input, const EvaluationContext& context);
 void AppendArray(Oid type, ValueView array, const EvaluationContext& context, std::string* output);
-void AppendBinaryArray(ValueView array, std::string* output);
+void AppendBinaryArray(Oid type, ValueView array, const EvaluationContext& context,
+                       std::string* output);
 
 int CompareArrays(std::string_view left, std::string_view right);
 

@@ -10,6 +10,17 @@
 namespace kintsugi::types {
 namespace {
 
+constexpr int kMaxInt64DigitCount = 18;
+constexpr int kMaxInt128DigitCount = 38;
+
+// Ignores the decimal point.
+template <typename Integer>
+Integer ParseDigits(std::string_view stored) {
+  Integer magnitude = 0;
+  for (char c : stored) magnitude = IsDigit(c) ? magnitude * 10 + (c - '0') : magnitude;
+  return stored.starts_with('-') ? -magnitude : magnitude;
+}
+
 mpz_class DivideIntegers(const mpz_class& dividend, const mpz_class& divisor, Rounding rounding) {
   mpz_class quotient;
   mpz_class remainder;
@@ -45,10 +56,16 @@ mpz_class GetPowerOfTen(int exponent) {
 }
 
 Numeric Numeric::FromInt128(Int128 coefficient, int scale) {
-  mpz_class value(static_cast<int64_t>(coefficient >> 64));
-  value <<= 64;
-  value += static_cast<uint64_t>(coefficient);
-  return {std::move(value), scale};
+  static_assert(GMP_NUMB_BITS == 64);
+  const auto bits = static_cast<unsigned __int128>(coefficient);
+  const unsigned __int128 magnitude = coefficient < 0 ? -bits : bits;
+  Numeric result;
+  result.scale_ = scale;
+  mp_limb_t* limbs = mpz_limbs_write(result.coefficient_.get_mpz_t(), 2);
+  limbs[0] = static_cast<uint64_t>(magnitude);
+  limbs[1] = static_cast<uint64_t>(magnitude >> 64);
+  mpz_limbs_finish(result.coefficient_.get_mpz_t(), coefficient < 0 ? -2 : 2);
+  return result;
 }
 
 Numeric Numeric::FromFloat(Oid float_type, double value) {
@@ -66,12 +83,12 @@ Numeric Numeric::Decode(std::string_view stored) {
   Numeric result;
   const size_t point = stored.find('.');
   if (point != std::string_view::npos) result.scale_ = static_cast<int>(stored.size() - point - 1);
-  if (stored.size() <= 18) {
-    int64_t magnitude = 0;
-    for (char c : stored) magnitude = IsDigit(c) ? magnitude * 10 + (c - '0') : magnitude;
-    result.coefficient_ = is_negative ? -magnitude : magnitude;
+  if (stored.size() <= kMaxInt64DigitCount) {
+    result.coefficient_ = ParseDigits<int64_t>(stored);
     return result;
   }
+  if (stored.size() <= kMaxInt128DigitCount)
+    return FromInt128(ParseDigits<Int128>(stored), result.scale_);
   std::string digits(stored);
   if (point != std::string_view::npos) digits.erase(point, 1);
   return result.coefficient_.set_str(digits, 10) == 0 ? result : Nan();
@@ -129,6 +146,10 @@ Numeric& Numeric::operator+=(const Numeric& other) {
     if (other.is_nan() || (other.is_infinite() && sign() != other.sign())) return *this = Nan();
   } else if (scale_ == other.scale_) {
     coefficient_ += other.coefficient_;
+  } else if (scale_ > other.scale_ && scale_ - other.scale_ <= kMaxInt64DigitCount) {
+    uint64_t factor = 1;
+    for (int scale = other.scale_; scale < scale_; ++scale) factor *= 10;
+    mpz_addmul_ui(coefficient_.get_mpz_t(), other.coefficient_.get_mpz_t(), factor);
   } else {
     const int scale = std::max(scale_, other.scale_);
     coefficient_ = Rescale(*this, scale) + Rescale(other, scale);

@@ -1,5 +1,6 @@
 #include "types/values/text.h"
 
+#include <absl/strings/ascii.h>
 #include <unicode/uchar.h>
 #include <unicode/utf8.h>
 
@@ -100,6 +101,20 @@ void AppendCharacter(char32_t code_point, std::string* output) {
 }
 
 std::string ConvertToLower(std::string_view text) { return MapCharacters(text, u_tolower); }
+int CompareIgnoringCase(std::string_view left, std::string_view right) {
+  while (!left.empty() && !right.empty()) {
+    int order = absl::ascii_tolower(left[0]) - absl::ascii_tolower(right[0]);
+    if (absl::ascii_isascii(left[0] | right[0])) {
+      left.remove_prefix(1);
+      right.remove_prefix(1);
+    } else {
+      order = ConvertToLower(TakeCharacter(&left)).compare(ConvertToLower(TakeCharacter(&right)));
+    }
+    if (order != 0) return order;
+  }
+  return CompareThreeWay(left.size(), right.size());
+}
+
 std::string ConvertToUpper(std::string_view text) { return MapCharacters(text, u_toupper); }
 
 std::string CapitalizeWords(std::string_view text, CharacterRules rules) {

@@ -50,6 +50,8 @@ void AppendCharacter(char32_t code_point, std::string* output);
 
 // Case mapping of one character at a time, as in the C.UTF-8 locale.
 std::string ConvertToLower(std::string_view text);
+// Compares the texts' ConvertToLower.
+int CompareIgnoringCase(std::string_view left, std::string_view right);
 std::string ConvertToUpper(std::string_view text);
 std::string CapitalizeWords(std::string_view text, CharacterRules rules);
 

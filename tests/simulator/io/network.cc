@@ -280,8 +280,9 @@ std::vector<std::shared_ptr<Socket>> Network::ListSockets(const std::string& hos
   return sockets;
 }
 
-void Network::ResetConnections(const std::string& host, int percent) {
+void Network::ResetConnections(const std::string& host, int percent, const std::string& peer_host) {
   for (const auto& socket : ListSockets(host)) {
+    if (!peer_host.empty() && socket->peer_host_ != peer_host) continue;
     if (!scheduler_->random().DrawPercent(percent)) continue;
     for (Socket::Packet& packet : socket->packets_) packet.is_lost = true;
     socket->ReceiveClose();

@@ -43,8 +43,9 @@ class Network {
   }
   // Loses each packet from or to `host` with this probability.
   void SetLossPercent(const std::string& host, int percent) { loss_percents_[host] = percent; }
-  // Resets each connection of `host` with this probability, as a middlebox might.
-  void ResetConnections(const std::string& host, int percent);
+  // Resets each connection of `host` with this probability, as a middlebox might. A `peer_host`
+  // selects the connections to that host.
+  void ResetConnections(const std::string& host, int percent, const std::string& peer_host = "");
 
   // For Process. A host that lost power answers nothing until PowerOn.
   void CloseSockets(const Process& process, bool is_power_loss);

@@ -271,6 +271,152 @@ void ReplaceEntryOfEarlierTerm(SimulatedGroup& group) {
   group.drops_message = nullptr;
 }
 
+void CompleteChangeToFive(SimulatedGroup& group) { CompleteChange(group, group.ids()); }
+
+// "1" misses the restart of "2", and keeps its acknowledgment of an entry that "2" has forgotten.
+void CountForgottenAcknowledgment(SimulatedGroup& group) {
+  CompleteChangeToFive(group);
+  group.Isolate({"1", "2"});
+  group.Propose("forgotten");
+  group.RunFor(20ms);
+  group.cut_links.clear();
+  group.Isolate({"1"});
+  RestartWithDisk(group, "2");
+  group.RunFor(100ms);
+  ASSERT_EQ(GetRaft(group, "2").role(), Raft::Role::kFollower);
+  group.cut_links.clear();
+  group.Isolate({"1", "3"});
+}
+
+// "2" and "3" forget an entry that they committed with "1", and answer each other.
+void RecoverFromRecoveringVoter(SimulatedGroup& group) {
+  CompleteChangeToFive(group);
+  const PersistentState old_disk = group.GetMember("2").disk;
+  group.Isolate({"4", "5"});
+  group.Propose("forgotten");
+  group.RunFor(20ms);
+  group.Crash("1");
+  for (const char* id : {"2", "3"}) RestartWithDisk(group, id, old_disk);
+  group.cut_links.clear();
+}
+
+// Starts a second process of "2", which recovers. Returns it, and makes the first reachable again.
+SimulatedGroup::Member RecoverSecondProcess(SimulatedGroup& group) {
+  group.drops_message = [](const Message& message) { return message.has_vote_request(); };
+  SimulatedGroup::Member other_process = std::move(group.GetMember("2"));
+  group.GetMember("2") = {.initial_voter_ids = other_process.initial_voter_ids};
+  for (int count = 0; count < 4; ++count) {  // Each start raises the incarnation.
+    RestartWithDisk(group, "2", other_process.disk);
+    group.RunFor(30ms);
+  }
+  EXPECT_NE(GetRaft(group, "2").role(), Raft::Role::kRecovering);
+  std::swap(group.GetMember("2"), other_process);
+  group.cut_links.clear();
+  group.drops_message = [](const Message& message) {
+    return message.has_vote_request() && message.from() != "1";
+  };
+  return other_process;
+}
+
+// A second process of "2" recovers without "1". The three that have accepted it restart, and commit
+// an entry with the first process. Then the second one returns.
+void ForgetSecondProcess(SimulatedGroup& group, bool restarts_skipped_voter) {
+  CompleteChangeToFive(group);
+  group.Isolate({"1"});
+  SimulatedGroup::Member other_process = RecoverSecondProcess(group);
+  for (const char* id : {"3", "4", "5"}) RestartWithDisk(group, id, group.GetMember(id).disk);
+  group.RunFor(3s);
+  if (restarts_skipped_voter) {
+    group.Isolate({"2"});
+    RestartWithDisk(group, "1", group.GetMember("1").disk);
+    group.RunFor(3s);
+    group.cut_links.clear();
+  }
+  ASSERT_EQ(group.FindLeader(), "1");
+  group.drops_message = nullptr;
+  group.Isolate({"1", "5"});
+  for (const char* id : {"2", "3", "4"}) GetRaft(group, id).ReportDisconnected("1", group.now());
+  group.RunFor(100ms);
+  std::swap(group.GetMember("2"), other_process);
+  group.cut_links.clear();
+  group.Isolate({"3", "4"});
+  group.cut_links.insert({{"2", "5"}, {"5", "2"}});
+}
+
+void ReturnThroughSurvivingVoter(SimulatedGroup& group) { ForgetSecondProcess(group, false); }
+void ReturnThroughRestartedVoter(SimulatedGroup& group) { ForgetSecondProcess(group, true); }
+
+// The other voters forget the second process of "2", which returns through a voter added since.
+void ReturnThroughAddedVoter(SimulatedGroup& group) {
+  SimulatedGroup::Member other_process = RecoverSecondProcess(group);
+  for (const char* id : {"1", "3"}) RestartWithDisk(group, id, group.GetMember(id).disk);
+  group.RunFor(3s);
+  group.drops_message = nullptr;
+  CompleteChange(group, {"1", "2", "4"});
+  group.Isolate({"1", "2"});
+  group.Propose("forgotten");
+  group.RunFor(20ms);
+  std::swap(group.GetMember("2"), other_process);
+  group.cut_links.clear();
+  group.Isolate({"2", "4"});
+}
+
+TEST(FiveVotersTest, ServeWithAnyTwoDownAndOneOfThoseRecoversFromAnEmptyDisk) {
+  for (int dead = 1; dead <= 5; ++dead) {
+    for (int emptied = 1; emptied <= 5; ++emptied) {
+      if (dead == emptied) continue;
+      const PeerId emptied_id = std::to_string(emptied);
+      SimulatedGroup group(5, 1);
+      group.RunFor(200ms);
+      CompleteChangeToFive(group);
+      group.Crash(std::to_string(dead));
+      group.Crash(emptied_id);
+      group.RunFor(3s);
+      ASSERT_TRUE(group.Propose("first"));
+      RestartWithDisk(group, emptied_id);
+      group.RunFor(1s);
+      group.Crash(group.FindLeader());
+      group.RunFor(3s);
+      ASSERT_TRUE(group.Propose("second")) << dead << " " << emptied;
+      group.RunFor(100ms);
+      EXPECT_TRUE(group.HasApplied(emptied_id, "first") && group.HasApplied(emptied_id, "second"));
+      EXPECT_EQ(GetGeneration(GetRaft(group, emptied_id).term()), 0);
+    }
+  }
+}
+
+TEST(FiveVotersTest, SkippedVoterFormsQuorumWithRecoveredOne) {
+  SimulatedGroup group(5, 1);
+  group.RunFor(200ms);
+  CompleteChangeToFive(group);
+  group.Isolate({"3"});
+  RestartWithDisk(group, "2");
+  group.RunFor(1s);
+  for (const char* id : {"1", "4"}) group.Crash(id);
+  group.cut_links.clear();
+  group.RunFor(5s);
+  ASSERT_TRUE(group.Propose("entry"));
+  group.RunFor(100ms);
+  EXPECT_TRUE(group.HasApplied("3", "entry"));
+}
+
+TEST(FiveVotersTest, StandbysVoteAtOnceOnlyAfterAnAgreedFailure) {
+  for (const bool is_agreed : {false, true}) {
+    SimulatedGroup group(5, 1);
+    group.standby_ids = {"4", "5"};
+    group.RunFor(200ms);
+    CompleteChange(group, {"4", "5", "1", "2", "3"});
+    group.Isolate({"1", "4"});
+    for (const char* id : {"2", "3"}) {
+      Raft& raft = GetRaft(group, id);
+      is_agreed ? raft.ReportAgreedFailure("1", group.now())
+                : raft.ReportDisconnected("1", group.now());
+    }
+    group.RunFor(9ms);
+    EXPECT_EQ(group.FindLeader(), is_agreed ? "2" : "1");
+  }
+}
+
 struct RuleScript {
   const char* rule_name;
   void (*run)(SimulatedGroup&);
@@ -300,13 +446,19 @@ TEST_P(MembershipRuleTest, IsSafeOnlyWithRule) {
 INSTANTIATE_TEST_SUITE_P(
     Rules, MembershipRuleTest,
     testing::Values(RuleScript{"raft_joint_quorum", SplitOldFromNewVoters},
+
                     RuleScript{"raft_commits_each_stage", ChangeVotersInMinority},
                     RuleScript{"raft_recovers_configuration", RecoverFromFormerVoters},
                     RuleScript{"raft_ignores_recovering_member", FollowDeposedLeader},
                     RuleScript{"raft_confirms_non_member", RecoverFromStaleNonVoter},
                     RuleScript{"raft_awaits_both_voter_sets", ForgetVoteForOutgoingVoter},
                     RuleScript{"raft_compares_initial_voters", JoinThroughEmptyMember},
-                    RuleScript{"raft_commits_own_term", ReplaceEntryOfEarlierTerm}),
+                    RuleScript{"raft_commits_own_term", ReplaceEntryOfEarlierTerm},
+                    RuleScript{"raft_quorum_names_incarnations", CountForgottenAcknowledgment},
+                    RuleScript{"raft_needs_intact_majority", RecoverFromRecoveringVoter},
+                    RuleScript{"raft_restarts_surviving_voters", ReturnThroughSurvivingVoter},
+                    RuleScript{"raft_recovers_for_added_voter", ReturnThroughAddedVoter},
+                    RuleScript{"raft_announces_to_skipped_process", ReturnThroughRestartedVoter}),
     [](const auto& info) { return info.param.rule_name; });
 
 }  // namespace

@@ -333,7 +333,8 @@ PeerId DrawMember(SimulatedGroup& group) { return group.ids()[group.Draw(group.i
 
 bool ChangeToRandomVoters(SimulatedGroup& group) {
   std::vector<PeerId> ids = group.ids();
-  const size_t voter_count = group.Draw(8) == 0 ? 4 : 3;
+  const bool is_rare = group.Draw(8) == 0;
+  const size_t voter_count = ids.size() > 5 ? (is_rare ? 3 : 5) : (is_rare ? 4 : 3);
   while (ids.size() > voter_count) ids.erase(ids.begin() + group.Draw(ids.size()));
   return group.ChangeVoters(ids);
 }
@@ -402,7 +403,7 @@ void SwapProcesses(SimulatedGroup& group, SimulatedGroup::Member& other_process)
 }
 
 RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool saves_crashed_disks = false,
-                          bool has_duplicate = false) {
+                          bool has_duplicate = false, bool loses_two_disks = false) {
   SimulatedGroup group(member_count, seed,
                        {.heartbeat_interval = 5ms,
                         .election_timeout = 30ms,
@@ -413,17 +414,31 @@ RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool saves_crashed
   group.faults = {static_cast<double>(group.Draw(30)) / 100, 0.05,
                   static_cast<int>(1 + group.Draw(10)), static_cast<int>(1 + group.Draw(10))};
   std::map<PeerId, PersistentState> backups;
-  PeerId forgetful_id = "1";
+  std::array<PeerId, 2> forgetful_ids = {"1", "2"};
+  std::array<Index, 2> forgotten_indexes = {};
   SimulatedGroup::Member other_process;
-  Index forgotten_index = 0;
   int voter_change_count = 0;
   if (seed % 3 == 0) group.standby_ids = {"4", "5"};
+  const auto has_five_voters = [&](const PeerId& id) {
+    const Configuration& applied = group.GetMember(id).raft->applied_configuration();
+    return applied.stage() == Configuration::STABLE && applied.voters_size() == 5;
+  };
+  while (loses_two_disks && !std::ranges::all_of(group.ids(), has_five_voters)) {
+    group.ChangeVoters(group.ids());
+    group.RunFor(100ms);
+  }
   for (int step = 0; step < 300 && group.violation().empty(); ++step) {
-    if (group.Draw(3) == 0)
-      InjectRandomFault(group, backups, forgetful_id, forgotten_index, saves_crashed_disks,
-                        has_duplicate);
+    if (group.Draw(3) == 0) {
+      const size_t slot = loses_two_disks ? group.Draw(2) : 0;
+      InjectRandomFault(group, backups, forgetful_ids.at(slot), forgotten_indexes.at(slot),
+                        saves_crashed_disks, has_duplicate);
+    }
     if (has_duplicate && group.Draw(8) == 0) SwapProcesses(group, other_process);
-    if (member_count > 3 && group.Draw(4) == 0) voter_change_count += ChangeToRandomVoters(group);
+    // Five voters recover from a majority only between changes.
+    if (member_count > 3 && !loses_two_disks &&
+        group.Draw(member_count > 5 && voter_change_count > 0 ? 40 : 4) == 0) {
+      voter_change_count += ChangeToRandomVoters(group);
+    }
     group.Propose(std::to_string(step));
     group.RunFor(std::chrono::milliseconds(group.Draw(25)));
   }
@@ -443,7 +458,8 @@ RandomRun RunRandomFaults(uint64_t seed, size_t member_count, bool saves_crashed
   return run;
 }
 
-// The parameter is the number of members. With more than three, the voters change.
+// The parameter is the number of members. With more than three, the voters change. With more than
+// five, there are usually five voters.
 class RandomRaftTest : public testing::TestWithParam<size_t> {};
 
 // KINTSUGI_RAFT_SEED_COUNT lengthens the run.
@@ -478,7 +494,17 @@ TEST_P(RandomRaftTest, StaysSafeWithTwoProcessesOfOneMember) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Members, RandomRaftTest, testing::Values(3, 4, 5));
+INSTANTIATE_TEST_SUITE_P(Members, RandomRaftTest, testing::Values(3, 4, 5, 7));
+
+TEST(RandomFiveVotersTest, StaysSafeAndRecoversWithTwoOldOrEmptyDisks) {
+  for (uint64_t seed = 1; seed <= GetSeedCount(); ++seed) {
+    EXPECT_EQ(RunRandomFaults(seed, 5, /*saves_crashed_disks=*/seed % 4 < 2,
+                              /*has_duplicate=*/false, /*loses_two_disks=*/true)
+                  .violation,
+              "")
+        << "seed " << seed;
+  }
+}
 
 class RaftRuleTest : public testing::TestWithParam<const char*> {};
 

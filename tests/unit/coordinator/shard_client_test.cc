@@ -47,6 +47,27 @@ TEST_F(ShardClientTest, SendsOneBatchPerWorkerAndIteration) {
   EXPECT_EQ(worker1_.batch_count, 1);
 }
 
+TEST_F(ShardClientTest, ReleasesASnapshotWithTheNextBatchOrTick) {
+  StartTask(Call(rpc::Request::kRead, 1));
+  AnswerRequest(worker1_, rpc::Request::kRead);
+  EXPECT_EQ(WaitForResult(), "OK");
+  RunForMs(50);
+  const int batch_count = worker1_.batch_count;
+
+  client_.ReleaseSnapshot(1, 7);
+  RunForMs(5);
+  StartTask(Call(rpc::Request::kRead, 1));
+  AnswerRequest(worker1_, rpc::Request::kRead);
+  EXPECT_EQ(WaitForResult(), "OK");
+  EXPECT_THAT(worker1_.control_fields.released_snapshot_ids(), testing::ElementsAre(7));
+  EXPECT_EQ(worker1_.batch_count, batch_count + 1);
+
+  RunForMs(50);
+  client_.ReleaseSnapshot(1, 8);
+  RunForMs(15);
+  EXPECT_THAT(worker1_.control_fields.released_snapshot_ids(), testing::ElementsAre(7, 8));
+}
+
 TEST_F(ShardClientTest, ReportsTheDurablePosition) {
   StartTask(Call(rpc::Request::kWrite, 1));
   rpc::ResponseBatch batch;
@@ -219,6 +240,18 @@ class ParallelConfirmationTest : public ShardClientTest {
 };
 
 TEST_F(ParallelConfirmationTest, ReturnsTheRowsOnceTheFollowerConfirms) {
+  rpc::ResponseBatch batch;
+  batch.add_confirmed_sequences(StartUnprovenRead());
+  worker2_.Send(batch);
+  EXPECT_EQ(WaitForResult(), "OK");
+  EXPECT_EQ(rows_, "old");
+}
+
+TEST_F(ParallelConfirmationTest, AsksTheWitnessOfASolePlacement) {
+  Members& members = shards_[1].members;
+  const Member follower = members.successor();
+  members = {members.leader()};
+  members.set_witness({follower, /*appointment_epoch=*/1});
   rpc::ResponseBatch batch;
   batch.add_confirmed_sequences(StartUnprovenRead());
   worker2_.Send(batch);

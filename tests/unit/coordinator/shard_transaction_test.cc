@@ -217,7 +217,9 @@ TEST_F(ShardTransactionTest, MarksKeepAlivesAsIdleUnlessBusy) {
   transaction_->SetBusy(false);
   RunForMs(10000);
   const auto& keep_alives = worker1_.control_fields.keep_alives();
-  EXPECT_EQ(std::ranges::count(keep_alives, false, &rpc::TransactionReference::is_idle), 4);
+  EXPECT_EQ(std::ranges::count(keep_alives, rpc::TransactionReference::BUSY,
+                               &rpc::TransactionReference::activity),
+            4);
   EXPECT_EQ(keep_alives.size(), 13);
 }
 

@@ -256,6 +256,104 @@ TEST_F(ArbiterTest, DeactivatesOnlyForSilenceDuringTheRepairOfAnotherRack) {
   }
 }
 
+TEST_F(ArbiterTest, DeactivatesASlowWorkerDuringARepairIfMostWorkersRemain) {
+  CreateWorkers(40, 20, 20);
+  workers_[1].is_up = workers_[21].is_up = false;
+  UpdateRing();
+  arbiter_.set_has_degraded_shards(true);
+  ReportWorker(10, NETWORK_DELAY, 100);
+  EXPECT_LT(MeasureDeactivationMs(10), 3000);
+  EXPECT_FALSE(arbiter_.suspects().at(10).is_silent);
+}
+
+TEST_F(ArbiterTest, BlamesNoWorkerForTheBacklogAfterTheLossOfARack) {
+  CreateWorkers(40, 20, 20);
+  workers_[1].is_up = workers_[21].is_up = false;
+  UpdateRing();
+  arbiter_.set_client_load(
+      {.session_count = 1024, .statements_per_second = 3000, .busy_session_count = 1024});
+  ReportWorker(10, NETWORK_DELAY, 20);
+  arbiter_.set_has_degraded_shards(true);
+  EXPECT_FALSE(RunFor(5000).at(10).is_deactivated);
+  arbiter_.set_has_degraded_shards(false);
+  EXPECT_LT(MeasureDeactivationMs(10), 100);
+}
+
+TEST_F(ArbiterTest, DrainsAWorkerWhoseShortEpisodesAddUp) {
+  CreateWorkers(400, 20, 400);
+  const auto run_episodes = [this](NodeId node_id, int64_t gap_ms, int count) {
+    for (; count > 0; --count) {
+      ReportWorker(node_id, NETWORK_DELAY, 100);
+      EXPECT_FALSE(RunFor(500).at(node_id).is_deactivated);
+      reports_.clear();
+      RunFor(gap_ms);
+    }
+    return GetVerdict(arbiter_.suspects(), node_id).is_chronic;
+  };
+  EXPECT_FALSE(run_episodes(1, /*gap_ms=*/10'000, /*count=*/15));
+  EXPECT_TRUE(run_episodes(100, /*gap_ms=*/1000, /*count=*/15));
+  EXPECT_EQ(RunFor(60'000).at(100), Verdict()) << "expected a quarantine";
+}
+
+TEST_F(ArbiterTest, DrainsASlowWorkerThatFewRequestsNeedWithoutDeactivatingIt) {
+  CreateWorkers(400, 20, 400);
+  ReportWorker(100, NETWORK_DELAY, 150);
+  EXPECT_NEAR(MeasureTimeMs(100, &Verdict::is_chronic), 3000, 100);
+  EXPECT_EQ(MeasureDeactivationMs(100), kNeverMs);
+  reports_.clear();
+  ReportWorker(100, NETWORK_DELAY, 300);
+  EXPECT_NEAR(MeasureDeactivationMs(100), 3000, 10);
+}
+
+TEST_F(ArbiterTest, DrainsASlowMachineUnlessThatDelaysTooManyRequests) {
+  CreateWorkers(400, 20, 20);
+  for (const auto& [first_id, delay_ms] : {std::pair(15, 55), std::pair(10, 65)}) {
+    for (NodeId id = first_id; id <= 400; id += 20) ReportWorker(id, STALL, delay_ms);
+    const Verdict verdict = RunFor(10'000).at(first_id);
+    EXPECT_EQ(verdict.is_deactivated, delay_ms == 65);
+    EXPECT_EQ(verdict.is_chronic, delay_ms == 55);
+    reports_.clear();
+  }
+}
+
+TEST_F(ArbiterTest, DeactivatesADrainedWorkerOnceTheSessionsAreExhausted) {
+  CreateWorkers(400, 20, 400);
+  ReportWorker(100, STALL, 100);
+  ASSERT_EQ(RunFor(5000).at(100), (Verdict{.has_stalled = true, .is_chronic = true}));
+  arbiter_.set_client_load(
+      {.session_count = 1024, .statements_per_second = 3000, .busy_session_count = 1024});
+  EXPECT_LT(MeasureDeactivationMs(100), 100);
+}
+
+TEST_F(ArbiterTest, BlamesExhaustedSessionsOnlyOnALastingSymptomWhileManyRacksAreNoisy) {
+  CreateWorkers(400, 20, 40);
+  const auto report_machine = [this](NodeId first_id) {
+    reports_.clear();
+    for (NodeId id = first_id; id <= 400; id += 40) ReportWorker(id, NETWORK_DELAY, 40);
+  };
+  for (NodeId first_id = 1; first_id <= 12; ++first_id) {
+    arbiter_.set_client_load({.session_count = 1024,
+                              .statements_per_second = 30'000,
+                              .busy_session_count = first_id > 4 ? 1024 : 0});
+    report_machine(first_id);
+    EXPECT_FALSE(RunFor(1000).at(first_id).is_deactivated);
+  }
+  report_machine(20);
+  EXPECT_NEAR(MeasureDeactivationMs(20), 3000, 100);
+  reports_.clear();
+  RunFor(10'000);
+  report_machine(30);
+  EXPECT_LT(MeasureDeactivationMs(30), 200);
+}
+
+TEST_F(ArbiterTest, DeactivatesTheSlowWorkersThatExceedTheLimitOfDrains) {
+  CreateWorkers(19, 19, 19);
+  for (const NodeId id : {1, 10}) ReportWorker(id, NETWORK_DELAY, 32);
+  const Suspects suspects = RunFor(40'000);
+  EXPECT_FALSE(suspects.at(1).is_deactivated);
+  EXPECT_TRUE(suspects.at(10).is_deactivated);
+}
+
 TEST_F(ArbiterTest, RestartEndsTheSuspicion) {
   FailLinks(1);
   RunFor(1);

@@ -10,7 +10,6 @@ namespace {
 
 constexpr int64_t kStepUs = 1000;
 constexpr int64_t kStallUs = 100'000;
-constexpr DiskCost kBlockCost = {1, 1 << 20};
 
 // A worker with one foreground read in each step. Its disk serves nothing for kStallUs once it has
 // exceeded its quota by that time's worth.
@@ -25,11 +24,11 @@ class ResourceBudgetTest : public testing::Test {
       if (has_foreground_) RunForeground();
       recent_thread_count_ *= 0.99;
       for (const WorkClass work_class : work_classes) {
-        if (budget_.TryAdmit(now_us_, work_class, kBlockCost) != 0) continue;
+        if (budget_.TryAdmit(now_us_, work_class, slice_cost_) != 0) continue;
         budget_.RecordSlice(now_us_, work_class, slice_duration_us_);
         recent_thread_count_ += 0.01 * slice_duration_us_ / kStepUs;
         rates[work_class] += 1.0 / seconds;
-        UseDisk(1);
+        UseDisk(static_cast<double>(slice_cost_.size_bytes) / (1 << 20));
       }
     }
     return rates;
@@ -41,7 +40,8 @@ class ResourceBudgetTest : public testing::Test {
   void RunForeground() {
     UseDisk(unreported_mib_per_second_ * kStepUs / 1e6);
     excess_mib_ = std::max(excess_mib_ - quota_mib_per_second_ * kStepUs / 1e6, 0.0);
-    const bool has_stalled = excess_mib_ > quota_mib_per_second_ * kStallUs / 1e6;
+    const bool has_stalled = excess_mib_ > quota_mib_per_second_ * kStallUs / 1e6 ||
+                             (pause_interval_us_ != 0 && now_us_ % pause_interval_us_ == 0);
     if (has_stalled) {
       ++stall_count_;
       now_us_ += kStallUs;
@@ -66,6 +66,8 @@ class ResourceBudgetTest : public testing::Test {
   double idle_occupancy_ = 0;
   double occupancy_per_thread_ = 0;
   int64_t slice_duration_us_ = 1000;
+  DiskCost slice_cost_ = {1, 1 << 20};
+  int64_t pause_interval_us_ = 0;  // Of stalls that no I/O causes.
 
   int64_t now_us_ = 1'000'000;
   double excess_mib_ = 0;
@@ -92,6 +94,17 @@ TEST_F(ResourceBudgetTest, UsesWhatOthersLeaveOfAQuotaAndRarelyExceedsIt) {
   RunLoad(5, {kRepair});
   EXPECT_GT(RunLoad(120, {kRepair})[kRepair], 180);
   EXPECT_LE(stall_count_, 8);
+}
+
+TEST_F(ResourceBudgetTest, StallsThatACopyDoesNotCauseDoNotStarveIt) {
+  // This raises the limit on operations, so that the stalls are attributed to the bytes.
+  slice_cost_.operation_count = 50;
+  RunLoad(5, {kRepair});
+  slice_cost_.operation_count = 1;
+  unreported_mib_per_second_ = 20;
+  pause_interval_us_ = 1'000'000;
+  RunLoad(60, {kRepair});
+  EXPECT_GT(RunLoad(20, {kRepair})[kRepair], 80);
 }
 
 TEST_F(ResourceBudgetTest, ReportsEachDiskStallOnce) {
@@ -130,15 +143,28 @@ TEST_F(ResourceBudgetTest, RepairContinuesUnderLastingOverload) {
   EXPECT_NEAR(RunLoad(10, {kRepair})[kRepair], 140, 5);
 }
 
-TEST_F(ResourceBudgetTest, LeavesHalfOfTheIdleSessionsIdle) {
+TEST_F(ResourceBudgetTest, LeavesSessionsIdleHoweverLongTheWorkRuns) {
+  slice_cost_ = {1, 64 << 10};
   slice_duration_us_ = 5000;
   idle_occupancy_ = 0.4;
   occupancy_per_thread_ = 1;
   for (const WorkClass work_class : {kRepair, kLong, kMaintenance}) {
     RunLoad(10, {});
     RunLoad(1, {work_class});
-    EXPECT_NEAR(RunLoad(2, {work_class})[work_class], 70, 15);
+    for (const int seconds : {2, 60}) {
+      EXPECT_NEAR(RunLoad(seconds, {work_class})[work_class], work_class == kRepair ? 66 : 36, 10);
+    }
   }
+}
+
+TEST_F(ResourceBudgetTest, ACopyYieldsBeforeRequestsQueueAtTheClients) {
+  slice_duration_us_ = 10'000;
+  idle_occupancy_ = 0.4;
+  occupancy_per_thread_ = 0.8;
+  RunLoad(10, {});
+  RunLoad(5, {kRepair});
+  // At 75 slices per second, no session would be idle.
+  EXPECT_NEAR(RunLoad(30, {kRepair})[kRepair], 50, 12);
 }
 
 TEST_F(ResourceBudgetTest, ClientsThatNeverPauseDoNotSlowRepair) {

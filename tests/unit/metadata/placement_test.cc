@@ -22,7 +22,7 @@ TEST_P(TopologyTest, SpreadsEvenlyAcrossRacksWithinCopysets) {
   AddWorkers(topology.worker_count, topology.rack_count);
   CreateParcelSchema(topology.shard_count);
   std::map<NodeId, std::set<NodeId>> partners;
-  for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
+  for (ShardId id : state().FindGroup(kGroupId)->shard_map.ListShardIds()) {
     const Node& leader = *state().FindNode(GetShard(id).leader().node_id);
     const Node& follower = *state().FindNode(GetShard(id).members.successor().node_id);
     ASSERT_NE(leader.id, follower.id);
@@ -77,7 +77,7 @@ TEST_P(MachineTopologyTest, BoundsPartnerMachinesAndEvensOutTheSourcesOfEachRack
     max_partner_count = std::max(max_partner_count, partner_machines[node.address].size());
     max_copy_count = std::max(max_copy_count, ++copy_counts[{node.id, peer.rack}]);
   };
-  for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
+  for (ShardId id : state().FindGroup(kGroupId)->shard_map.ListShardIds()) {
     const Node& leader = *state().FindNode(GetShard(id).leader().node_id);
     const Node& follower = *state().FindNode(GetShard(id).members.successor().node_id);
     add_placement(leader, follower);
@@ -100,7 +100,7 @@ TEST_F(PlacementTest, EachLeaderSpreadsItsShardsOverAllItsPartners) {
   AddWorkers(8, 2);
   CreateParcelSchema(256);
   std::map<std::pair<NodeId, NodeId>, int> counts;
-  for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
+  for (ShardId id : state().FindGroup(kGroupId)->shard_map.ListShardIds()) {
     ++counts[{GetShard(id).leader().node_id, GetShard(id).members.successor().node_id}];
   }
   for (const auto& [node_ids, count] : counts) EXPECT_NEAR(count, 8, 1);
@@ -137,8 +137,8 @@ TEST_F(PlacementTest, TargetNeedsDiskSpaceAndSharesRackOnlyAsLastResort) {
   auto choose = [&](bool requires_other_rack) {
     return policy.ChooseTarget(state(), PlacementPolicy::ComputeLoads(state()),
                                {.shard = shard,
-                                .source_id = shard.leader().node_id,
-                                .requires_other_rack = requires_other_rack});
+                                .leaving_id = shard.members.successor().node_id,
+                                .max_overlap = requires_other_rack ? 1 : 2});
   };
   const std::string& source_rack = state().FindNode(shard.leader().node_id)->rack;
   const NodeId target_id = choose(false);
@@ -159,7 +159,7 @@ TEST_F(PlacementTest, TargetWithFewerIncomingBytesWinsATie) {
   WorkerLoads loads = PlacementPolicy::ComputeLoads(state());
   auto choose = [&] {
     return policy.ChooseTarget(state(), loads,
-                               {.shard = shard, .source_id = shard.leader().node_id});
+                               {.shard = shard, .leaving_id = shard.members.successor().node_id});
   };
   const NodeId first_id = choose();
   loads[first_id].incoming_bytes = 1;
@@ -169,18 +169,17 @@ TEST_F(PlacementTest, TargetWithFewerIncomingBytesWinsATie) {
 TEST_F(PlacementTest, PlacementsShareAMachineOnlyIfThereIsNoOther) {
   const NodeId first_id = RegisterWorker("m1/a", "r1");
   const NodeId second_id = RegisterWorker("m1/b", "r2");
-  EXPECT_TRUE(PlacementPolicy(state(), config_).CanShareShard(state(), first_id, second_id));
+  EXPECT_TRUE(PlacementPolicy(state(), config_).CanShareShard(first_id, second_id));
 
   const NodeId remote_id = RegisterWorker("m2/a", "r1");
   CreateParcelSchema(12);
   const PlacementPolicy policy(state(), config_);
-  for (ShardId id : state().FindGroup(kGroupId)->ListShardIds()) {
+  for (ShardId id : state().FindGroup(kGroupId)->shard_map.ListShardIds()) {
     const Shard& shard = GetShard(id);
     EXPECT_EQ(shard.GetActiveCount(), 2);
     EXPECT_TRUE(shard.IsActiveOn(remote_id));
-    const NodeId source_id = shard.IsActiveOn(first_id) ? first_id : second_id;
     EXPECT_EQ(policy.ChooseTarget(state(), PlacementPolicy::ComputeLoads(state()),
-                                  {.shard = shard, .source_id = source_id}),
+                                  {.shard = shard, .leaving_id = remote_id}),
               0);
   }
 }

@@ -14,9 +14,9 @@ int AcquireAll(StartQuota& quota) {
 TEST(StartQuotaTest, ShrinksToTheMinimumUnderSaturationAndGrowsAgain) {
   StartQuota quota;
   EXPECT_EQ(AcquireAll(quota), StartQuota::kInitialLimit);
-  for (int tick = 0; tick < 10; ++tick) quota.AdjustLimit(/*is_machine_saturated=*/true);
+  for (int tick = 0; tick < 10; ++tick) quota.AdjustLimit(/*is_saturated=*/true);
   EXPECT_EQ(AcquireAll(quota), StartQuota::kMinLimit);
-  for (int tick = 0; tick < 40; ++tick) quota.AdjustLimit(/*is_machine_saturated=*/false);
+  for (int tick = 0; tick < 40; ++tick) quota.AdjustLimit(/*is_saturated=*/false);
   EXPECT_GT(AcquireAll(quota), StartQuota::kInitialLimit);
 }
 

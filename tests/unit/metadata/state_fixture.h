@@ -17,13 +17,15 @@ inline constexpr catalog::ObjectId kSequenceId = 20004;  // 1, 3, ..., 9.
 inline constexpr ColocationId kGroupId = 2;
 
 // Adds the objects above to a catalog.
-inline SchemaChange MakeParcelSchema(const Snapshot& snapshot, uint32_t shard_count) {
+inline SchemaChange MakeParcelSchema(const Snapshot& snapshot, uint32_t shard_count,
+                                     int placement_count = kMinPlacementCount) {
   SchemaChange change;
   change.set_expected_catalog_version(snapshot.catalog->version());
   catalog::CatalogData& data = *change.mutable_catalog() = snapshot.catalog->data();
   catalog::ColocationGroup& group = *data.add_groups();
   group.set_id(kGroupId);
   group.set_shard_count(shard_count);
+  group.set_placement_count(placement_count);
   for (TableId id : {kDepotsId, kParcelsId, kEventsId}) {
     catalog::Table& table = *data.add_tables();
     table.set_id(id);
@@ -89,7 +91,7 @@ class StateFixture : public testing::Test {
     Apply(command);
   }
 
-  // Workers named "host/a" and "host/b" are on one machine.
+  // Workers named "host/a" and "host/b" are on one machine. A rack "z/r" is in zone "z".
   NodeId RegisterWorker(const std::string& name, const std::string& rack, uint64_t disk_id = 1,
                         uint64_t position = 0, uint64_t seen_position = 0) {
     Command command;
@@ -98,7 +100,9 @@ class StateFixture : public testing::Test {
     rpc::Registration& registration =
         *command.mutable_worker_registration()->mutable_registration();
     registration.set_node_name(name);
-    registration.set_rack(rack);
+    const size_t separator = rack.find('/');
+    if (separator != std::string::npos) registration.set_zone(rack.substr(0, separator));
+    registration.set_rack(rack.substr(separator + 1));
     registration.set_address(name.substr(0, name.find('/')) + ":7440");
     registration.set_disk_id(disk_id);
     registration.set_process_id(state().index);
@@ -107,18 +111,21 @@ class StateFixture : public testing::Test {
     return state().FindNode(name)->id;
   }
 
-  void AddWorkers(int worker_count, int rack_count) {
+  // The zones use the same rack names.
+  void AddWorkers(int worker_count, int rack_count, int zone_count = 1) {
     for (int i = 0; i < worker_count; ++i) {
-      RegisterWorker(fmt::format("w{}", i), fmt::format("r{}", i % rack_count));
+      const int rack = i % rack_count;
+      RegisterWorker(fmt::format("w{}", i),
+                     fmt::format("z{}/r{}", rack % zone_count, rack / zone_count));
     }
   }
 
-  void CreateParcelSchema(uint32_t shard_count) {
+  void CreateParcelSchema(uint32_t shard_count, int placement_count = kMinPlacementCount) {
     Command command;
     SchemaChange& change = *command.mutable_schema_change() =
-        MakeParcelSchema(state(), shard_count);
-    *change.add_placements() =
-        *PlacementPolicy(state(), config_).PlaceGroup(state(), kGroupId, shard_count);
+        MakeParcelSchema(state(), shard_count, placement_count);
+    *change.add_placements() = *PlacementPolicy(state(), config_)
+                                    .PlaceGroup(state(), kGroupId, shard_count, placement_count);
     ASSERT_EQ(Run(command).message(), "");
   }
 

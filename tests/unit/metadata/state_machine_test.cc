@@ -40,6 +40,23 @@ class StateMachineTest : public StateFixture {
     return GetShard(shard_id).epoch > shard.epoch;
   }
 
+  // Proposes that `leader_id` has the only active placement.
+  bool ProposeWitness(NodeId leader_id, NodeId witness_id) {
+    const Epoch epoch = GetShard(kShardId).epoch;
+    Members members = {Member{leader_id, state().FindNode(leader_id)->incarnation}};
+    members.set_witness({{witness_id, 1}, /*appointment_epoch=*/0, {1, 9}});
+    Command command;
+    WorkerEvent& event = *command.mutable_worker_event();
+    event.set_node_id(leader_id);
+    event.set_incarnation(members.leader().incarnation);
+    rpc::ShardProposal& proposal = *event.add_proposals();
+    proposal.set_shard_id(kShardId);
+    proposal.set_expected_epoch(epoch);
+    rpc::EncodeMembers(members, *proposal.mutable_members());
+    Apply(command);
+    return GetShard(kShardId).epoch > epoch;
+  }
+
   // Drops the shard's follower, and starts a repair to it.
   RepairId StartRepair(ShardId shard_id, bool blocks_writes = false) {
     const Shard shard = GetShard(shard_id);
@@ -345,6 +362,36 @@ TEST_F(StateMachineTest, DisplacedPlacementOutlivesASourceRestartButNotAFailedMo
   command.mutable_repair_end()->set_repair_id(StartCopy(kShardId, follower_id_));
   Apply(command);
   EXPECT_EQ(GetShard(kShardId).displaced_node_id, 0);
+}
+
+TEST_F(StateMachineTest, RepairOutlivesAChangeOfWitnessUntilItsCutover) {
+  const NodeId witness_id = RegisterWorker("witness", "r2");
+  const RepairId id = StartRepair(kShardId);
+  ASSERT_TRUE(ProposeWitness(leader_id_, witness_id));
+  EXPECT_EQ(GetShard(kShardId).members.witness().appointment_epoch, GetShard(kShardId).epoch);
+  EXPECT_EQ(GetStage(id), Stage::kCopying);
+  RequestCutover(id);
+  GrantCutover(id);
+  ASSERT_TRUE(ProposeWitness(leader_id_, witness_id));
+  EXPECT_EQ(GetStage(id), Stage::kAbandoned);
+}
+
+TEST_F(StateMachineTest, FormerPlacementTakesOverOnlyThroughAWitness) {
+  const NodeId witness_id = RegisterWorker("witness", "r2");
+  ASSERT_TRUE(Propose(kShardId, leader_id_, leader_id_, 0));
+  EXPECT_FALSE(Propose(kShardId, follower_id_, follower_id_, 0));
+  ASSERT_TRUE(ProposeWitness(leader_id_, witness_id));
+  const Witness witness = GetShard(kShardId).members.witness();
+  RegisterWorker(GetName(leader_id_), "r0", /*disk_id=*/2);
+  ASSERT_TRUE(GetShard(kShardId).IsDistrusted());
+
+  StateMachine restored;
+  ASSERT_TRUE(restored.Restore(StateMachine::Serialize(state())).ok());
+  EXPECT_EQ(restored.state().FindShard(kShardId)->members.witness(), witness);
+  EXPECT_FALSE(Propose(kShardId, witness_id, witness_id, 0));
+  EXPECT_FALSE(Propose(kShardId, follower_id_, follower_id_, 0, /*epoch_offset=*/-1));
+  EXPECT_TRUE(Propose(kShardId, follower_id_, follower_id_, 0));
+  EXPECT_FALSE(GetShard(kShardId).IsBlocked());
 }
 
 TEST_F(StateMachineTest, OldDiskLosesPlacementAndLastOneAwaitsOperator) {

@@ -16,7 +16,7 @@ class RestartTest : public StateFixture {
   RestartTest() {
     AddWorkers(2, 2);
     CreateParcelSchema(1);
-    shard_id_ = state().FindGroup(kGroupId)->ListShardIds()[0];
+    shard_id_ = state().FindGroup(kGroupId)->shard_map.ListShardIds()[0];
     leader_id_ = GetShard(shard_id_).leader().node_id;
     follower_id_ = GetShard(shard_id_).members.successor().node_id;
     RestartWorker(leader_id_);

@@ -21,9 +21,9 @@ class VoterChoiceTest : public testing::Test {
     nodes_.push_back({.id = static_cast<NodeId>(nodes_.size() + 1), .role = role, .rack = rack});
     return candidates_.emplace_back(VoterCandidate{.node = &nodes_.back(), .is_available = true});
   }
-  std::vector<NodeId> ChooseIds() const {
+  std::vector<NodeId> ChooseIds(size_t voter_count = 3) const {
     std::vector<NodeId> ids;
-    for (const Node* node : ChooseVoters(candidates_)) ids.push_back(node->id);
+    for (const Node* node : ChooseVoters(candidates_, voter_count)) ids.push_back(node->id);
     return ids;
   }
 
@@ -72,6 +72,21 @@ TEST_F(VoterChoiceTest, ReturningCoordinatorTakesVoteOnlyToSpreadRacks) {
   nodes_[3].rack = "a";
   candidates_[3].is_leader = true;
   EXPECT_THAT(ChooseIds(), UnorderedElementsAre(4, 2, 3));
+}
+
+TEST_F(VoterChoiceTest, FiveVotersTakeFiveRacksOrElseStayThree) {
+  AddNode(NodeRole::kWorker, "a");
+  EXPECT_THAT(ChooseIds(5), UnorderedElementsAre(1, 2, 3));
+  AddNode(NodeRole::kCoordinator, "b");
+  for (const char* rack : {"d", "d", "e"}) AddNode(NodeRole::kWorker, rack);
+  EXPECT_THAT(ChooseIds(5), UnorderedElementsAre(1, 2, 3, 6, 8));
+}
+
+TEST_F(VoterChoiceTest, NoZoneGetsAMajority) {
+  for (const char* rack : {"d", "e", "f", "g"}) AddNode(NodeRole::kWorker, rack);
+  for (Node& node : nodes_) node.zone = "xxyxyzz"[node.id - 1];
+  EXPECT_THAT(ChooseIds(3), UnorderedElementsAre(1, 3, 6));
+  EXPECT_THAT(ChooseIds(5), UnorderedElementsAre(1, 2, 3, 5, 6));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+
 #include "io/system_event_loop.h"
 #include "rpc/handshake.pb.h"
 #include "unit/io/test_certificate.h"
@@ -17,7 +19,7 @@ class ChannelTest : public testing::Test {
   void Connect(const std::string& peer_name = "server") {
     server_ = std::make_unique<ChannelServer>(*loop_, server_credentials_);
     server_->SetHandler(
-        Service::kPeer,
+        service_,
         [this](std::unique_ptr<Channel> channel) {
           accepted_ = std::move(channel);
           accepted_->Start(
@@ -28,9 +30,9 @@ class ChannelTest : public testing::Test {
         },
         service_loop_.get());
     ASSERT_TRUE(server_->Listen("127.0.0.1:0").ok());
-    client_ = Channel::Connect(*loop_, client_credentials_, server_->GetAddress(), peer_name,
-                               Service::kPeer,
-                               {.on_close = [this](Status reason) { close_reason_ = reason; }});
+    client_ =
+        Channel::Connect(*loop_, client_credentials_, server_->GetAddress(), peer_name, service_,
+                         {.on_close = [this](Status reason) { close_reason_ = reason; }});
     client_->SendSerialized("first", "payload");
     client_->SendSerialized("second");
   }
@@ -48,6 +50,7 @@ class ChannelTest : public testing::Test {
 
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
   std::unique_ptr<SystemEventLoop> service_loop_;
+  Service service_ = Service::kPeer;
   Credentials server_credentials_{"server", "secret"};
   Credentials client_credentials_{"client", "secret"};
   std::unique_ptr<ChannelServer> server_;
@@ -67,6 +70,41 @@ TEST_F(ChannelTest, DeliversMessagesQueuedBeforeTheHandshake) {
   EXPECT_THAT(received_,
               ElementsAre("first|payload", "second|", message.SerializeAsString() + "|tail"));
   EXPECT_EQ(accepted_->peer_name(), "client");
+}
+
+// Frames begin and end at every kind of offset in a receive, and the socket fills up.
+TEST_F(ChannelTest, ACopyChannelDeliversFramesOfAllSizesInOrder) {
+  service_ = Service::kCopy;
+  after_message_ = [&] {
+    if (received_.size() % 7 != 0) return;
+    accepted_->PauseReading();
+    loop_->Post([&] { accepted_->ResumeReading(); });
+  };
+  Connect();
+  ASSERT_TRUE(RunUntil([&] { return received_.size() == 2; }));
+  std::vector<std::string> expected = received_;
+  for (const int burst_size : {1, 3, 100}) {
+    for (int index = 0; index < 100; ++index) {
+      constexpr std::array kSizes = {252 << 10, 0, 50, 252 << 10, 20'000, 600'000, 1};
+      std::string payload(kSizes[index % kSizes.size()] + index / 2, '\0');
+      loop_->FillSecureRandom(payload);
+      client_->Send(handshake::Welcome(), payload);
+      expected.push_back("|" + payload);
+      if ((index + 1) % burst_size != 0) continue;
+      ASSERT_TRUE(RunUntil([&] { return received_.size() == expected.size(); })) << index;
+    }
+  }
+  EXPECT_TRUE(received_ == expected);
+}
+
+TEST_F(ChannelTest, ACopyChannelDoesNotBufferAPayloadThatTheSocketTakes) {
+  service_ = Service::kCopy;
+  Connect();
+  ASSERT_TRUE(RunUntil([&] { return received_.size() == 2; }));
+  client_->Send(handshake::Welcome(), "payload");
+  EXPECT_EQ(client_->GetPendingOutputSize(), 0);
+  ASSERT_TRUE(RunUntil([&] { return received_.size() == 3; }));
+  EXPECT_EQ(received_.back(), "|payload");
 }
 
 TEST_F(ChannelTest, WorksOverTls) {

@@ -107,7 +107,8 @@ TEST(PlacementProtocolTest, SealLastsUntilTheEpochChanges) {
 TEST(PlacementProtocolTest, LeaderRemovesAFailedFollowerAndThenCannotSwap) {
   PlacementProtocol leader = MakeProtocol(kLeaderId);
   EXPECT_TRUE(leader.MaySwap());
-  EXPECT_EQ(StepForProposal(leader, {.follower_failure = "silent"}), Placements(kLeaderId, 0));
+  EXPECT_EQ(StepForProposal(leader, {.peers = {{{.stream_failure = "silent"}}}}),
+            Placements(kLeaderId, 0));
   EXPECT_EQ(leader.GetRole(), Role::kLeader);
   EXPECT_FALSE(leader.MaySwap());
 }
@@ -117,7 +118,8 @@ TEST(PlacementProtocolTest, RestartedPlacementWaitsUntilItsPeerRemovesIt) {
   EXPECT_EQ(leader.GetRole(), Role::kNone);
   EXPECT_EQ(StepForProposal(leader, {.now_us = INT32_MAX}), kNoProposal);
   PlacementProtocol follower = MakeProtocol(kFollowerId);
-  EXPECT_EQ(StepForProposal(follower, {.peer_incarnation = 2}), Placements(kFollowerId, 0));
+  EXPECT_EQ(StepForProposal(follower, {.peers = {{{.incarnation = 2}}}}),
+            Placements(kFollowerId, 0));
 }
 
 TEST(PlacementProtocolTest, EqualLogsBothStayActive) {
@@ -172,6 +174,93 @@ TEST(PlacementProtocolTest, RestartedSolePlacementConfirmsItselfUnlessDistrusted
   config.set_is_distrusted(true);
   PlacementProtocol distrusted = MakeProtocol(kLeaderId, 2, config);
   EXPECT_EQ(StepForProposal(distrusted), kNoProposal);
+}
+
+constexpr NodeId kThirdId = 34;
+using NodeIds = std::vector<NodeId>;
+
+rpc::ShardConfig MakeListConfig(Epoch epoch = 5,
+                                const NodeIds& node_ids = {kLeaderId, kFollowerId, kThirdId},
+                                Incarnation incarnation = 1) {
+  rpc::ShardConfig config;
+  config.set_epoch(epoch);
+  config.set_leader_epoch(epoch);
+  Members members;
+  for (const NodeId node_id : node_ids) members.AddPlacement({node_id, incarnation});
+  rpc::EncodeMembers(members, *config.mutable_members());
+  return config;
+}
+
+NodeIds StepForNodeIds(PlacementProtocol& protocol, const Input& input = {}) {
+  const Members members =
+      rpc::GetProposedMembers(protocol.Step(input).proposal.value_or(rpc::ShardProposal()));
+  NodeIds node_ids;
+  for (const Member& placement : members.placements()) node_ids.push_back(placement.node_id);
+  return node_ids;
+}
+
+void DeliverReport(NodeId sender_id, Incarnation incarnation, const Input& input,
+                   PlacementProtocol& receiver) {
+  PlacementProtocol sender = MakeProtocol(sender_id, incarnation, receiver.config());
+  receiver.HandleReport(sender_id, StepForReport(sender, input));
+}
+
+TEST(ThirdPlacementTest, TakeoverKeepsTheOtherFollowerUnlessItHasRestarted) {
+  PlacementProtocol third = MakeProtocol(kThirdId, 1, MakeListConfig());
+  const Input restart = {.peers = {{{}, {.incarnation = 2}}}};
+  EXPECT_EQ(StepForNodeIds(third, restart), NodeIds());
+  third.HandleLeaderFailure(kLeaderId, "reset");
+  PlacementProtocol copy = third;
+  EXPECT_EQ(StepForNodeIds(third), NodeIds({kThirdId, kFollowerId}));
+  EXPECT_EQ(third.GetRole(), Role::kNone);
+  EXPECT_EQ(StepForNodeIds(copy, restart), NodeIds({kThirdId}));
+}
+
+TEST(ThirdPlacementTest, LeaderKeepsAnEvictedFollowerIfTheOtherHasFailed) {
+  rpc::ShardConfig config = MakeListConfig();
+  config.set_evicted_node_id(kThirdId);
+  PlacementProtocol leader = MakeProtocol(kLeaderId, 1, config);
+  PlacementProtocol copy = leader;
+  EXPECT_EQ(StepForNodeIds(leader), NodeIds({kLeaderId, kFollowerId}));
+  EXPECT_EQ(StepForNodeIds(copy, {.peers = {{{.stream_failure = "silent"}}}}),
+            NodeIds({kLeaderId, kThirdId}));
+}
+
+TEST(ThirdPlacementTest, OnlyASwapNeedsNoEpochMark) {
+  const auto needs_mark = [](const rpc::ShardConfig& config) {
+    PlacementProtocol follower = MakeProtocol(kFollowerId, 1, MakeListConfig());
+    follower.Configure(config);
+    return follower.NeedsEpochMark();
+  };
+  EXPECT_FALSE(needs_mark(MakeListConfig(6, {kFollowerId, kLeaderId, kThirdId})));
+  EXPECT_TRUE(needs_mark(MakeListConfig(6, {kFollowerId, kThirdId})));
+  EXPECT_TRUE(needs_mark(MakeListConfig(8, {kFollowerId, kLeaderId, kThirdId})));
+}
+
+TEST(ThirdPlacementTest, TwoRestartedPlacementsResumeOnlyOnceTheThirdIsDown) {
+  PlacementProtocol follower = MakeProtocol(kFollowerId, 2, MakeListConfig());
+  const Input leader_down = {.last_lsn = 10, .peers = {{{.is_down = true}}}};
+  EXPECT_EQ(StepForNodeIds(follower, leader_down), NodeIds());
+  DeliverReport(kThirdId, 2, {.is_faulty = true, .is_damaged = true}, follower);
+  EXPECT_EQ(StepForNodeIds(follower, leader_down), NodeIds());
+  DeliverReport(kThirdId, 2, {.last_lsn = 10}, follower);
+  EXPECT_EQ(StepForNodeIds(follower, {.last_lsn = 10}), NodeIds());
+  EXPECT_EQ(StepForNodeIds(follower, leader_down), NodeIds({kFollowerId, kThirdId}));
+}
+
+TEST(ThirdPlacementTest, AllLogsAreComparedAfterARecoveryOfTheMetadata) {
+  PlacementProtocol follower =
+      MakeProtocol(kFollowerId, 2, MakeListConfig(5, {kLeaderId, kFollowerId, kThirdId}, 0));
+  DeliverReport(kThirdId, 2, {}, follower);
+  EXPECT_EQ(StepForNodeIds(follower, {.peers = {{{.is_down = true}}}}), NodeIds());
+}
+
+TEST(ThirdPlacementTest, FaultyFollowerRemovesARestartedOneThatWaitsForIt) {
+  PlacementProtocol follower = MakeProtocol(kFollowerId, 1, MakeListConfig());
+  DeliverReport(kThirdId, 2, {.last_lsn = 10}, follower);
+  EXPECT_EQ(StepForNodeIds(
+                follower, {.last_lsn = 11, .is_faulty = true, .peers = {{{}, {.incarnation = 2}}}}),
+            NodeIds({kLeaderId, kFollowerId}));
 }
 
 }  // namespace

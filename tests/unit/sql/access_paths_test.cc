@@ -44,6 +44,18 @@ TEST_F(AccessPathsTest, EqualityWithoutAnIndexGetsATemporaryOne) {
   }
 }
 
+TEST_F(AccessPathsTest, OnlyScansWithoutAUsefulOrderAreGroupedByHash) {
+  const auto uses_hash = [this](std::string_view query) {
+    return MustCompile(query).steps[0].sql.find("kintsugi_hash_row") != std::string::npos;
+  };
+  EXPECT_TRUE(uses_hash("SELECT body, count(*), avg(id) FROM memos GROUP BY 1"));
+  EXPECT_TRUE(uses_hash("SELECT depot_id, avg(weight) FROM parcels GROUP BY 1"));
+  EXPECT_FALSE(uses_hash("SELECT parcel_id, count(*) FROM events GROUP BY 1"));
+  EXPECT_FALSE(uses_hash("SELECT depot_id, count(*) FROM events WHERE parcel_id = 1 GROUP BY 1"));
+  EXPECT_FALSE(uses_hash("SELECT weight, count(*) FROM parcels GROUP BY 1"));
+  EXPECT_FALSE(uses_hash("SELECT body, array_agg(id) FROM memos GROUP BY 1"));
+}
+
 TEST_F(AccessPathsTest, IndexedJoinsAndSingleLookupsMaterializeNothing) {
   for (const char* query : {
            "SELECT 1 FROM memos a JOIN memos b ON a.id = length(b.body)",

@@ -84,8 +84,7 @@ TEST_F(LimitsTest, UnhandledSyntaxIsRefusedByName) {
   const std::pair<const char*, const char*> cases[] = {
       {"SELECT 1 INTO copy", "SELECT INTO"},
       {"SELECT 1 FROM parcels TABLESAMPLE SYSTEM (1)", "TABLESAMPLE"},
-      {"SELECT 1 FROM parcels GROUP BY ROLLUP (weight)", "ROLLUP"},
-      {"SELECT 1 FROM parcels FOR UPDATE SKIP LOCKED", "SKIP LOCKED"},
+      {"SELECT (SELECT GROUPING(weight)) FROM parcels GROUP BY ROLLUP (weight)", "GROUPING"},
       {"SELECT concat(VARIADIC ARRAY['a'])", "VARIADIC"},
       {"DELETE FROM parcels WHERE CURRENT OF c", "CURRENT OF"},
       {"EXPLAIN (ANALYZE, BUFFERS) SELECT 1", "buffers"}};

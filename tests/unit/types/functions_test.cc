@@ -30,10 +30,10 @@ TEST(ResolutionTest, ChoosesTheOverloadThatPostgresChooses) {
 }
 
 TEST(ResolutionTest, TellsUnsupportedFromUndefined) {
-  EXPECT_EQ(Resolve("to_tsvector", {kText}), "0A000");
+  EXPECT_EQ(Resolve("ts_debug", {kText}), "0A000");
   EXPECT_EQ(Resolve("no_such_function", {kText}), "42883");
   EXPECT_FALSE(ResolveFunction("$cast", std::vector{kUnknown, kOid, kOid, kInt4, kBool}).ok());
-  EXPECT_TRUE(ResolveTypeName("inet", {}, false).status().HasCode("0A000"));
+  EXPECT_TRUE(ResolveTypeName("macaddr", {}, false).status().HasCode("0A000"));
   EXPECT_TRUE(ResolveTypeName("no_such_type", {}, false).status().HasCode("42704"));
 }
 

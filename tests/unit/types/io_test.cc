@@ -68,7 +68,7 @@ TEST(IoTest, MutatedInputIsRejectedOrRoundTrips) {
     const Result<Value> original = ParseText(example.type, example.input, context);
     const bool is_binary = original.ok() && random() % 3 == 0;
     std::string input = is_binary ? "" : example.input;
-    if (is_binary) AppendBinary(example.type, *original, &input);
+    if (is_binary) AppendBinary(example.type, *original, {}, &input);
     for (uint64_t edits = 1 + random() % 3; edits > 0; --edits) {
       const std::string& donor = GetExamples()[random() % GetExamples().size()].input;
       input.replace(random() % (input.size() + 1), is_binary ? 1 : random() % 3,
@@ -80,7 +80,7 @@ TEST(IoTest, MutatedInputIsRejectedOrRoundTrips) {
     if (!value.ok()) continue;
     ++accepted_count;
     std::string binary;
-    AppendBinary(example.type, *value, &binary);
+    AppendBinary(example.type, *value, {}, &binary);
     for (const Result<Value>& copy :
          {ParseBinary(example.type, binary, context),
           ParseText(example.type, FormatText(example.type, *value, context), context)}) {

@@ -1,0 +1,22 @@
+# A dump lost the schema of citext operators (two forms open)
+
+A view is stored as its author's text, and a dump is restored with an empty `search_path`. PostgreSQL then resolves `a = b` on `citext` to the operator of `text`, without an error.
+A restore into Kintsugi was right, because its operators ignore the path. The same held for `min`, `max`, `strpos` and a trigger's `WHEN`, and in
+checks, defaults, indexes and generated columns for `strpos`, `NULLIF` and `IS DISTINCT FROM`. Writing the test found three more: `OPERATOR(pg_catalog.=)` ignored case,
+`public.max(citext)` in PostgreSQL's own dumps did not exist, and a view with `OPERATOR(schema.=)` broke when that schema was renamed.
+
+| option | verdict |
+|---|---|
+| Replace the operator's token when the view is created | `OPERATOR()` has another precedence, so `a LIKE b \|\| '%'` changes its meaning. It misses existing views, and `IN` or `BETWEEN`. |
+| Change the syntax tree, and print it with libpg_query | It loses the author's text, and every dump would depend on that printer's parentheses. Not tried. |
+| Compare `lower(a::text)` | The restored view uses no index, and prunes no shards. |
+| Rewrite the text in `pg_get_viewdef` | Chosen. The binder reports the nodes that use `citext`. The parser finds their extents: the text that parses to the same tree. No stored form changes. |
+
+Table expressions are printed from the bound tree when they are defined, so those that an earlier version stored keep their text.
+
+## Open
+
+`JOIN ... USING`, and a row that is compared with a subquery, have no syntax for an operator's schema. `ON` would need every reference to the merged column rewritten, and a correlated
+subquery would be quadratic after a restore into Kintsugi too.
+
+Test: `test_dump_of_extensions.py`.

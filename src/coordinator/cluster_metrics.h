@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "metadata/snapshot.h"
+
+namespace kintsugi::coordinator {
+
+// The gauges of the whole cluster that every coordinator exports, in Prometheus's text format.
+// Their number grows with the racks, and not with the workers or shards.
+std::string FormatClusterMetrics(const metadata::Snapshot& snapshot);
+
+}  // namespace kintsugi::coordinator

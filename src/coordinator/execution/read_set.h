@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "common/shard_lock.h"
+#include "coordinator/execution/cluster_snapshot.h"
+#include "coordinator/execution/loop_context.h"
+#include "sql/plan.h"
+
+namespace kintsugi::coordinator {
+
+// Fails with 40001 if the rows of one of `table_ids`, which are reference tables, differ.
+Status CheckReferenceTables(const std::set<TableId>& table_ids, const metadata::Snapshot& old_state,
+                            const metadata::Snapshot& new_state);
+
+// What a serializable transaction has read from its snapshot. It may commit writes only if none of
+// that has changed by its commit's timestamp. See journal/isolation-levels.md.
+class ReadSet {
+ public:
+  struct Shard {
+    std::map<uint64_t, LockModes> locks;  // By tag.
+    std::set<TableId> table_ids;
+  };
+
+  // Workers track writes for as long as `snapshot` is open.
+  ReadSet(LoopContext& context, std::shared_ptr<const ClusterSnapshot> snapshot)
+      : context_(context), snapshot_(std::move(snapshot)) {}
+
+  // Adds the plan's reference tables. Fails if the transaction could not be validated with it.
+  Status AddPlan(const sql::Plan& plan);
+  // `locks` cover what `step` scans on the shard.
+  void AddLocks(ShardId shard_id, const sql::Step& step, std::span<const ShardLock> locks);
+
+  const std::map<ShardId, Shard>& shards() const { return shards_; }
+  // Makes `request`, a PREPARE or COMMIT, validate the reads of its shard.
+  void AttachRequest(rpc::Request& request) const;
+  // Returns the value of rpc::Commit::max_metadata_index.
+  Task<Result<metadata::LogIndex>> ValidateReferenceTables(Cancellation* cancellation) const;
+
+ private:
+  LoopContext& context_;
+  const std::shared_ptr<const ClusterSnapshot> snapshot_;
+  std::map<ShardId, Shard> shards_;
+  std::set<TableId> reference_table_ids_;
+  std::set<TableId> locked_reference_table_ids_;  // By its writes.
+};
+
+}  // namespace kintsugi::coordinator

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/shard_log.h"
+
+namespace kintsugi::replication {
+
+// A witness's entries have an id of their own in the statement log, because they are no copy of the
+// shard, and its worker may have one too.
+inline constexpr ShardId kFirstWitnessLogId = uint32_t{1} << 31;
+
+// What a worker keeps for one appointment as a shard's witness. It acknowledges the leader's
+// entries as a follower does, never replays them, and gives them to a former placement that takes
+// over. Nothing pins them, so they last for `log_retention_bytes`.
+class WitnessLog {
+ public:
+  WitnessLog(Host& host, storage::DiskBudget& disk_budget, ShardId shard_id,
+             const Witness& appointment);
+
+  Epoch appointment_epoch() const { return appointment_epoch_; }
+  // Whether no former placement can have taken over through this witness, up to `epoch`.
+  bool IsFollowing(Epoch epoch) const { return epoch == epoch_ && !is_sealed_ && !has_restarted_; }
+  // Takes the shard's current epoch. A seal ends with its epoch.
+  void Configure(Epoch epoch);
+  void HandleAppend(ConnectionId connection_id, const rpc::Append& append);
+  void HandleQuery(NodeId sender_node_id, const rpc::TakeoverMessage& message);
+  void Poll();
+  // Ends the stream, and deletes the entries. It must be the last call.
+  void Discard();
+
+ private:
+  ShardId GetLogId() const { return kFirstWitnessLogId + shard_id_; }
+  void SendResult(rpc::AppendResult::Status status);
+  // The leader hears REFUSED before any later confirmation.
+  void EndStream();
+  void RecordEpochs(Lsn first_lsn);
+  rpc::TakeoverMessage MakeAnswer() const;
+  void SendEntries(NodeId node_id, Lsn first_lsn);
+
+  Host& host_;
+  const ShardId shard_id_;
+  const Epoch appointment_epoch_;
+  // An earlier process had the appointment, so the disk may be old.
+  const bool has_restarted_;
+  ShardLog log_;
+
+  Epoch epoch_ = 0;
+  bool is_sealed_ = false;
+  bool is_reading_ = false;
+  // The entry after which the log starts, and the first of each later epoch. Empty until it starts.
+  std::vector<LogPosition> epoch_starts_;
+  Lsn commit_lsn_ = 0;
+
+  ConnectionId connection_id_ = 0;
+  uint64_t stream_id_ = 0;
+  bool needs_result_ = false;
+  Lsn reported_durable_lsn_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace kintsugi::replication

@@ -1,0 +1,1 @@
+kintsugi_library(subscription kintsugi_catalog ${libpq_path})

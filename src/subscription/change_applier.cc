@@ -1,0 +1,246 @@
+#include "subscription/change_applier.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <unordered_map>
+
+#include "subscription/row_writer.h"
+
+namespace kintsugi::subscription {
+namespace {
+
+using Kind = Change::Kind;
+
+// The result of several changes of one key.
+struct MergedRow {
+  Kind kind = Kind::kInsert;
+  Tuple values;
+};
+
+std::string EncodeKey(const TargetTable& table, const Tuple& row) {
+  std::string key;
+  for (const size_t index : table.key_indexes) {
+    key.append(1, static_cast<char>(row[index].kind)).append(row[index].text).append(1, '\0');
+  }
+  return key;
+}
+
+// Takes each value that `row` omits from `previous_row`, where that is not a placeholder.
+void FillUnchangedValues(const Tuple& previous_row, bool has_only_key, Tuple* row) {
+  for (size_t index = 0; index < previous_row.size(); ++index) {
+    if ((*row)[index].kind == Field::Kind::kUnchanged &&
+        (!has_only_key || previous_row[index].kind == Field::Kind::kText)) {
+      (*row)[index] = previous_row[index];
+    }
+  }
+}
+
+Tuple GetNewRow(const Change& change) {
+  Tuple row = change.new_row;
+  FillUnchangedValues(change.old_row, /*has_only_key=*/true, &row);
+  return row;
+}
+
+bool ChangesKey(const TargetTable& table, const Change& change) {
+  return change.kind == Kind::kUpdate && !change.old_row.empty() &&
+         EncodeKey(table, change.old_row) != EncodeKey(table, GetNewRow(change));
+}
+
+// The merged changes of one table, in the order of their first changes.
+class TableChanges {
+ public:
+  explicit TableChanges(const TargetTable& table) : table_(&table) {}
+
+  const TargetTable& table() const { return *table_; }
+
+  // Returns false if no single change has the effect of the key's changes so far.
+  bool Add(Kind kind, Tuple values) {
+    const auto [entry, is_new] = indexes_.try_emplace(EncodeKey(*table_, values), rows_.size());
+    if (is_new || table_->key_indexes.empty()) {
+      rows_.push_back({kind, std::move(values)});
+      return true;
+    }
+    MergedRow& row = rows_[entry->second];
+    if (kind == Kind::kDelete) {
+      row.kind = kind;
+    } else if ((kind == Kind::kInsert) != (row.kind == Kind::kDelete)) {
+      return false;
+    } else if (kind == Kind::kInsert) {
+      // The key may have been new in these changes. Its old row must also lose its other columns.
+      row.kind = kind;
+      replaced_rows_.push_back(row.values);
+      if (table_->is_referenced) return false;
+    }
+    FillUnchangedValues(row.values, /*has_only_key=*/false, &values);
+    row.values = std::move(values);
+    return true;
+  }
+
+  Status WriteNewValues(BlockingClient& client) const {
+    std::vector<const Tuple*> replaced_rows;
+    replaced_rows.reserve(replaced_rows_.size());
+    for (const Tuple& row : replaced_rows_) replaced_rows.push_back(&row);
+    RETURN_IF_ERROR(DeleteRows(client, *table_, replaced_rows));
+    RETURN_IF_ERROR(InsertRows(client, *table_, ListRows(Kind::kInsert)));
+    const std::vector<const Tuple*> updated_rows = ListRows(Kind::kUpdate);
+    return updated_rows.empty() ? Status() : UpdateRows(client, *table_, updated_rows);
+  }
+
+  Status WriteDeletions(BlockingClient& client) const {
+    return DeleteRows(client, *table_, ListRows(Kind::kDelete));
+  }
+
+ private:
+  std::vector<const Tuple*> ListRows(Kind kind) const {
+    std::vector<const Tuple*> rows;
+    for (const MergedRow& row : rows_) {
+      if (row.kind == kind) rows.push_back(&row.values);
+    }
+    return rows;
+  }
+
+  const TargetTable* table_;
+  std::vector<MergedRow> rows_;
+  std::vector<Tuple> replaced_rows_;  // Deleted, and then inserted again.
+  std::unordered_map<std::string, size_t> indexes_;
+};
+
+bool AreInOneSeries(const Change& left, const Change& right) {
+  return left.kind == right.kind && left.tables == right.tables;
+}
+
+// Returns the boundary of series that is nearest to the middle, or the middle if there is none.
+size_t FindSplitIndex(std::span<const Change> changes) {
+  const size_t middle = changes.size() / 2;
+  for (size_t distance = 0; distance <= middle; ++distance) {
+    for (const size_t index : {middle - distance, middle + distance}) {
+      if (index > 0 && index < changes.size() &&
+          !AreInOneSeries(changes[index - 1], changes[index]))
+        return index;
+    }
+  }
+  return middle;
+}
+
+// Class 23 has the violations of constraints.
+bool MayDependOnOrder(const Status& status) {
+  return status.HasCode(sqlstate::kNoDataFound) || status.error().sqlstate.starts_with("23");
+}
+
+}  // namespace
+
+Status ChangeApplier::AddTable(const SourceTablePtr& source) {
+  if (tables_.contains(source.get())) return {};
+  if (!IsSubscribed(subscription_, *source)) {
+    return MakeError(
+        sqlstate::kObjectNotInPrerequisiteState,
+        "table \"{}.{}\" is new in the publication: give it the source's earlier rows, "
+        "and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION WITH (copy_data = false)",
+        source->schema_name, source->name);
+  }
+  ASSIGN_OR_RETURN(tables_[source.get()],
+                   TargetTable::Resolve(catalog_, subscription_.database_id(), source));
+  return {};
+}
+
+// Changes are merged by the text of their keys, which stays the same while a row keeps its key.
+bool ChangeApplier::CanMerge(const Change& change) const {
+  if (change.kind == Kind::kTruncate) return false;
+  const TargetTable& table = GetTable(change);
+  return change.kind == Kind::kDelete ? table.has_canonical_key : !ChangesKey(table, change);
+}
+
+Status ChangeApplier::Apply(std::span<const Change> changes) {
+  for (const Change& change : changes) {
+    for (const SourceTablePtr& table : change.tables) RETURN_IF_ERROR(AddTable(table));
+    if ((change.kind == Kind::kUpdate || change.kind == Kind::kDelete) &&
+        GetTable(change).key_indexes.empty()) {
+      return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                       "table {} needs a primary key for the source's UPDATE or DELETE",
+                       GetTable(change).quoted_name);
+    }
+  }
+  while (!changes.empty()) {
+    // A table's columns may differ between its descriptions, so a run has one for each table.
+    std::map<std::string_view, const TargetTable*> descriptions;
+    const auto end = std::ranges::find_if(changes, [&](const Change& change) {
+      const TargetTable& table = GetTable(change);
+      return !CanMerge(change) ||
+             descriptions.try_emplace(table.quoted_name, &table).first->second != &table;
+    });
+    const size_t count = std::max<size_t>(end - changes.begin(), 1);
+    RETURN_IF_ERROR(CanMerge(changes[0]) ? ApplyInHalves(changes.first(count))
+                                         : ApplyAlone(changes[0]));
+    changes = changes.subspan(count);
+  }
+  return {};
+}
+
+Result<size_t> ChangeApplier::CountUnfinishedChanges(std::span<const Change> changes) {
+  const Change& last = changes.back();
+  if (last.kind != Kind::kInsert && last.kind != Kind::kDelete) return 0;
+  RETURN_IF_ERROR(AddTable(last.tables[0]));
+  if (!GetTable(last).references_itself) return 0;
+  const auto is_in_series = [&](const Change& change) { return AreInOneSeries(change, last); };
+  return std::find_if_not(changes.rbegin(), changes.rend(), is_in_series) - changes.rbegin();
+}
+
+Status ChangeApplier::ApplyAlone(const Change& change) {
+  const TargetTable& table = GetTable(change);
+  if (change.kind == Kind::kUpdate) {
+    return table.AddNameToError(UpdateRow(client_, table, change.old_row, GetNewRow(change)));
+  }
+  if (change.kind == Kind::kDelete) {
+    return table.AddNameToError(DeleteRows(client_, table, std::array{&change.old_row}));
+  }
+  std::vector<std::string_view> names;
+  names.reserve(change.tables.size());
+  for (const auto& source : change.tables) names.push_back(tables_.at(source.get()).quoted_name);
+  const std::string truncation = fmt::format("TRUNCATE {}{}", fmt::join(names, ","),
+                                             change.restarts_identity ? " RESTART IDENTITY" : "");
+  RETURN_IF_ERROR(client_.Execute("SAVEPOINT truncation").status());
+  Status status = client_.Execute(truncation).status();
+  // The source may have made checks at once that this transaction has deferred.
+  if (status.HasCode(sqlstate::kObjectInUse)) {
+    status = client_
+                 .Execute(fmt::format("ROLLBACK TO truncation; SET CONSTRAINTS ALL IMMEDIATE; {}; "
+                                      "SET CONSTRAINTS ALL DEFERRED",
+                                      truncation))
+                 .status();
+  }
+  RETURN_IF_ERROR(status);
+  return client_.Execute("RELEASE truncation").status();
+}
+
+Status ChangeApplier::ApplyInHalves(std::span<const Change> changes) {
+  RETURN_IF_ERROR(client_.Execute("SAVEPOINT merged").status());
+  Status status = ApplyMerged(changes);
+  if (status.ok()) return client_.Execute("RELEASE merged").status();
+  if (!MayDependOnOrder(status) || changes.size() == 1) return status;
+  RETURN_IF_ERROR(client_.Execute("ROLLBACK TO merged; RELEASE merged").status());
+  const size_t index = FindSplitIndex(changes);
+  RETURN_IF_ERROR(ApplyInHalves(changes.first(index)));
+  return ApplyInHalves(changes.subspan(index));
+}
+
+Status ChangeApplier::ApplyMerged(std::span<const Change> changes) {
+  std::map<std::pair<int, std::string_view>, TableChanges> tables;
+  for (const Change& change : changes) {
+    const TargetTable& table = GetTable(change);
+    TableChanges& rows = tables.try_emplace({table.rank, table.quoted_name}, table).first->second;
+    if (!rows.Add(change.kind, change.kind == Kind::kDelete ? change.old_row : GetNewRow(change))) {
+      return MakeError(sqlstate::kNoDataFound, "the changes of one row cannot be merged");
+    }
+  }
+  for (const auto& [order, rows] : tables) {
+    RETURN_IF_ERROR(rows.table().AddNameToError(rows.WriteNewValues(client_)));
+  }
+  for (auto entry = tables.rbegin(); entry != tables.rend(); ++entry) {
+    RETURN_IF_ERROR(entry->second.table().AddNameToError(entry->second.WriteDeletions(client_)));
+  }
+  return {};
+}
+
+}  // namespace kintsugi::subscription

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "catalog/catalog.h"
+#include "subscription/blocking_client.h"
+#include "subscription/target_table.h"
+
+namespace kintsugi::subscription {
+
+// Writes a sequence of changes in the client's open transaction.
+//
+// It merges the changes of each row, and writes the results in few statements: inserts and updates
+// with parents first, and then deletes with children first. If that order violates a constraint,
+// it writes each half of the sequence in the same way, down to single changes. So the subscriber's
+// constraints stay enforced, and only a change that conflicts in the source's order fails.
+//
+// The source checks foreign keys after each statement, but sends no statement boundaries. So a
+// series, which is consecutive changes of one kind in one table, is split only if it fails alone.
+class ChangeApplier {
+ public:
+  // The arguments outlive it.
+  ChangeApplier(BlockingClient& client, const catalog::Catalog& catalog,
+                const catalog::Subscription& subscription)
+      : client_(client), catalog_(catalog), subscription_(subscription) {}
+
+  Status Apply(std::span<const Change> changes);
+  // Returns the size of the last series if later changes may be needed to satisfy its foreign keys,
+  // or else 0. Requires a change.
+  Result<size_t> CountUnfinishedChanges(std::span<const Change> changes);
+
+ private:
+  Status AddTable(const SourceTablePtr& source);
+  const TargetTable& GetTable(const Change& change) const {
+    return tables_.at(change.tables[0].get());
+  }
+  bool CanMerge(const Change& change) const;
+  Status ApplyAlone(const Change& change);
+  Status ApplyInHalves(std::span<const Change> changes);
+  Status ApplyMerged(std::span<const Change> changes);
+
+  BlockingClient& client_;
+  const catalog::Catalog& catalog_;
+  const catalog::Subscription& subscription_;
+  std::map<const SourceTable*, TargetTable> tables_;
+};
+
+}  // namespace kintsugi::subscription

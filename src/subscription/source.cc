@@ -1,0 +1,148 @@
+#include "subscription/source.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+namespace kintsugi::subscription {
+namespace {
+
+// Values have the same text whatever the source's defaults are.
+constexpr const char* kSettings =
+    "SET search_path = ''; SET datestyle = ISO; SET intervalstyle = postgres; "
+    "SET extra_float_digits = 3; SET bytea_output = hex; SET standard_conforming_strings = on; "
+    "SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; "
+    "SET row_security = off";
+
+// One row for each published column. to_jsonb tolerates the views of versions before 15, which
+// lack column lists and row filters.
+constexpr const char* kColumnQuery = R"(
+    WITH p AS (SELECT schemaname, tablename, to_jsonb(t) AS j FROM pg_publication_tables t
+               WHERE pubname IN ({}))
+    SELECT nspname, relname, attname, CASE relkind WHEN 'p' THEN '' ELSE 'ONLY' END,
+           string_agg('(' || coalesce(j ->> 'rowfilter', 'true') || ')', ' OR ')
+    FROM p JOIN pg_namespace n ON nspname = schemaname
+    JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
+    JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+    WHERE coalesce(j -> 'attnames' ? attname, true)
+    GROUP BY 1, 2, 3, 4, attnum ORDER BY 1, 2, attnum)";
+
+std::string QuoteText(const std::string& text) {
+  return "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
+}
+
+}  // namespace
+
+std::string QuoteName(std::string_view name) {
+  return '"' + absl::StrReplaceAll(std::string(name), {{"\"", "\"\""}}) + '"';
+}
+
+std::string QuoteTableName(const SourceTable& table) {
+  return QuoteName(table.schema_name) + "." + QuoteName(table.name);
+}
+
+std::string QuoteNames(const std::vector<std::string>& names) {
+  std::string list;
+  for (const std::string& name : names) list += (list.empty() ? "" : ",") + QuoteName(name);
+  return list;
+}
+
+Result<Source> Source::Connect(const catalog::Subscription& subscription, std::stop_token stop) {
+  Result<BlockingClient> client =
+      BlockingClient::Connect(subscription.connection_string(),
+                              {{"replication", "database"},
+                               {"client_encoding", "UTF8"},
+                               {"fallback_application_name", subscription.name()}},
+                              std::move(stop));
+  if (!client.ok()) {
+    const Error& error = client.status().error();
+    return MakeError(error.sqlstate, "could not connect to the publisher: {}", error.message);
+  }
+  RETURN_IF_ERROR(client->Execute(kSettings).status());
+  return Source(subscription, *std::move(client));
+}
+
+Result<std::vector<PublishedTable>> Source::ListTables() {
+  std::vector<std::string> names;
+  for (const std::string& name : subscription_->publication_names()) {
+    names.push_back(QuoteText(name));
+    ASSIGN_OR_RETURN(const QueryResult found,
+                     client_.Execute("SELECT FROM pg_publication WHERE pubname = " + names.back()));
+    if (!found.rows.empty()) continue;
+    return MakeError(sqlstate::kUndefinedObject,
+                     "publication \"{}\" does not exist on the publisher", name);
+  }
+  ASSIGN_OR_RETURN(const QueryResult columns,
+                   client_.Execute(fmt::format(fmt::runtime(kColumnQuery), fmt::join(names, ","))));
+  std::vector<PublishedTable> tables;
+  for (auto row = columns.rows.begin(); row != columns.rows.end();) {
+    const std::vector<std::string>& first = *row;
+    SourceTable table{.schema_name = first.at(0), .name = first.at(1)};
+    for (; row != columns.rows.end() && row->at(0) == first[0] && row->at(1) == first[1]; ++row) {
+      table.column_names.push_back(row->at(2));
+    }
+    std::string query = fmt::format("SELECT {} FROM {} {} WHERE {}", QuoteNames(table.column_names),
+                                    first.at(3), QuoteTableName(table), first.at(4));
+    tables.push_back({std::make_shared<SourceTable>(std::move(table)), std::move(query)});
+  }
+  return tables;
+}
+
+Status Source::CreateSlot() {
+  return client_
+      .Execute(fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput NOEXPORT_SNAPSHOT",
+                           QuoteName(subscription_->slot_name())))
+      .status();
+}
+
+Status Source::DropSlot() {
+  ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, TakeOverSlot());
+  if (!lsn) return {};
+  return client_
+      .Execute(fmt::format("DROP_REPLICATION_SLOT {} WAIT", QuoteName(subscription_->slot_name())))
+      .status();
+}
+
+Result<Lsn> Source::BeginSnapshot(const std::string& temporary_slot_name) {
+  RETURN_IF_ERROR(client_.Execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").status());
+  ASSIGN_OR_RETURN(const QueryResult slot,
+                   client_.Execute(fmt::format(
+                       "CREATE_REPLICATION_SLOT {} TEMPORARY LOGICAL pgoutput USE_SNAPSHOT",
+                       QuoteName(temporary_slot_name))));
+  return ParseLsn(slot.rows.at(0).at(1));
+}
+
+// The source takes wal_sender_timeout to notice that a previous primary has gone silent.
+Result<std::optional<Lsn>> Source::TakeOverSlot() {
+  constexpr int kMaxAttemptCount = 100;
+  const std::string query =
+      "SELECT confirmed_flush_lsn, pg_terminate_backend(active_pid) FROM pg_replication_slots "
+      "WHERE database = current_database() AND slot_name = " +
+      QuoteText(subscription_->slot_name());
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    ASSIGN_OR_RETURN(const QueryResult slot, client_.Execute(query));
+    if (slot.rows.empty()) return std::optional<Lsn>();
+    if (slot.rows[0].at(1).empty()) {
+      ASSIGN_OR_RETURN(const Lsn lsn, ParseLsn(slot.rows[0][0]));
+      return std::optional(lsn);
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  return MakeError(sqlstate::kObjectInUse, "replication slot \"{}\" stays active",
+                   subscription_->slot_name());
+}
+
+Status Source::StartStream(Lsn lsn) {
+  const auto& names = subscription_->publication_names();
+  return client_
+      .Execute(fmt::format(
+          "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {})",
+          QuoteName(subscription_->slot_name()), FormatLsn(lsn),
+          QuoteText(QuoteNames({names.begin(), names.end()}))))
+      .status();
+}
+
+}  // namespace kintsugi::subscription

@@ -1,0 +1,131 @@
+#include "subscription/target_table.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "catalog/names.h"
+#include "subscription/source.h"
+#include "types/type.h"
+
+namespace kintsugi::subscription {
+namespace {
+
+int ComputeRank(const catalog::Catalog& catalog, const catalog::Table& table,
+                std::map<uint32_t, int>* ranks) {
+  const auto [entry, is_new] = ranks->try_emplace(table.id(), 0);
+  int rank = entry->second;
+  for (const catalog::Constraint& key : table.constraints()) {
+    if (!is_new || key.referenced_table_id() == 0) continue;
+    const catalog::Table& parent = *catalog.FindTable(key.referenced_table_id());
+    rank = std::max(rank, 1 + ComputeRank(catalog, parent, ranks));
+  }
+  return entry->second = rank;
+}
+
+bool HasCanonicalText(types::Oid type) {
+  namespace oid = types::oid;
+  return std::ranges::count(
+             std::array{oid::kBool, oid::kInt2, oid::kInt4, oid::kInt8, oid::kText, oid::kVarchar,
+                        oid::kBytea, oid::kUuid, oid::kDate, oid::kTimestamp, oid::kTimestamptz},
+             type) > 0;
+}
+
+void DescribeKey(const catalog::Table& table, const SourceTable& source, TargetTable* target) {
+  target->has_canonical_key = true;
+  for (const size_t index : target->key_indexes) {
+    const catalog::Column& column = *catalog::FindColumn(table, source.column_names[index]);
+    target->has_canonical_key &= HasCanonicalText(column.type_oid());
+    for (const catalog::Constraint& key : table.constraints()) {
+      target->has_cascaded_key |= key.on_update() == catalog::ACTION_CASCADE &&
+                                  std::ranges::count(key.column_ids(), column.id()) > 0;
+    }
+  }
+}
+
+// Returns the sorted source columns of a unique index, or none unless they identify every row.
+std::vector<size_t> ListKeyIndexes(const catalog::Table& table, const catalog::Index& index,
+                                   const SourceTable& source) {
+  if (!index.is_unique() || index.has_predicate()) return {};
+  std::vector<size_t> indexes;
+  for (const catalog::IndexKey& key : index.keys()) {
+    const catalog::Column* column = catalog::FindColumn(table, key.column_id());
+    if (column == nullptr || !column->is_not_null()) return {};
+    const auto name = std::ranges::find(source.column_names, column->name());
+    if (name == source.column_names.end()) return {};
+    indexes.push_back(name - source.column_names.begin());
+  }
+  if (index.global().has_appended_key()) indexes.pop_back();
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
+}  // namespace
+
+Result<TargetTable> TargetTable::Resolve(const catalog::Catalog& catalog, uint32_t database_id,
+                                         SourceTablePtr source) {
+  const catalog::SearchPath path{.database_id = database_id};
+  const catalog::Schema* schema =
+      catalog::NameResolver(catalog.definitions(), path).FindSchema(source->schema_name);
+  const catalog::Table* table =
+      schema == nullptr ? nullptr
+                        : catalog.FindTable(catalog::MakeFullName(schema->id(), source->name));
+  if (table == nullptr) {
+    return MakeError(sqlstate::kUndefinedTable, "the published table \"{}.{}\" does not exist here",
+                     source->schema_name, source->name);
+  }
+  std::map<uint32_t, int> ranks;
+  TargetTable target{
+      .quoted_name = QuoteTableName(*source),
+      .is_referenced = !catalog.GetReferencingConstraints(table->id()).empty(),
+      .references_itself = std::ranges::count(table->constraints(), table->id(),
+                                              &catalog::Constraint::referenced_table_id) > 0,
+      .rank = ComputeRank(catalog, *table, &ranks)};
+  for (size_t index = 0; index < source->column_names.size(); ++index) {
+    const catalog::Column* column = catalog::FindColumn(*table, source->column_names[index]);
+    if (column == nullptr) {
+      return MakeError(sqlstate::kUndefinedColumn, "table \"{}\" lacks the published column \"{}\"",
+                       source->name, source->column_names[index]);
+    }
+    if (column->identity() == catalog::IDENTITY_ALWAYS ||
+        (table->kind() == catalog::TABLE_DISTRIBUTED &&
+         column->id() == table->distribution_column_id())) {
+      target.fixed_indexes.push_back(index);
+    }
+  }
+  // Whole rows need not differ.
+  if (!source->has_full_identity) target.key_indexes = source->identity_indexes;
+  for (const catalog::Index& index : table->indexes()) {
+    const std::vector<size_t> key = ListKeyIndexes(*table, index, *source);
+    if (source->has_full_identity &&
+        (target.key_indexes.empty() || (index.is_primary() && !key.empty()))) {
+      target.key_indexes = key;
+    }
+    target.has_unique_key |= !key.empty() && key == target.key_indexes;
+  }
+  DescribeKey(*table, *source, &target);
+  for (const catalog::Column& column : table->columns()) {
+    if (!column.has_generation()) target.stored_column_names.push_back(column.name());
+  }
+  target.source = std::move(source);
+  return target;
+}
+
+std::string TargetTable::RenderCopy() const {
+  return fmt::format("COPY {} ({}) FROM STDIN", quoted_name, QuoteNames(source->column_names));
+}
+
+Status TargetTable::AddNameToError(const Status& status) const {
+  if (status.ok()) return status;
+  Error error = status.error();
+  error.message = fmt::format("table {}: {}", quoted_name, error.message);
+  return error;
+}
+
+bool IsSubscribed(const catalog::Subscription& subscription, const SourceTable& table) {
+  return std::ranges::any_of(subscription.relations(), [&](const auto& relation) {
+    return relation.schema_name() == table.schema_name && relation.name() == table.name;
+  });
+}
+
+}  // namespace kintsugi::subscription

@@ -1,0 +1,224 @@
+#include "subscription/worker.h"
+
+#include <absl/time/clock.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "common/log.h"
+#include "subscription/change_applier.h"
+#include "subscription/initial_copy.h"
+#include "subscription/source.h"
+#include "subscription/target.h"
+
+namespace kintsugi::subscription {
+namespace {
+
+constexpr size_t kBatchSizeBytes = 2 << 20;
+// Bounds the changes that wait for the end of their series: see ChangeApplier.
+constexpr size_t kMaxRetainedSizeBytes = 64 << 20;
+constexpr int kIdleTimeoutMs = 100;
+constexpr absl::Duration kStatusInterval = absl::Seconds(1);
+// It answers each status update, unless it is decoding a large transaction.
+constexpr absl::Duration kSourceTimeout = absl::Seconds(60);
+constexpr auto kMinRetryDelay = std::chrono::milliseconds(100);
+constexpr auto kMaxRetryDelay = std::chrono::milliseconds(5000);
+
+// What has arrived, and is not committed yet.
+struct Batch {
+  std::vector<Change> changes;     // Not written yet.
+  size_t size_bytes = 0;           // Of the messages since the last WriteBatch.
+  size_t retained_size_bytes = 0;  // At least that of the other changes' messages.
+  uint64_t written_count = 0;      // If there are any, the target is in a transaction.
+};
+
+}  // namespace
+
+class Worker::Thread {
+ public:
+  Thread(catalog::Subscription subscription, catalog::CatalogPtr catalog,
+         BlockingClient::Parameters login, std::stop_token stop)
+      : subscription_(std::move(subscription)),
+        login_(std::move(login)),
+        stop_(std::move(stop)),
+        catalog_(std::move(catalog)) {}
+
+  void Run() {
+    while (true) {
+      const Status status = Synchronize();
+      if (stop_.stop_requested()) return;
+      RecordError(status.error());
+      std::unique_lock lock(mutex_);
+      std::condition_variable_any().wait_for(lock, stop_, retry_delay_, [] { return false; });
+      retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+    }
+  }
+
+  void SetCatalog(catalog::CatalogPtr catalog) {
+    const std::lock_guard lock(mutex_);
+    catalog_.swap(catalog);
+  }
+
+  WorkerStatus GetStatus() const {
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
+
+ private:
+  catalog::CatalogPtr GetCatalog() const {
+    const std::lock_guard lock(mutex_);
+    return catalog_;
+  }
+
+  void RecordError(const Error& error) {
+    const std::string text = fmt::format("{}: {}{}{}", error.sqlstate, error.message,
+                                         error.detail.empty() ? "" : ". ", error.detail);
+    const std::lock_guard lock(mutex_);
+    status_.phase = "failed";
+    if (std::exchange(status_.last_error, text) == text) return;
+    // The message may have a row's values.
+    LOG_WARNING("subscription failed; see pg_stat_subscription", "subscription",
+                subscription_.name(), "sqlstate", error.sqlstate);
+  }
+
+  void RecordProgress(const char* phase, uint64_t row_count) {
+    retry_delay_ = kMinRetryDelay;
+    const std::lock_guard lock(mutex_);
+    status_.phase = phase;
+    status_.row_count += row_count;
+    status_.last_error.clear();
+  }
+
+  void RecordPositions(const StreamDecoder& decoder, const Target& target,
+                       absl::Time receipt_time) {
+    const std::lock_guard lock(mutex_);
+    status_.applied_lsn = target.progress().lsn;
+    status_.received_lsn = std::max(decoder.complete_lsn(), status_.applied_lsn);
+    status_.source_lsn = std::max(decoder.source_lsn(), status_.received_lsn);
+    status_.send_time_us = decoder.send_time_us();
+    status_.receipt_time_us = absl::ToUnixMicros(receipt_time);
+    if (status_.received_lsn == status_.applied_lsn && decoder.commit_time_us() != 0) {
+      status_.applied_commit_time_us = decoder.commit_time_us();
+    }
+  }
+
+  // Returns only with an error.
+  Status Synchronize() {
+    ASSIGN_OR_RETURN(Target target, Target::Claim(login_, subscription_.id(), stop_));
+    if (subscription_.copies_data() && target.progress().phase != Progress::Phase::kStreaming) {
+      RETURN_IF_ERROR(CopyTables(subscription_, *GetCatalog(), target, stop_,
+                                 [&](uint64_t count) { RecordProgress("copying", count); }));
+    }
+    ASSIGN_OR_RETURN(Source source, Source::Connect(subscription_, stop_));
+    ASSIGN_OR_RETURN(const std::optional<Lsn> slot_lsn, source.TakeOverSlot());
+    if (!slot_lsn) {
+      return MakeError(sqlstate::kUndefinedObject,
+                       "replication slot \"{}\" does not exist on the publisher",
+                       subscription_.slot_name());
+    }
+    if (target.progress().phase == Progress::Phase::kNew) {
+      RETURN_IF_ERROR(target.Begin());
+      RETURN_IF_ERROR(target.Commit({Progress::Phase::kStreaming, *slot_lsn}));
+    }
+    // The source would silently begin at the slot's position.
+    if (*slot_lsn > target.progress().lsn) {
+      return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                       "replication slot \"{}\" is at {}, and has discarded the changes after {} "
+                       "that this cluster lacks",
+                       subscription_.slot_name(), FormatLsn(*slot_lsn),
+                       FormatLsn(target.progress().lsn));
+    }
+    RETURN_IF_ERROR(source.StartStream(target.progress().lsn));
+    return FollowStream(source.client(), target);
+  }
+
+  // `is_in_transaction` says that the source will send more changes of the last transaction.
+  Status WriteBatch(Batch& batch, Target& target, bool is_in_transaction) {
+    const catalog::CatalogPtr catalog = GetCatalog();
+    ChangeApplier applier(target.client(), *catalog, subscription_);
+    const size_t last_size_bytes = std::exchange(batch.size_bytes, 0);
+    batch.retained_size_bytes += last_size_bytes;
+    size_t retained_count = 0;
+    if (is_in_transaction && batch.retained_size_bytes < kMaxRetainedSizeBytes) {
+      ASSIGN_OR_RETURN(retained_count, applier.CountUnfinishedChanges(batch.changes));
+      if (retained_count == batch.changes.size()) return {};
+    }
+    if (batch.written_count == 0) RETURN_IF_ERROR(target.Begin());
+    const size_t count = batch.changes.size() - retained_count;
+    RETURN_IF_ERROR(applier.Apply(std::span(batch.changes).first(count)));
+    batch.changes.erase(batch.changes.begin(),
+                        batch.changes.begin() + static_cast<ptrdiff_t>(count));
+    batch.retained_size_bytes = retained_count == 0 ? 0 : last_size_bytes;
+    batch.written_count += count;
+    return {};
+  }
+
+  // A commit has all the source's transactions that have arrived during the previous one.
+  Status FollowStream(BlockingClient& stream, Target& target) {
+    StreamDecoder decoder;
+    Batch batch;
+    absl::Time receipt_time = absl::Now();
+    absl::Time status_time = absl::InfinitePast();
+    while (true) {
+      const bool can_commit = !batch.changes.empty() && !decoder.is_in_transaction();
+      ASSIGN_OR_RETURN(const auto message, stream.ReadCopyData(can_commit ? 0 : kIdleTimeoutMs));
+      const absl::Time now = absl::Now();
+      if (!message || (message->empty() && now - receipt_time > kSourceTimeout)) {
+        return MakeError(sqlstate::kConnectionFailure,
+                         "the publisher has ended the stream, or is silent");
+      }
+      if (!message->empty()) {
+        receipt_time = now;
+        RETURN_IF_ERROR(decoder.Decode(*message, &batch.changes));
+        batch.size_bytes += message->size();
+        highest_seen_lsn_ = std::max(highest_seen_lsn_, decoder.source_lsn());
+      }
+      const bool is_full = !batch.changes.empty() && batch.size_bytes >= kBatchSizeBytes;
+      bool is_status_due = now - status_time >= kStatusInterval;
+      if (decoder.is_in_transaction()) {
+        if (is_full) RETURN_IF_ERROR(WriteBatch(batch, target, /*is_in_transaction=*/true));
+      } else if (is_full || batch.written_count > 0 || (can_commit && message->empty()) ||
+                 (is_status_due && decoder.complete_lsn() > target.progress().lsn)) {
+        RETURN_IF_ERROR(WriteBatch(batch, target, /*is_in_transaction=*/false));
+        RETURN_IF_ERROR(target.Commit({Progress::Phase::kStreaming, decoder.complete_lsn()}));
+        // Passing an empty part of the log does not end a conflict that follows it.
+        const uint64_t row_count = std::exchange(batch, {}).written_count;
+        if (row_count > 0 || target.progress().lsn >= highest_seen_lsn_)
+          RecordProgress("streaming", row_count);
+        is_status_due = true;
+      } else if (is_status_due && batch.changes.empty() &&
+                 target.progress().lsn >= highest_seen_lsn_) {
+        RecordProgress("streaming", 0);
+      }
+      if (!is_status_due) continue;
+      status_time = now;
+      RecordPositions(decoder, target, receipt_time);
+      RETURN_IF_ERROR(stream.WriteCopyData(
+          EncodeStatusUpdate(target.progress().lsn, absl::ToUnixMicros(absl::Now()))));
+    }
+  }
+
+  const catalog::Subscription subscription_;
+  const BlockingClient::Parameters login_;
+  const std::stop_token stop_;
+  std::chrono::milliseconds retry_delay_ = kMinRetryDelay;
+  Lsn highest_seen_lsn_ = 0;  // Also in earlier streams.
+
+  mutable std::mutex mutex_;
+  catalog::CatalogPtr catalog_;  // Guarded by mutex_.
+  WorkerStatus status_;          // Guarded by mutex_.
+};
+
+Worker::Worker(const catalog::Subscription& subscription, catalog::CatalogPtr catalog,
+               BlockingClient::Parameters login)
+    : thread_(std::make_shared<Thread>(subscription, std::move(catalog), std::move(login),
+                                       stop_.get_token())) {
+  std::thread([thread = thread_] { thread->Run(); }).detach();
+}
+
+void Worker::SetCatalog(catalog::CatalogPtr catalog) { thread_->SetCatalog(std::move(catalog)); }
+
+WorkerStatus Worker::GetStatus() const { return thread_->GetStatus(); }
+
+}  // namespace kintsugi::subscription

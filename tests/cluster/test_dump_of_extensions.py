@@ -1,0 +1,114 @@
+"""A restored dump keeps the operators and functions of extensions and schemas that it uses."""
+
+import psycopg
+import pytest
+from psycopg.conninfo import make_conninfo
+
+from dump_tools import run_pg_dump, run_psql
+from open_bugs import expect_fixed, mark_open_bug
+from sql_outcomes import get_outcome
+
+# Each differs between citext and text on some row of `accounts`.
+EXPRESSIONS = [
+    "a = b", "a != b", "a < b", "'ANN' = a", "a >= 'b' AND NOT (b) <= ((a))", "a = b IS TRUE",
+    "a LIKE 'a' || '%'", "a NOT LIKE b", "a LIKE 'A!n%' ESCAPE '!'", "a ~ 'N$'", "a !~ b",
+    "a SIMILAR TO 'A%'", "a NOT SIMILAR TO 'A!n%' ESCAPE '!'", "a IN ('ANN', 'x')",
+    "a NOT IN (b, 'BOB')", "a IN (plain, b)", "a = ANY ('{ANN}')", "a <> ALL (ARRAY[b])",
+    "a BETWEEN 'B' AND 'C'", "a NOT BETWEEN SYMMETRIC 'C' AND 'B'", "a IS DISTINCT FROM b",
+    "a IS NOT DISTINCT FROM 'ANN'", "(a, id) IS DISTINCT FROM (b, id)", "nullif(a, b) IS NULL",
+    "CASE a WHEN 'ANN' THEN true WHEN b THEN false END", "(a, id) = (b, id)",
+    "(id, a, plain) <= (id, b, plain)", "strpos(a, 'N') > 0", "nullif(nullif(a, 'BOB'), b) = 'ANN'",
+    "a = CASE WHEN seen_at < '2020-01-01'::timestamp without time zone THEN b END",
+    "a OPERATOR(extensions.=) b", "a OPERATOR(pg_catalog.=) b", "extensions.strpos(a, b) = 1",
+    "pg_catalog.strpos(a, b) = 1", "a = util.echo(b)", "a::util.email = b"]
+QUERIES = [
+    "SELECT id FROM accounts WHERE a IN (SELECT b FROM accounts WHERE b <> 'BOB')",
+    "SELECT id FROM accounts WHERE a NOT IN (SELECT b FROM accounts WHERE id < 3)",
+    "SELECT id, a > ALL (SELECT b FROM accounts WHERE id < 3) AS is_last FROM accounts",
+    "SELECT min(b), max(a) FILTER (WHERE a <> 'x') FROM accounts WHERE id > 1",
+    "SELECT id, (nullif(a, b)), max(a) OVER (ORDER BY id DESC) FROM accounts",
+    "SELECT x.id, y.id AS other FROM accounts x JOIN accounts y ON x.a = y.b /* a = b */",
+    "SELECT a = b AS is_same, count(*) FROM accounts GROUP BY a = b",
+    "SELECT * FROM (SELECT nullif(a, 'ANN')::text FROM accounts) s WHERE \"nullif\" IS NOT NULL",
+    "SELECT id, encode(digest(a::text, 'md5'), 'hex'), similarity(a, b) FROM accounts",
+    *(f"SELECT id, {expression} AS value FROM accounts" for expression in EXPRESSIONS)]
+ROWS = ("(1, 'Ann', 'ANN', 'ann', '2001-01-01'), (2, 'bob', 'Bob', 'BOB', NULL), "
+        "(3, 'Cy', 'al', 'cy', NULL), (4, NULL, NULL, NULL, NULL), (5, 'ann', 'aNN', 'x', NULL)")
+COLUMNS = "id int, a citext, b citext, plain text, seen_at timestamp"
+GENERATED_COLUMNS = ", ".join(f"g{index} bool GENERATED ALWAYS AS ({expression}) STORED"
+                              for index, expression in enumerate(EXPRESSIONS))
+SCHEMA = f"""
+    CREATE SCHEMA extensions; CREATE SCHEMA util; SET search_path = public, extensions;
+    CREATE EXTENSION citext SCHEMA extensions; CREATE EXTENSION pgcrypto SCHEMA extensions;
+    CREATE EXTENSION pg_trgm SCHEMA extensions; CREATE DOMAIN util.email AS citext;
+    CREATE DOMAIN util.login AS citext CHECK (VALUE IS DISTINCT FROM 'root');
+    CREATE FUNCTION util.echo(citext) RETURNS citext IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+    CREATE TABLE accounts ({COLUMNS}); INSERT INTO accounts VALUES {ROWS};
+    {"".join(f"CREATE VIEW v{index} AS {query};" for index, query in enumerate(QUERIES))}
+    CREATE MATERIALIZED VIEW matches AS SELECT id FROM accounts WHERE a = b;
+    CREATE TABLE derived ({COLUMNS}, {GENERATED_COLUMNS}); INSERT INTO derived VALUES {ROWS};
+    CREATE TABLE logins (id int, name citext CHECK (strpos(name, 'admin') = 0), alias util.login,
+                         is_same bool DEFAULT 'a'::citext IS NOT DISTINCT FROM 'A');
+    CREATE UNIQUE INDEX ON logins (id) WHERE nullif(name, 'ann') IS NULL;
+    CREATE FUNCTION util.skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+    CREATE TRIGGER skip_row BEFORE INSERT ON logins FOR EACH ROW
+        WHEN (NEW.name IN ('guest', 'nobody')) EXECUTE FUNCTION util.skip_row();
+    ALTER TABLE accounts RENAME TO users; ALTER TABLE users RENAME a TO name;
+    ALTER SCHEMA extensions RENAME TO "Add-ons";
+"""
+STATEMENTS = [
+    *(f"TABLE v{index}" for index in range(len(QUERIES))), "TABLE derived", "TABLE matches",
+    "INSERT INTO logins VALUES (1, 'ADMIN')", "INSERT INTO logins VALUES (1, 'x', 'ROOT')",
+    "INSERT INTO logins VALUES (1, 'ann'), (1, 'ANN')", "INSERT INTO logins VALUES (1, 'GUEST')",
+    "INSERT INTO logins VALUES (2, 'x') RETURNING is_same"]
+
+
+def list_outcomes(url):
+    """Returns the SQLSTATE, or the tag, column names and rows, of each statement."""
+    outcomes = {}
+    with psycopg.connect(url, autocommit=True) as connection:
+        for statement in STATEMENTS:
+            outcome, message = get_outcome(connection, statement)
+            outcomes[statement] = outcome if message else (
+                outcome[0], [column[0] for column in outcome[1]], outcome[2])
+    return outcomes
+
+
+def create_database(cluster, name):
+    cluster.query(f"CREATE DATABASE {name}")
+    return make_conninfo(cluster.url, dbname=name)
+
+
+@pytest.fixture(scope="module")
+def dump(module_cluster):
+    url = create_database(module_cluster, "original")
+    run_psql(url, SCHEMA)
+    return run_pg_dump(url)
+
+
+@pytest.fixture(scope="module")
+def expected_outcomes(postgres):
+    url = postgres.create_database()
+    run_psql(url, SCHEMA)
+    return list_outcomes(url)
+
+
+def test_a_restore_into_postgres_keeps_the_results(dump, postgres_url, expected_outcomes):
+    run_psql(postgres_url, dump)
+    assert list_outcomes(postgres_url) == expected_outcomes
+
+
+def test_a_restore_into_kintsugi_keeps_the_results(dump, module_cluster, expected_outcomes):
+    url = create_database(module_cluster, "restored")
+    run_psql(url, dump)
+    assert run_pg_dump(url).count("OPERATOR") == dump.count("OPERATOR")
+    assert list_outcomes(url) == expected_outcomes
+
+
+@mark_open_bug("citext-operators-in-dumps", is_strict=True)
+def test_a_join_with_using_ignores_case_after_a_restore_into_postgres(module_cluster, postgres_url):
+    url = create_database(module_cluster, "joined")
+    run_psql(url, "CREATE EXTENSION citext; CREATE VIEW pairs AS SELECT name FROM (SELECT "
+                  "'a'::citext AS name) x JOIN (SELECT 'A'::citext AS name) y USING (name)")
+    run_psql(postgres_url, run_pg_dump(url))
+    expect_fixed(run_psql(postgres_url, "TABLE pairs") == "a\n", "the join has no row")

@@ -1,0 +1,78 @@
+"""SKIP LOCKED hands each job of a queue to one consumer."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import psycopg
+import pytest
+
+from sql_outcomes import distribute_table, get_outcome
+
+JOB_COUNT = 240
+CLAIM = "SELECT id FROM jobs WHERE state = 0 {} FOR UPDATE SKIP LOCKED".format
+CLAIM_AND_UPDATE = ("UPDATE jobs SET state = state + 1 WHERE id = (" + CLAIM("ORDER BY id LIMIT 1")
+                    + ") RETURNING id")
+
+
+def create_queue(session, kind):
+    session.execute("DROP TABLE IF EXISTS jobs, results")
+    session.execute("CREATE TABLE jobs (id int PRIMARY KEY, priority text, state int)")
+    session.execute("CREATE TABLE results (id int, consumer int)")
+    for table in ["jobs", "results"]:
+        distribute_table(session, table, kind, "id")
+    session.execute("INSERT INTO jobs SELECT id, md5(id::text), 0 "
+                    f"FROM generate_series(1, {JOB_COUNT}) id")
+
+
+def test_claims_on_several_shards_get_the_rows_of_postgres(module_cluster, postgres_url):
+    statements = [CLAIM("ORDER BY id LIMIT 1"), CLAIM("ORDER BY priority DESC LIMIT 7"),
+                  CLAIM("ORDER BY id % 5, -id LIMIT 3 OFFSET 2"), CLAIM_AND_UPDATE,
+                  CLAIM("AND id IN (1, 2, 3, 50, 51, 52) ORDER BY id LIMIT 2"), CLAIM("LIMIT 0"),
+                  f"WITH next AS ({CLAIM('ORDER BY id LIMIT 4')}) UPDATE jobs SET state = 1 "
+                  "FROM next WHERE jobs.id = next.id RETURNING jobs.id",
+                  CLAIM("AND id < 60"), CLAIM("LIMIT 1000")]
+    with ExitStack() as stack:
+        sides = [[stack.enter_context(module_cluster.connect(index)) for index in range(2)],
+                 [stack.enter_context(psycopg.connect(postgres_url, autocommit=True))
+                  for _ in range(2)]]
+        for side, kind in zip(sides, "cp"):
+            create_queue(side[0], kind)
+        for statement in ["SET lock_timeout = 2000; BEGIN", *statements]:
+            for index in range(2):
+                actual, expected = (get_outcome(side[index], statement) for side in sides)
+                assert actual == expected, statement
+
+
+@pytest.mark.parametrize("kind", "pc")
+def test_16_consumers_complete_each_job_once_through_a_rack_loss(cluster, kind):
+    with cluster.connect() as session:
+        create_queue(session, kind)
+        [(leader_rack,)] = session.execute(
+            "SELECT rack FROM kintsugi.nodes JOIN kintsugi.placements USING (node_name) "
+            "WHERE is_leader ORDER BY shard_id LIMIT 1")
+
+    def complete_jobs(consumer):
+        completed_ids = []
+        with cluster.connect(consumer % 3) as session:
+            while True:
+                try:
+                    with session.transaction():
+                        row = session.execute(
+                            CLAIM_AND_UPDATE if consumer % 2 else CLAIM("ORDER BY id LIMIT 1")
+                        ).fetchone()
+                        if row is None:
+                            return completed_ids
+                        if consumer % 2 == 0:
+                            session.execute("UPDATE jobs SET state = state + 1 WHERE id = %s", row)
+                        session.execute("INSERT INTO results VALUES (%s, %s)", [*row, consumer])
+                        if row[0] == JOB_COUNT // 3:
+                            cluster.kill(leader_rack)
+                    completed_ids.append((row[0], consumer))
+                except psycopg.errors.SerializationFailure:
+                    continue
+
+    with ThreadPoolExecutor(16) as pool:
+        completions = sorted(sum(pool.map(complete_jobs, range(16)), []))
+    assert [job_id for job_id, _ in completions] == list(range(1, JOB_COUNT + 1))
+    assert cluster.query("SELECT * FROM results ORDER BY id") == completions
+    assert cluster.query("SELECT DISTINCT state FROM jobs") == [(1,)]

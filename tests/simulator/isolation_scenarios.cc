@@ -1,0 +1,170 @@
+// Scripted episodes in which one rule must fail a transaction. See scenarios.cc.
+
+#include <fmt/format.h>
+
+#include <optional>
+#include <string>
+
+#include "simulator/simulation_driver.h"
+
+namespace kintsugi::simulator {
+namespace {
+
+// A transaction block on one coordinator. It sends nothing after an error.
+class ScriptedTransaction {
+ public:
+  ScriptedTransaction(Cluster* cluster, Verdict* verdict, const Machine& coordinator,
+                      std::string_view isolation_level)
+      : session_(cluster, verdict, "script") {
+    session_.PinCoordinator(&coordinator);
+    is_usable_ =
+        session_.QueryBlocking(fmt::format("BEGIN ISOLATION LEVEL {}", isolation_level)).ok();
+  }
+
+  // Returns whether this statement and all earlier ones have succeeded.
+  bool RunStatement(const std::string& sql) {
+    return is_usable_ = is_usable_ && session_.QueryBlocking(sql).ok();
+  }
+  void StartCommit() { tasks_.Spawn(SendCommit()); }
+
+ private:
+  Task<> SendCommit() {
+    auto commit = session_.Query("COMMIT");
+    co_await commit;
+  }
+
+  Session session_;
+  bool is_usable_ = false;
+  TaskScope tasks_;
+};
+
+// The names of new tables with one row each. The sharded one is on the cast's shard.
+struct CounterTables {
+  std::string sharded;
+  std::string plain;
+  std::string reference;
+};
+
+std::optional<CounterTables> CreateCounters(Session& session, int64_t suffix) {
+  const CounterTables tables{fmt::format("sharded_{}", suffix), fmt::format("plain_{}", suffix),
+                             fmt::format("reference_{}", suffix)};
+  for (const std::string& table : {tables.sharded, tables.plain, tables.reference}) {
+    std::string sql = fmt::format("CREATE TABLE {} (key bigint PRIMARY KEY, value int)", table);
+    if (table == tables.sharded) {
+      sql += fmt::format("; SELECT create_distributed_table('{}', 'key', colocate_with => 'lists')",
+                         table);
+    } else if (table == tables.reference) {
+      sql += fmt::format("; SELECT create_reference_table('{}')", table);
+    }
+    if (!session.QueryBlocking(sql).ok() ||
+        !session.QueryBlocking(fmt::format("INSERT INTO {} VALUES (0, 0)", table)).ok()) {
+      return std::nullopt;
+    }
+  }
+  return tables;
+}
+
+std::string MakeRead(const std::string& table) {
+  return fmt::format("SELECT value FROM {} WHERE key = 0", table);
+}
+
+std::string MakeIncrement(const std::string& table) {
+  return fmt::format("UPDATE {} SET value = value + 1 WHERE key = 0", table);
+}
+
+}  // namespace
+
+// The new leader does not have the locks of a write that followed the transaction's snapshot.
+void Simulation::FailOverAfterConflictingWrite(const Cast& cast) {
+  const auto tables = CreateCounters(operator_session_, scheduler_.now_us());
+  if (!tables) return;
+  ScriptedTransaction transaction(&cluster_, &verdict_, cast.secondary, "REPEATABLE READ");
+  if (!transaction.RunStatement(MakeRead(tables->sharded)) ||
+      !operator_session_.QueryBlocking(MakeIncrement(tables->sharded)).ok()) {
+    return;
+  }
+  Impose("crash", cast.leader);
+  if (transaction.RunStatement(MakeIncrement(tables->sharded))) {
+    verdict_.ReportViolation(
+        "dependency cycle: a row was updated after a write that it had missed");
+  }
+}
+
+// Each of two transactions writes a row that the other has read. The first is decided, so its reads
+// of the plain shard are no longer locked, but its write of the cast's shard is only prepared.
+void Simulation::ValidateBesidePreparedWrite(const Cast& cast) {
+  workload_.set_suspended(true);
+  RunFor(kSecondUs);
+  const auto tables = CreateCounters(operator_session_, scheduler_.now_us());
+  if (!tables) return;
+  ScriptedTransaction first(&cluster_, &verdict_, cast.secondary, "SERIALIZABLE");
+  ScriptedTransaction second(&cluster_, &verdict_, cast.primary, "SERIALIZABLE");
+  // The shard with the shorter statements decides.
+  if (!second.RunStatement(MakeRead(tables->sharded)) ||
+      !first.RunStatement(MakeRead(tables->plain)) ||
+      !first.RunStatement(fmt::format("INSERT INTO {} VALUES (1, 0)", tables->plain)) ||
+      !first.RunStatement(fmt::format("{} AND value::text <> '{}'", MakeIncrement(tables->sharded),
+                                      std::string(500, 'x')))) {
+    return;
+  }
+  first.StartCommit();
+  if (!WaitForProbe("coordinator.two_phase_commit_decided", cast.secondary, kSecondUs)) return;
+  IsolateMachine(cast.secondary, {});
+  const bool has_committed =
+      second.RunStatement(MakeIncrement(tables->plain)) && second.RunStatement("COMMIT");
+  Heal();
+  RequireHealth();
+  // Another client's commit may have hit the probe.
+  if (has_committed &&
+      !operator_session_.QueryBlocking(MakeRead(tables->sharded) + " AND value = 1").rows.empty()) {
+    verdict_.ReportViolation("dependency cycle: a commit missed a prepared write");
+  }
+}
+
+// An observer sees a reference write, and not the write of a transaction that has missed it.
+void Simulation::OverwriteValidatedReferenceRow(const Cast& cast) {
+  const auto tables = CreateCounters(operator_session_, scheduler_.now_us());
+  if (!tables) return;
+  ScriptedTransaction writer(&cluster_, &verdict_, cast.secondary, "SERIALIZABLE");
+  ScriptedTransaction observer(&cluster_, &verdict_, cast.primary, "SERIALIZABLE");
+  if (writer.RunStatement(MakeRead(tables->reference)) &&
+      operator_session_.QueryBlocking(MakeIncrement(tables->reference)).ok() &&
+      observer.RunStatement(MakeRead(tables->reference)) &&
+      observer.RunStatement(MakeRead(tables->sharded)) && observer.RunStatement("COMMIT") &&
+      writer.RunStatement(MakeIncrement(tables->sharded)) && writer.RunStatement("COMMIT")) {
+    verdict_.ReportViolation("dependency cycle: a commit missed a reference write");
+  }
+}
+
+// A transaction is prepared on the cast's shard when that fails over, and is still undecided when
+// another one asks the new leader for its row.
+void Simulation::FailOverWhilePrepared(const Cast& cast) {
+  workload_.set_suspended(true);
+  RunFor(kSecondUs);
+  const auto tables = CreateCounters(operator_session_, scheduler_.now_us());
+  if (!tables) return;
+  ScriptedTransaction first(&cluster_, &verdict_, cast.secondary, "READ COMMITTED");
+  ScriptedTransaction second(&cluster_, &verdict_, cast.primary, "READ COMMITTED");
+  if (!first.RunStatement(MakeIncrement(tables->plain)) ||
+      !first.RunStatement(fmt::format("{} AND value::text <> '{}'", MakeIncrement(tables->sharded),
+                                      std::string(500, 'x')))) {
+    return;
+  }
+  first.StartCommit();
+  if (!WaitForProbe("coordinator.two_phase_commit_prepared", cast.secondary, kSecondUs)) return;
+  CutLinks(cast.secondary, cluster_.workers());
+  Impose("crash", cast.leader);
+  const bool has_committed = second.RunStatement("SET lock_timeout = 600") &&
+                             second.RunStatement(MakeIncrement(tables->sharded)) &&
+                             second.RunStatement("COMMIT");
+  Heal();
+  RequireHealth();
+  const QueryResult result = operator_session_.QueryBlocking(
+      fmt::format("SELECT FROM {} s, {} p WHERE p.key = s.key AND s.value <> p.value + 1",
+                  tables->sharded, tables->plain));
+  if (has_committed && !result.rows.empty()) {
+    verdict_.ReportViolation("lost write: two transactions have updated one version of a row");
+  }
+}
+
+}  // namespace kintsugi::simulator
