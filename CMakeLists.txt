@@ -21,7 +21,8 @@ if(KINTSUGI_SANITIZERS)
                       -fno-omit-frame-pointer)
   # Clang 14 cannot compile coroutines with the function check of -fsanitize=undefined.
   add_compile_options($<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>)
-  add_link_options(-fsanitize=${KINTSUGI_SANITIZERS})
+  # Relocations of the sanitizers' tables would be a large part of each executable.
+  add_link_options(-fsanitize=${KINTSUGI_SANITIZERS} -no-pie)
 endif()
 
 enable_testing()
