@@ -1,8 +1,25 @@
 """Fixtures of the process tests. $KINTSUGI_BINARY selects the binary; see harness.py."""
 
+import atexit
+import os
+import shutil
+
 import pytest
 
 from harness import Postgres, manage_clusters
+from run_directory import RunDirectory
+
+
+def pytest_configure():
+    atexit.register(RunDirectory().close)  # It runs after the exit handlers of pytest.
+
+
+@pytest.fixture(autouse=True)
+def remove_test_files(tmp_path):
+    """As an automatic fixture, it ends after those that start the test's clusters."""
+    yield
+    if not os.environ.get("KINTSUGI_KEEP_DATA"):
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture

@@ -1,12 +1,19 @@
 """A pytest plugin that gives each test process, and so its clusters, cores of their own.
 
 One test's load then cannot starve another's nodes. If $JOBS is below the number of usable cores,
-the machine is shared with other work, and the kernel chooses the cores.
+the machine is shared with other work, and the kernel chooses the cores. Fewer processes run where
+the disk is short of space.
 """
 
 import os
+import shutil
+import tempfile
 
 import pytest
+
+# Nodes stop writing when their disk is nearly full, which the reserve prevents.
+DISK_RESERVE_BYTES = 4 << 30
+DISK_BYTES_PER_PROCESS = 1 << 30
 
 
 def get_core_budget():
@@ -19,7 +26,11 @@ def pytest_addoption(parser):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_xdist_auto_num_workers(config):
-    return max(get_core_budget() // config.option.cores_per_process, 1)
+    free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
+    count = max(min(get_core_budget() // config.option.cores_per_process,
+                    (free_bytes - DISK_RESERVE_BYTES) // DISK_BYTES_PER_PROCESS), 1)
+    print(f"{tempfile.gettempdir()} has {free_bytes >> 30} GiB free; test processes: {count}")
+    return count
 
 
 def pytest_configure(config):
