@@ -12,6 +12,9 @@ namespace kintsugi {
 namespace {
 
 constexpr size_t kMaxRecordSizeBytes = 16384;
+// libpq reserves only this much for one SSL_read, and its asynchronous interface then waits for the
+// socket although OpenSSL holds the rest of a larger record. PostgreSQL sends no more at a time.
+constexpr int kMaxSentRecordSizeBytes = 8192;
 
 std::string TakeOpenSslError() {
   std::array<char, 256> text{};
@@ -81,6 +84,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& ce
   SSL_CTX_set_options(handle, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(handle, 0);
+  SSL_CTX_set_max_send_fragment(handle, kMaxSentRecordSizeBytes);
   if (SSL_CTX_use_certificate_chain_file(handle, certificate_file.c_str()) != 1) {
     return MakeLoadError("tls_certificate_file", certificate_file);
   }
