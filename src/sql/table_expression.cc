@@ -238,8 +238,11 @@ Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
   });
   result.type = bound->type;
   result.text = DeparseExpression(*written, names);
-  // A constant expression that fails does so when a row is written, as in PostgreSQL.
-  const Result<ExpressionPtr> simplified = SimplifyExpression(bound, &context);
+  // A constant expression that fails does so when a row is written, as in PostgreSQL. One that
+  // is too slow for an event loop is also computed only then.
+  constexpr uint64_t kSimplificationWorkBudget = 1'000'000;
+  const Result<ExpressionPtr> simplified =
+      RunWithLimits(kSimplificationWorkBudget, [&] { return SimplifyExpression(bound, &context); });
   const ExpressionPtr& evaluated = simplified.ok() ? *simplified : bound;
   SqlGenerator generator(&context, nullptr);
   if (options.kind == TableExpressionKind::kGeneration) {

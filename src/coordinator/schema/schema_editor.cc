@@ -17,6 +17,18 @@ bool HaveSameOptions(const catalog::Sequence& left, const catalog::Sequence& rig
 }  // namespace
 
 Task<Result<DdlResult>> SchemaEditor::ApplyEdit(SchemaEdit edit, DdlContext context) {
+  const auto constants = std::make_shared<ConstantEvaluator>(context.statement);
+  while (true) {
+    Result<DdlResult> result = co_await TryEdit(edit, context, constants);
+    if (result.ok() || !constants->has_pending_constant()) co_return result;
+    Task<Status> evaluation =
+        context_.interruption.Run(constants->EvaluatePendingConstant(context_.service.loop()));
+    CO_RETURN_IF_ERROR(co_await evaluation);
+  }
+}
+
+Task<Result<DdlResult>> SchemaEditor::TryEdit(SchemaEdit edit, DdlContext context,
+                                              std::shared_ptr<ConstantEvaluator> constants) {
   CO_RETURN_IF_ERROR(co_await context_.stage.FinishMigration());
   CO_RETURN_IF_ERROR(metadata_.Rebase());
   // The edit may drop the foreign key.
@@ -30,7 +42,7 @@ Task<Result<DdlResult>> SchemaEditor::ApplyEdit(SchemaEdit edit, DdlContext cont
                                                          context.search_path));
   }
   CO_RETURN_IF_ERROR(context_.edit_memory.ReserveCopies(old_catalog->definitions()));
-  edit.context = MakeEditContext(context);
+  edit.context = MakeEditContext(context, constants);
   PrivateState state = metadata_.GetState();
   EditedCatalog edited =
       state.edited_catalog != nullptr ? *state.edited_catalog : metadata_.StartEditing();
@@ -39,6 +51,7 @@ Task<Result<DdlResult>> SchemaEditor::ApplyEdit(SchemaEdit edit, DdlContext cont
   edited.draft.has_rewrite = false;
   DdlResult result;
   CO_ASSIGN_OR_RETURN(result.notices, edit.ApplyTo(&edited.draft, &edited.allocated_ids));
+  constants->RemoveBudget();
   if (edit.statement.has_value()) {
     result.command_tag = sql::GetDdlCommandTag(*edit.statement->node);
     if (edit.statement->node->has_vacuum_stmt()) co_return result;
@@ -92,7 +105,8 @@ Task<Result<DdlResult>> SchemaEditor::ApplyEdit(SchemaEdit edit, DdlContext cont
   co_return result;
 }
 
-sql::ddl::EditContext SchemaEditor::MakeEditContext(const DdlContext& context) const {
+sql::ddl::EditContext SchemaEditor::MakeEditContext(
+    const DdlContext& context, const std::shared_ptr<ConstantEvaluator>& constants) const {
   std::string salt(pgwire::kScramSaltBytes, '\0');
   context_.service.loop().FillSecureRandom(salt);
   sql::ddl::EditContext edit_context{
@@ -116,10 +130,7 @@ sql::ddl::EditContext SchemaEditor::MakeEditContext(const DdlContext& context) c
     }
     return *verifier;
   };
-  edit_context.evaluate_constant = [service = &context_.service,
-                                    statement = context.statement](const std::string& sql) {
-    return service->EvaluateConstant(sql, statement);
-  };
+  edit_context.evaluate_constant = std::bind_front(&ConstantEvaluator::Evaluate, constants);
   return edit_context;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/schema/constant_evaluator.h"
 #include "coordinator/schema/key_remover.h"
 #include "coordinator/schema/private_metadata.h"
 #include "coordinator/schema/table_copier.h"
@@ -21,7 +22,11 @@ class SchemaEditor {
   Task<Result<DdlResult>> ApplyEdit(SchemaEdit edit, DdlContext context);
 
  private:
-  sql::ddl::EditContext MakeEditContext(const DdlContext& context) const;
+  // If it fails for a pending constant, it has applied nothing.
+  Task<Result<DdlResult>> TryEdit(SchemaEdit edit, DdlContext context,
+                                  std::shared_ptr<ConstantEvaluator> constants);
+  sql::ddl::EditContext MakeEditContext(const DdlContext& context,
+                                        const std::shared_ptr<ConstantEvaluator>& constants) const;
   // `draft` is one edit ahead of GetCatalog(), and has only that edit's restarts and configured
   // sequences. Fills in the sequence ids of `result`.
   Status StartCounters(const sql::ddl::Draft& draft, PrivateSequences* counters,

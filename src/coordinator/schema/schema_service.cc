@@ -93,20 +93,6 @@ SchemaService::SchemaService(EventLoop& loop, metadata::Client& metadata, ShardR
 
 SchemaService::~SchemaService() = default;
 
-Result<types::Value> SchemaService::EvaluateConstant(const std::string& sql,
-                                                     const rpc::StatementContext& context) {
-  if (constant_database_ == nullptr) {
-    ASSIGN_OR_RETURN(constant_database_, storage::Database::OpenLocal());
-  }
-  rpc::Statement statement;
-  statement.set_sql("SELECT " + sql);
-  *statement.mutable_context() = context;
-  const storage::ExecuteResult result = constant_database_->Execute(statement);
-  RETURN_IF_ERROR(result.status);
-  ASSIGN_OR_RETURN(std::vector<types::Value> values, types::DecodeValues(result.rows));
-  return std::move(values.front());
-}
-
 std::shared_ptr<ReferenceWorkspace> SchemaService::TakeWorkspace(TableId table_id) {
   auto entry = workspaces_.extract(table_id);
   return entry.empty() ? std::make_shared<ReferenceWorkspace>() : std::move(entry.mapped());

@@ -17,11 +17,6 @@
 #include "io/task.h"
 #include "metadata/client.h"
 #include "sql/ddl/shard_schema.h"
-#include "types/value.h"
-
-namespace kintsugi::storage {
-class Database;
-}  // namespace kintsugi::storage
 
 namespace kintsugi::coordinator {
 
@@ -45,9 +40,6 @@ class SchemaService {
 
   // Unique in the process, because a session takes its prepared plans along to another loop.
   uint64_t AllocatePrivateCatalogVersion() { return ++last_private_catalog_version_; }
-  // Evaluates a SQLite expression that names no column.
-  Result<types::Value> EvaluateConstant(const std::string& sql,
-                                        const rpc::StatementContext& context);
 
   // A cache of workspaces, by the lowest id of their tables.
   std::shared_ptr<ReferenceWorkspace> TakeWorkspace(TableId table_id);
@@ -88,7 +80,6 @@ class SchemaService {
   ShardRunner& shard_runner_;
   const NodeConfig& config_;
   static inline std::atomic<uint64_t> last_private_catalog_version_ = uint64_t{1} << 63;
-  std::unique_ptr<storage::Database> constant_database_;
   std::map<TableId, std::shared_ptr<ReferenceWorkspace>> workspaces_;
   std::set<TableId> marking_table_ids_;
   std::set<uint64_t> recovering_job_ids_;

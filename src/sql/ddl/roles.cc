@@ -41,7 +41,14 @@ Status AddMembership(Editor& editor, catalog::Role* member, const catalog::Role&
 
 Status SetPassword(Editor& editor, const pg_query::DefElem& option, catalog::Role* role) {
   constexpr size_t kMd5HashSize = 35;
+  // SASLprep takes quadratic time in a run of combining characters: about 10 ms at this size.
+  constexpr size_t kMaxPasswordBytes = 8192;
   const std::string& password = option.arg().string().sval();
+  if (password.size() > kMaxPasswordBytes) {
+    return MakeError(sqlstate::kProgramLimitExceeded,
+                     "the password has {} bytes, which exceeds the limit of {} bytes",
+                     password.size(), kMaxPasswordBytes);
+  }
   if (password.empty()) {
     if (option.has_arg())
       editor.AddNotice("empty string is not a valid password, clearing password");
