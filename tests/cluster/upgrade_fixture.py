@@ -2,19 +2,20 @@
 
 Usage: /usr/bin/python3 tests/cluster/upgrade_fixture.py, with $KINTSUGI_BINARY set to that version.
 It writes upgrade_fixtures/VERSION.tar.xz, which holds the cluster directory and expected.json.
+An argument replaces VERSION, for the release e8f966f, which calls itself 0.5.0.
 From 0.4.0 on, the cluster has a running backup, and the archive holds its directory too.
 With --rules and 0.3.0, it writes a cluster whose rows violate the current character classes.
 """
 
-import contextlib
+import fcntl
 import json
+import os
 import shutil
-import socket
 import sys
 import tarfile
 from pathlib import Path
 
-from harness import PORT_BLOCK_SIZE, Cluster, run_kintsugi, wait_until
+from harness import Cluster, run_kintsugi, wait_until
 from process_status import is_stopped
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("upgrade_fixtures")
@@ -129,6 +130,27 @@ MIGRATED_LOGGED_STATEMENTS = [
     "ALTER TABLE routes RENAME note TO description;"
     "INSERT INTO stops SELECT id, 'city ' || id FROM routes",
 ]
+# The DELTA_ tables and statements are in the fixtures from e8f966f on.
+DELTA_TABLES = ("tenant_items", "ledgers")
+DELTA_LOGGED_STATEMENTS = [
+    # Each of these catalog deltas omits the other tables.
+    "CREATE TABLE tenant_items (id bigint, item int, count int, PRIMARY KEY (id, item))",
+    "SELECT create_distributed_table('tenant_items', 'id', colocate_with => 'parcels')",
+    "INSERT INTO tenant_items SELECT 1, n, 0 FROM generate_series(1, 24) n",
+    "CREATE TABLE dropped (id int PRIMARY KEY)",
+    "CREATE VIEW dropped_view AS TABLE dropped",
+    "DROP TABLE dropped CASCADE",
+    "CREATE TABLE ledgers (id bigint PRIMARY KEY, amount int)",
+    "SELECT create_distributed_table('ledgers', 'id', colocate_with => 'none', shard_count => 3)",
+    "INSERT INTO ledgers SELECT n, n FROM generate_series(1, 20) n",
+]
+# With row locks, both prepared transactions hold rows of one distribution key.
+DELTA_PREPARED_STATEMENTS = [
+    "UPDATE tenant_items SET count = count + item WHERE id = 1 AND item IN {keys}",
+]
+# Its schema job is left between the commit on the shards and the publication.
+UNPUBLISHED_MIGRATION = ("ALTER TABLE ledgers ADD COLUMN doubled int;"
+                         "UPDATE ledgers SET doubled = amount * 2")
 # Each writes all shards of `parcels`, and they share no key.
 COMMITTED_KEYS = tuple(range(1, 13))
 ABORTED_KEYS = tuple(range(13, 25))
@@ -148,16 +170,14 @@ class FixturePorts:
     base_port = 19_980
 
     def __init__(self):
-        def reserve_ports():
-            with contextlib.suppress(OSError):
-                return socket.create_server(("127.0.0.1", self.base_port + PORT_BLOCK_SIZE - 1))
-
-        self._reservation = wait_until(reserve_ports, timeout=400)
+        # Runs in other network namespaces share BACKUP_DIRECTORY, so a port cannot be the lock.
+        self._lock_descriptor = os.open(BACKUP_DIRECTORY.parent, os.O_RDONLY)
+        fcntl.flock(self._lock_descriptor, fcntl.LOCK_EX)
         shutil.rmtree(BACKUP_DIRECTORY, ignore_errors=True)
 
     def release(self):
         shutil.rmtree(BACKUP_DIRECTORY, ignore_errors=True)
-        self._reservation.close()
+        os.close(self._lock_descriptor)
 
 
 def read_tables(connection, tables):
@@ -182,23 +202,41 @@ def write_checkpointed_data(cluster, statements):
     wait_until(fill_logs_until_checkpoint)
     cluster.stop()
     cluster.start(log_retention_bytes=1 << 30)
-    cluster.wait_for_redundancy()
+    wait_until(lambda: not cluster.query(
+        "SELECT FROM kintsugi.shards WHERE active_placement_count < 2"))
 
 
-def kill_during_commits(cluster, tables):
+def pause_during_migration(cluster):
+    """Leaves UNPUBLISHED_MIGRATION committed on its shards. Returns its connection and rows."""
+    connection = cluster.connect("coordinator-1")
+    connection.execute("BEGIN")
+    connection.execute(UNPUBLISHED_MIGRATION)
+    rows = read_tables(connection, ["ledgers"])
+    connection.pgconn.send_query(b"COMMIT")
+    wait_until(lambda: is_stopped(cluster.get_node("coordinator-1")["pid"]))
+    return connection, rows
+
+
+def kill_during_commits(cluster, tables, has_deltas):
     """Leaves a decided and an undecided transaction prepared. Returns the committed rows."""
     names = ["coordinator-2", "coordinator-3"]
     for name, step in zip(names, ["decided", "prepared"]):
         cluster.terminate(name)
         cluster.start_node(name, fault=f"pause:coordinator.two_phase_commit_{step}")
+    if has_deltas:
+        cluster.terminate("coordinator-1")
+        cluster.start_node("coordinator-1", fault="pause:schema.commit_decided")
     connections = [cluster.connect(name) for name in names]
     for connection, keys in zip(connections, [COMMITTED_KEYS, ABORTED_KEYS]):
         connection.execute("BEGIN")
-        for sql in PREPARED_STATEMENTS:
+        for sql in PREPARED_STATEMENTS + DELTA_PREPARED_STATEMENTS * has_deltas:
             assert connection.execute(sql.format(keys=keys)).rowcount > 0
     expected_tables = read_tables(connections[0], tables)
     # No shard has applied this migration.
     cluster.query("CREATE INDEX ON counters (value)")
+    if has_deltas:
+        migration_connection, migrated_tables = pause_during_migration(cluster)
+        expected_tables |= migrated_tables
     for connection in connections:
         connection.pgconn.send_query(b"COMMIT")
     # After 3 s the participants would resolve the transactions.
@@ -208,6 +246,8 @@ def kill_during_commits(cluster, tables):
     cluster.kill(*cluster.get_node_names())
     for connection in connections:
         connection.close()
+    if has_deltas:
+        migration_connection.close()
     return expected_tables
 
 
@@ -241,13 +281,14 @@ def extract_archive(archive_path, cluster):
     return json.loads((cluster.directory / "expected.json").read_text())
 
 
-def create_fixture():
-    version = run_kintsugi("--version").stdout.split()[-1]
+def create_fixture(version):
     cluster = Cluster(workers=3, ports=FixturePorts(), admin_password="fixture-password",
                       cluster_secret="fixture-cluster-secret", cache_size_bytes=64 << 20)
     has_backup = version != "0.3.0"
     has_migrations = version not in ("0.3.0", "0.4.0")
-    tables = TABLES + ADDED_TABLES * has_backup + MIGRATED_TABLES * has_migrations
+    has_deltas = has_migrations and version != "0.5.0"
+    tables = (TABLES + ADDED_TABLES * has_backup + MIGRATED_TABLES * has_migrations
+              + DELTA_TABLES * has_deltas)
     try:
         write_checkpointed_data(cluster, CHECKPOINTED_STATEMENTS + (
             ADDED_CHECKPOINTED_STATEMENTS if has_backup else STATEMENTS_OF_0_3
@@ -259,11 +300,12 @@ def create_fixture():
             cluster.query("SELECT kintsugi.wait_for_backup()")
         shard_files = read_shard_files(cluster)
         for sql in (LOGGED_STATEMENTS + ADDED_LOGGED_STATEMENTS * has_backup
-                    + MIGRATED_LOGGED_STATEMENTS * has_migrations):
+                    + MIGRATED_LOGGED_STATEMENTS * has_migrations
+                    + DELTA_LOGGED_STATEMENTS * has_deltas):
             cluster.query(sql)
         if has_backup:
             record_restore_point(cluster, tables)
-        expected_tables = kill_during_commits(cluster, tables)
+        expected_tables = kill_during_commits(cluster, tables, has_deltas)
         assert read_shard_files(cluster) == shard_files, "a checkpoint includes LOGGED_STATEMENTS"
         write_archive(cluster, expected_tables, FIXTURE_DIRECTORY / f"{version}.tar.xz")
     finally:
@@ -291,4 +333,4 @@ if __name__ == "__main__":
     if "--rules" in sys.argv:
         create_rules_fixture()
     else:
-        create_fixture()
+        create_fixture((sys.argv[1:] or run_kintsugi("--version").stdout.split())[-1])
