@@ -24,8 +24,8 @@
 // All calls block.
 namespace kintsugi::backup {
 
-inline constexpr uint32_t kFormatVersion = 3;
-// Version 2 lacks MetadataPoint.prefix_size_bytes.
+inline constexpr uint32_t kFormatVersion = 4;
+// Version 2 lacks MetadataPoint.prefix_size_bytes. A reader of version 3 would ignore splits.
 inline constexpr uint32_t kMinFormatVersion = 2;
 
 // It holds no descriptor between calls, so an event loop may destroy it: close() can block too.

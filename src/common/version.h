@@ -6,10 +6,10 @@
 
 namespace kintsugi {
 
-// A cluster version is the minor version of a release: 6 for 0.6.x. It names the formats and
+// A cluster version is the minor version of a release: 7 for 0.7.x. It names the formats and
 // features that nodes may use. Code that writes a format of version N, or enables a feature that
 // earlier releases lack, first requires metadata::Snapshot::cluster_version >= N.
-constexpr uint32_t kFirstClusterVersion = 6;
+constexpr uint32_t kFirstClusterVersion = 7;
 
 // The cluster versions in which a binary can serve.
 struct VersionRange {
@@ -19,7 +19,7 @@ struct VersionRange {
   uint32_t max = 0;
 };
 
-// Such as "0.6.0".
+// Such as "0.7.0".
 std::string_view GetReleaseName();
 // This release's version, and the previous one.
 VersionRange GetSupportedVersions();

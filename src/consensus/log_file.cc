@@ -11,9 +11,10 @@
 namespace kintsugi::consensus {
 namespace {
 
-constexpr std::string_view kFileHeader = "KTRAFT02";
-constexpr std::string_view kVersion1FileHeader = "KTRAFT01";
+constexpr std::string_view kFileHeader = "KTRAFT03";
 constexpr std::string_view kFileHeaderPrefix = "KTRAFT";
+// Added to the seed of the size checksum. Formats 1 and 2 add nothing.
+constexpr uint64_t kFormatSeed = uint64_t{3} << 56;
 
 struct RecordHeader {
   uint32_t payload_size;
@@ -21,8 +22,8 @@ struct RecordHeader {
   uint64_t payload_checksum;
 };
 
-uint32_t ComputeSizeChecksum(uint32_t payload_size, uint64_t offset) {
-  return static_cast<uint32_t>(XXH3_64bits_withSeed(&payload_size, sizeof(payload_size), offset));
+uint32_t ComputeSizeChecksum(uint32_t payload_size, uint64_t seed) {
+  return static_cast<uint32_t>(XXH3_64bits_withSeed(&payload_size, sizeof(payload_size), seed));
 }
 
 std::string EncodeRecord(const PersistentState& write, uint64_t offset) {
@@ -39,7 +40,7 @@ std::string EncodeRecord(const PersistentState& write, uint64_t offset) {
   std::string bytes(sizeof(RecordHeader), '\0');
   record.AppendToString(&bytes);
   auto size = static_cast<uint32_t>(bytes.size() - sizeof(RecordHeader));
-  RecordHeader header{size, ComputeSizeChecksum(size, offset),
+  RecordHeader header{size, ComputeSizeChecksum(size, kFormatSeed + offset),
                       XXH3_64bits(bytes.data() + sizeof(RecordHeader), size)};
   std::memcpy(bytes.data(), &header, sizeof(header));
   return bytes;
@@ -50,8 +51,10 @@ std::optional<RecordHeader> FindRecordHeader(std::string_view file, size_t offse
   RecordHeader header{};
   if (offset + sizeof(header) > file.size()) return std::nullopt;
   std::memcpy(&header, file.data() + offset, sizeof(header));
-  if (header.size_checksum != ComputeSizeChecksum(header.payload_size, offset)) return std::nullopt;
-  return header;
+  for (const uint64_t seed : {kFormatSeed + offset, offset}) {
+    if (header.size_checksum == ComputeSizeChecksum(header.payload_size, seed)) return header;
+  }
+  return std::nullopt;
 }
 
 // Returns nullopt unless a valid record starts at `offset`.
@@ -64,10 +67,10 @@ std::optional<std::string_view> FindPayload(std::string_view file, size_t offset
   return payload;
 }
 
-// No checksum covers the version. If a record of this format follows an unknown one, it is damaged.
+// No checksum covers the version. If a known record follows an unknown version, that is damaged.
 bool HasUnsupportedFormat(std::string_view file) {
-  return file.starts_with(kFileHeaderPrefix) && !file.starts_with(kFileHeader) &&
-         !file.starts_with(kVersion1FileHeader) && !FindRecordHeader(file, kFileHeader.size());
+  return file.starts_with(kFileHeaderPrefix) && file.substr(0, kFileHeader.size()) > kFileHeader &&
+         !FindRecordHeader(file, kFileHeader.size());
 }
 
 PersistentState DecodeRecord(StorageRecord record) {

@@ -12,13 +12,14 @@ namespace kintsugi::consensus {
 
 // A Raft member's stable storage. All calls block; one thread at a time may make them.
 //
-// The file is the 8 bytes "KTRAFT02", and then records. Integers are little-endian.
+// The file is the 8 bytes "KTRAFT03", and then records. Integers are little-endian.
 //   uint32  payload size
-//   uint32  low half of XXH3 of the payload size, seeded with the record's offset
+//   uint32  low half of XXH3 of the payload size, seeded with (3 << 56) + the record's offset
 //   uint64  XXH3 of the payload
 //   bytes   a StorageRecord
 // Each record is synced before the next is written, so only the last can be torn. A write with an
-// image replaces the file by renaming. "KTRAFT01" is read too; its records have no configurations.
+// image replaces the file by renaming. "KTRAFT01" and "KTRAFT02" are read too: their seed is the
+// offset alone, and the records of the first have no configurations.
 // A later format must also change the size checksum, or its version is taken for a bit flip.
 class LogFile {
  public:

@@ -264,7 +264,7 @@ def test_damaged_or_incomplete_backup_is_refused_with_the_cause(start_cluster, t
             ("*/log/*/*", os.remove, "shard . is incomplete"),
             ("*/metadata/*/*", flip_byte, "metadata/.* is damaged"),
             ("*/metadata/*/*", os.remove, "has no complete backup"),
-            ("identity", raise_format_version, "has backup format version 9, expected 2 to 3")]:
+            ("identity", raise_format_version, "has backup format version 9, expected 2 to 4")]:
         shutil.copytree(intact, damaged, dirs_exist_ok=True)
         damage(max(damaged.glob(pattern), key=lambda path: path.stat().st_size))
         result = run_kintsugi("backup", "verify", damaged, check=False)

@@ -12,7 +12,7 @@ from upgrade_fixture import (BACKUP_DIRECTORY, FIXTURE_DIRECTORY, RULES_ARCHIVE,
                              FixturePorts, extract_archive, read_tables)
 
 
-@pytest.fixture(params=["0.3.0", "0.4.0", "0.5.0"])
+@pytest.fixture(params=["0.3.0", "0.4.0", "0.5.0", "e8f966f"])
 def old_cluster(request):
     """A stopped cluster with a fixture's files, and the rows that it must have."""
     cluster = Cluster(workers=3, ports=FixturePorts())
@@ -143,8 +143,8 @@ def test_no_write_is_accepted_under_former_rules(cluster_with_former_rules):
     assert_placements_are_intact(cluster)
 
 
-def test_first_start_raises_the_format_version_of_the_log(old_cluster):
-    """Version 0.4 refuses a batch above format version 2."""
+def test_first_start_raises_the_format_versions_of_the_logs(old_cluster):
+    """Earlier releases refuse a batch above format version 3, and a Raft log above 2."""
     cluster, _ = old_cluster
     cluster.start()
     cluster.kill(*cluster.get_node_names())
@@ -152,7 +152,9 @@ def test_first_start_raises_the_format_version_of_the_log(old_cluster):
         headers = []
         for path in (cluster.directory / name / "log").glob("*.log"):
             headers.append(struct.unpack("<8x4sI", path.read_bytes()[:16].ljust(16, b"\0")))
-        assert (b"KLOG", 3) in headers
+        assert (b"KLOG", 4) in headers
+    for name in cluster.get_node_names("coordinator"):
+        assert (cluster.directory / name / "metadata.log").read_bytes().startswith(b"KTRAFT03")
 
 
 def test_truncate_shrinks_the_files_of_an_earlier_version(old_cluster):
@@ -201,7 +203,7 @@ def test_data_of_a_killed_earlier_version_is_whole_and_writable(old_cluster):
     assert_placements_are_intact(cluster)
 
 
-@pytest.mark.parametrize("old_cluster", ["0.4.0", "0.5.0"], indirect=True)
+@pytest.mark.parametrize("old_cluster", ["0.4.0", "0.5.0", "e8f966f"], indirect=True)
 def test_backup_of_an_earlier_version_restores_and_continues(old_cluster, start_cluster):
     cluster, expected_tables = old_cluster
     point = json.loads((cluster.directory / "restore_point.json").read_text())

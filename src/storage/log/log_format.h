@@ -18,8 +18,9 @@ namespace kintsugi::storage {
 
 struct BatchHeader {
   static constexpr uint32_t kMagic = 0x474f4c4b;  // "KLOG"
-  // Version 3 has the layout of 2. It stops 0.4, which would not update the shards' checksum files.
-  static constexpr uint32_t kVersion = 3;
+  // Versions 3 and 4 have the layout of 2. They stop the releases that would misread newer entries
+  // and shard files.
+  static constexpr uint32_t kVersion = 4;
 
   // XXH3 of the rest of the batch without padding, seeded with (segment number << 32) + offset.
   uint64_t checksum = 0;

@@ -83,14 +83,14 @@ TEST_F(LogFileTest, FlippedBitInFileHeaderIsRepaired) {
     const Result<LogFile::Content> reopened = Reopen(false);
     ASSERT_TRUE(reopened.ok()) << "bit_index " << bit_index;
     EXPECT_EQ(reopened->state.entries.size(), 2);
-    EXPECT_TRUE(file_system_.ReadFile(path_)->starts_with("KTRAFT02"));
+    EXPECT_TRUE(file_system_.ReadFile(path_)->starts_with("KTRAFT03"));
   }
 }
 
 TEST_F(LogFileTest, NewerFormatIsRefused) {
-  ASSERT_TRUE(file_system_.WriteFileAtomically(path_, "KTRAFT03" + std::string(64, 'x')).ok());
+  ASSERT_TRUE(file_system_.WriteFileAtomically(path_, "KTRAFT04" + std::string(64, 'x')).ok());
   EXPECT_FALSE(Reopen(true).ok());
-  ASSERT_TRUE(file_system_.WriteFileAtomically(path_, "KTRAFT03").ok());
+  ASSERT_TRUE(file_system_.WriteFileAtomically(path_, "KTRAFT04").ok());
   EXPECT_FALSE(Reopen(true).ok());
 }
 
