@@ -341,6 +341,7 @@ Task<> MetadataArchiver::WritePoints() {
       metadata::Command command;
       *command.mutable_lost_position()->mutable_position() = *position;
       command.mutable_lost_position()->set_node_name("the backup");
+      command.mutable_lost_position()->set_edits_pending_catalogs(true);
       std::ignore = co_await metadata_.Propose(std::move(command));
       co_await Sleep(loop_, kPollIntervalUs);
       continue;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/status.h"
+
 namespace kintsugi::catalog {
 namespace {
 
@@ -28,6 +30,16 @@ DecisionRecord GetDecisionRecord(const SchemaJob& job) {
                                          : "cascade" + std::to_string(job.id()));
   *record.mutable_shard_ids() = job.commit().shard_ids();
   return record;
+}
+
+void EditPendingCatalogs(CatalogData& data, const std::function<void(CatalogData&)>& edit) {
+  for (SchemaJob& job : *data.mutable_schema_jobs()) {
+    if (!job.has_commit()) continue;
+    CatalogData pending;
+    KINTSUGI_CHECK(pending.ParseFromString(job.commit().catalog()));
+    edit(pending);
+    job.mutable_commit()->set_catalog(pending.SerializeAsString());
+  }
 }
 
 void AddRecordTable(ColocationId group_id, SchemaJob& job) {

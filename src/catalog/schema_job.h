@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "catalog/catalog.h"
 
@@ -14,6 +15,10 @@ const SchemaJob* FindJob(const CatalogData& data, uint64_t id);
 JobPhase GetPhase(const SchemaJob& job);
 // Requires JOB_DECIDING.
 DecisionRecord GetDecisionRecord(const SchemaJob& job);
+
+// A pending commit stores a whole catalog, which replaces the published one later. So a change that
+// does not wait for that commit must also make its `edit` of `data` through this function.
+void EditPendingCatalogs(CatalogData& data, const std::function<void(CatalogData&)>& edit);
 
 // Makes the group's shards have the table of the job's decision record.
 void AddRecordTable(ColocationId group_id, SchemaJob& job);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/schema_job.h"
 #include "consensus/generation.h"
 #include "metadata/row_checks.h"
 #include "metadata/schema_history.h"
@@ -22,9 +23,13 @@ void AdvanceCatalog(const State& previous, State& state) {
   data.set_version(std::max<uint64_t>(
       state.index,
       consensus::GetGenerationStart(consensus::GetGeneration(data.version()) + generation_count)));
-  data.set_last_object_id(data.last_object_id() + kSkippedIdCount);
-  data.set_last_colocation_id(data.last_colocation_id() + kSkippedIdCount);
-  for (catalog::Table& table : *data.mutable_tables()) table.clear_is_unwritten();
+  const auto advance = [](catalog::CatalogData& target) {
+    target.set_last_object_id(target.last_object_id() + kSkippedIdCount);
+    target.set_last_colocation_id(target.last_colocation_id() + kSkippedIdCount);
+    for (catalog::Table& table : *target.mutable_tables()) table.clear_is_unwritten();
+  };
+  advance(data);
+  catalog::EditPendingCatalogs(data, advance);
   state.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
 }
 
@@ -81,9 +86,7 @@ void AdvanceEpoch(Shard& shard, LogIndex index) {
 
 // Lost entries may have dropped a constraint, or inserted the reference row that a shard's row
 // names.
-void MarkConstraintsNotValid(State& state) {
-  catalog::CatalogData data = state.catalog->data();
-  data.set_version(data.version() + 1);
+void MarkConstraintsNotValid(catalog::CatalogData& data) {
   for (catalog::Table& table : *data.mutable_tables()) {
     if (table.kind() == catalog::TABLE_REFERENCE) continue;
     for (catalog::Constraint& constraint : *table.mutable_constraints()) {
@@ -92,13 +95,16 @@ void MarkConstraintsNotValid(State& state) {
       }
     }
   }
-  state.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
 }
 
 }  // namespace
 
-void MarkEntriesLost(State& state) {
-  MarkConstraintsNotValid(state);
+void MarkEntriesLost(State& state, bool edits_pending_catalogs) {
+  catalog::CatalogData data = state.catalog->data();
+  data.set_version(data.version() + 1);
+  MarkConstraintsNotValid(data);
+  if (edits_pending_catalogs) catalog::EditPendingCatalogs(data, MarkConstraintsNotValid);
+  state.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
   state.loss_recovery.set_has_lost_entries(true);
 }
 
@@ -169,7 +175,9 @@ State MakeNextGeneration(const State& previous, LogIndex index) {
   });
   recovery.clear_later_node_name();
   recovery.set_is_confirming_shards(true);
-  if (previous.IsOutdated() || recovery.has_lost_entries()) MarkEntriesLost(state);
+  if (previous.IsOutdated() || recovery.has_lost_entries()) {
+    MarkEntriesLost(state, /*edits_pending_catalogs=*/true);
+  }
   if (!state.backup_settings.directory().empty()) {
     state.backup_settings.set_backup_id(index);
     state.backup_settings.set_started_at_us(state.wall_time_us);

@@ -14,7 +14,7 @@ inline constexpr int64_t kSkippedSequenceValueCount = 1 << 22;
 State MakeNextGeneration(const State& previous, LogIndex index);
 
 // Call it once it is known that the current generation lacks committed entries.
-void MarkEntriesLost(State& state);
+void MarkEntriesLost(State& state, bool edits_pending_catalogs);
 // Likewise if those may have advanced a sequence by more than kSkippedSequenceValueCount.
 void MarkSyncLost(State& state);
 

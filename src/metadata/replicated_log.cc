@@ -197,6 +197,7 @@ bool ReplicatedLog::ReportPosition(const LostPositionReport& report) {
               report.position().index());
   Command command;
   *command.mutable_lost_position() = report;
+  command.mutable_lost_position()->set_edits_pending_catalogs(true);
   Append(std::move(command));
   return true;
 }

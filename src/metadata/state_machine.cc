@@ -4,18 +4,25 @@
 #include <algorithm>
 #include <optional>
 
+#include "catalog/schema_job.h"
 #include "metadata/history.h"
 
 namespace kintsugi::metadata {
 namespace {
 
 catalog::CatalogPtr ReplaceAdminPassword(const catalog::Catalog& catalog,
-                                         const std::string& verifier) {
+                                         const SessionRenewal& renewal) {
+  const auto replace = [&](catalog::CatalogData& target) {
+    for (catalog::Role& role : *target.mutable_roles()) {
+      if (role.id() != catalog::kBootstrapRoleId) continue;
+      role.set_password_verifier(renewal.admin_password_verifier());
+    }
+  };
   catalog::CatalogData data = catalog.data();
   data.set_version(data.version() + 1);
-  for (catalog::Role& role : *data.mutable_roles()) {
-    if (role.id() == catalog::kBootstrapRoleId) role.set_password_verifier(verifier);
-  }
+  replace(data);
+  // The commands of releases without a cluster version keep their effect.
+  if (renewal.max_cluster_version() != 0) catalog::EditPendingCatalogs(data, replace);
   return std::make_shared<const catalog::Catalog>(std::move(data));
 }
 
@@ -300,7 +307,7 @@ Status StateMachine::RenewSession(const SessionRenewal& renewal) {
     opener.admin_password_verifier = renewal.admin_password_verifier();
     opener.admin_password_version = renewal.admin_password_version();
     if (renewal.sets_admin_password()) {
-      state_.catalog = ReplaceAdminPassword(*state_.catalog, renewal.admin_password_verifier());
+      state_.catalog = ReplaceAdminPassword(*state_.catalog, renewal);
     }
   }
   for (Session& session : state_.sessions) {

@@ -13,7 +13,7 @@ Status StateMachine::ApplyLostPosition(const LostPositionReport& report) {
   LossRecovery& recovery = state_.loss_recovery;
   if (consensus::GetGeneration(report.position().index()) <
       consensus::GetGeneration(state_.index)) {
-    if (!recovery.has_lost_entries()) MarkEntriesLost(state_);
+    if (!recovery.has_lost_entries()) MarkEntriesLost(state_, report.edits_pending_catalogs());
     const rpc::HistoryPosition& kept = recovery.last_kept_position();
     if (!recovery.has_lost_sync() && report.position().sync_id() != kept.sync_id()) {
       MarkSyncLost(state_);

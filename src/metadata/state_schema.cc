@@ -1,6 +1,7 @@
 // Catalog changes, co-location groups and sequences.
 #include <algorithm>
 
+#include "catalog/schema_job.h"
 #include "catalog/sequence_values.h"
 #include "consensus/generation.h"
 #include "metadata/client.h"
@@ -269,13 +270,7 @@ Status StateMachine::ChangePlacementCount(const PlacementCountChange& change) {
     }
   };
   set_count(data.header);
-  // A migration that is committing would otherwise publish the previous count.
-  for (catalog::SchemaJob& job : *data.header.mutable_schema_jobs()) {
-    catalog::CatalogData successor;
-    if (!job.has_commit() || !successor.ParseFromString(job.commit().catalog())) continue;
-    set_count(successor);
-    job.mutable_commit()->set_catalog(successor.SerializeAsString());
-  }
+  catalog::EditPendingCatalogs(data.header, set_count);
   state_.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
   UpdatePlacementCounts();
   const auto is_up = [&](const Member& member) { return state_.FindNode(member.node_id)->is_up; };

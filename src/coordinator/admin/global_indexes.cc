@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "catalog/schema_job.h"
 #include "coordinator/admin/support.h"
 #include "coordinator/execution/cancellable_task.h"
 #include "coordinator/execution/executor.h"
@@ -94,14 +95,8 @@ bool MarkInvalid(ColocationId group_id, catalog::CatalogData* data) {
       index.mutable_global()->set_state(GlobalIndex::INVALID);
     }
   }
-  // A pending commit replaces the catalog later.
-  for (catalog::SchemaJob& job : *data->mutable_schema_jobs()) {
-    catalog::CatalogData pending;
-    if (pending.ParseFromString(job.commit().catalog()) && MarkInvalid(group_id, &pending)) {
-      job.mutable_commit()->set_catalog(pending.SerializeAsString());
-      is_changed = true;
-    }
-  }
+  catalog::EditPendingCatalogs(
+      *data, [&](catalog::CatalogData& pending) { is_changed |= MarkInvalid(group_id, &pending); });
   return is_changed;
 }
 

@@ -140,6 +140,25 @@ TEST_F(GenerationTest, CatalogVersionRisesAboveThatOfRestoredBackup) {
             consensus::GetGenerationStart(3));
 }
 
+TEST_F(GenerationTest, PendingCommitSkipsIdsAndDistrustsItsTables) {
+  catalog::CatalogData pending;
+  catalog::Table& table = *pending.add_tables();
+  table.set_is_unwritten(true);
+  table.add_constraints()->set_kind(catalog::CONSTRAINT_FOREIGN_KEY);
+  State previous = state();
+  catalog::CatalogData data = previous.catalog->data();
+  data.add_schema_jobs()->mutable_commit()->set_catalog(pending.SerializeAsString());
+  previous.catalog = std::make_shared<const catalog::Catalog>(data);
+  previous.loss_recovery.set_has_lost_entries(true);
+  previous.loss_recovery.set_is_confirming_shards(true);
+  const State next = MakeNextGeneration(previous, consensus::GetGenerationStart(1));
+  ASSERT_TRUE(pending.ParseFromString(next.catalog->data().schema_jobs(0).commit().catalog()));
+  EXPECT_GT(pending.last_object_id(), 0);
+  EXPECT_GT(pending.last_colocation_id(), 0);
+  EXPECT_FALSE(pending.tables(0).is_unwritten());
+  EXPECT_TRUE(pending.tables(0).constraints(0).is_not_valid());
+}
+
 TEST_F(GenerationTest, PositionOfForgottenSegmentIsNotLost) {
   const rpc::HistoryPosition position = state().history_position;
   for (uint64_t segment_id = 2; segment_id < 2000; ++segment_id) ApplyInSegment(segment_id);
