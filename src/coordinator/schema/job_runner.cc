@@ -147,8 +147,10 @@ class JobRunner {
   Task<Status> AwaitParticipants() {
     std::vector<ShardId> shard_ids = ListJobParticipants(*service_.metadata().snapshot(), *job_);
     if (!shard_ids.empty()) shard_ids.erase(shard_ids.begin());
-    Task<Status> fence = service_.FenceShards(shards_, std::move(shard_ids), rpc::Statement());
-    CO_RETURN_IF_ERROR(co_await fence);
+    // The job's transaction had prepared on all of them before its record was committed.
+    rpc::Statement fence;
+    fence.mutable_transaction_state()->set_fences_only_prepared(true);
+    CO_RETURN_IF_ERROR(co_await service_.FenceShards(shards_, std::move(shard_ids), fence));
     progress_ = JobProgress::kCommitted;
     co_return Status();
   }

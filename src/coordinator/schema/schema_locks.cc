@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <optional>
 #include <utility>
 
 #include "common/probe.h"
@@ -68,6 +69,7 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
   std::vector<TableId> missing_ids;
   std::set_difference(table_ids.begin(), table_ids.end(), table_ids_.begin(), table_ids_.end(),
                       std::back_inserter(missing_ids));
+  std::optional<metadata::LockHandle> new_handle;
   if (!missing_ids.empty()) {
     // The holder's commit may need the tables that this transaction has written too.
     shards_.AdmitRowChanges();
@@ -75,10 +77,14 @@ Task<Status> SchemaLocks::Acquire(std::set<TableId> table_ids) {
         metadata::LOCK_SCHEMA, missing_ids, timeout_us_, shards_.GetProcessId());
     if (handle.status().HasCode(sqlstate::kLockNotAvailable)) co_return MakeLockTimeoutError();
     CO_RETURN_IF_ERROR(ConvertStageError(handle.status()));
-    handles_.push_back(*std::move(handle));
-    table_ids_.insert(missing_ids.begin(), missing_ids.end());
+    new_handle = *std::move(handle);
   }
-  co_return co_await service_.ResolveJobs(loop_runner(), std::move(table_ids), own_job_id_);
+  // A failure or an interruption releases the new lock, since its holder may change the tables.
+  CO_RETURN_IF_ERROR(
+      co_await service_.ResolveJobs(loop_runner(), std::move(table_ids), own_job_id_));
+  if (new_handle.has_value()) handles_.push_back(*std::move(new_handle));
+  table_ids_.insert(missing_ids.begin(), missing_ids.end());
+  co_return Status();
 }
 
 Task<Status> SchemaLocks::AcquireExclusive(std::set<TableId> table_ids, LockPurpose purpose) {
