@@ -5,6 +5,7 @@
 
 #include "common/probe.h"
 #include "sql/ddl/editor.h"
+#include "sql/ddl/foreign_key.h"
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/shard_schema.h"
 #include "sql/ddl/sqlite_text.h"
@@ -64,6 +65,21 @@ void StageIndexes(const catalog::Table& stored_table, bool is_written, catalog::
   }
 }
 
+// A published foreign key that shards cannot enforce has only NULL keys. One that the transaction
+// has made so keeps its keys until the child is distributed too.
+void GuardUnenforceableKeys(const StagingRequest& request, catalog::Table* table) {
+  const auto is_unenforceable = [](const catalog::Catalog& catalog, catalog::ObjectId id) {
+    const auto [child, key] = catalog.FindConstraint(id);
+    return key != nullptr && key->kind() == catalog::CONSTRAINT_FOREIGN_KEY &&
+           !key->refuses_key_removal() &&
+           ForeignKey(catalog, *child, *key).GetScope() == ForeignKey::Scope::kUnenforceable;
+  };
+  for (catalog::Constraint& key : *table->mutable_constraints()) {
+    key.set_refuses_key_removal(is_unenforceable(request.private_catalog, key.id()) &&
+                                !is_unenforceable(request.stored_catalog, key.id()));
+  }
+}
+
 Result<catalog::Table> StageTable(const StagingRequest& request, TableId id, bool is_written) {
   const catalog::Table* stored_table = request.stored_catalog.FindTable(id);
   const catalog::Table* private_table = request.private_catalog.FindTable(id);
@@ -80,7 +96,9 @@ Result<catalog::Table> StageTable(const StagingRequest& request, TableId id, boo
   catalog::Table table = *private_table;
   if (table.kind() == catalog::TABLE_REFERENCE) return table;
   KeepDroppedColumns(*stored_table, &table);
-  if (!is_empty) StageIndexes(*stored_table, is_written, &table);
+  if (is_empty) return table;
+  StageIndexes(*stored_table, is_written, &table);
+  GuardUnenforceableKeys(request, &table);
   return table;
 }
 

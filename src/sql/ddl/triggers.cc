@@ -304,12 +304,31 @@ struct TriggerBodies {
   std::set<catalog::ColumnId> key_column_ids;
 };
 
+void AddRemovalRefusal(const ForeignKey& foreign_key, TriggerBodies& bodies) {
+  const Status error = MakeUnsupportedError(fmt::format(
+      "deleting or changing a key of table \"{}\" before its referencing table \"{}\" is "
+      "distributed too",
+      foreign_key.parent.name(), foreign_key.child.name()));
+  const ColumnIdSpan column_ids = foreign_key.parent_column_ids();
+  const std::string refusal = "SELECT " + RenderRaise(error.error());
+  bodies.after_delete.push_back(refusal);
+  bodies.after_update.push_back(refusal + " WHERE " +
+                                RenderKeyChange(foreign_key.parent, column_ids,
+                                                RenderColumns(column_ids, "OLD."),
+                                                RenderColumns(column_ids, "NEW.")));
+}
+
 void AddParentStatements(const ForeignKey& foreign_key, TriggerBodies& bodies) {
-  if (foreign_key.GetScope() != ForeignKey::Scope::kLocal) return;
-  bodies.after_delete.push_back(RenderParentAction(foreign_key, false));
-  bodies.after_update.push_back(RenderParentAction(foreign_key, true));
-  AddParentEvent(foreign_key, false, &bodies.after_delete);
-  AddParentEvent(foreign_key, true, &bodies.after_update);
+  if (foreign_key.GetScope() == ForeignKey::Scope::kLocal) {
+    bodies.after_delete.push_back(RenderParentAction(foreign_key, false));
+    bodies.after_update.push_back(RenderParentAction(foreign_key, true));
+    AddParentEvent(foreign_key, false, &bodies.after_delete);
+    AddParentEvent(foreign_key, true, &bodies.after_update);
+  } else if (foreign_key.constraint.refuses_key_removal()) {
+    AddRemovalRefusal(foreign_key, bodies);
+  } else {
+    return;
+  }
   bodies.key_column_ids.insert(foreign_key.parent_column_ids().begin(),
                                foreign_key.parent_column_ids().end());
 }
