@@ -82,7 +82,7 @@ Task<Status> CheckDeferredConstraints(SessionState& session,
     const rpc::DeferredCheck check = session.schema_transaction.RenumberCheck(pending.check);
     const catalog::ObjectId id = check.constraint_id();
     const bool is_dropped = private_catalog && private_catalog->FindConstraint(id).table == nullptr;
-    if (is_dropped || !is_checked(id)) continue;
+    if (is_dropped || !is_checked(id) || session.schema_transaction.IsChildTruncated(id)) continue;
     if (!checks.contains(pending.shard_id)) shard_ids.push_back(pending.shard_id);
     const catalog::Catalog& catalog =
         private_catalog ? *private_catalog : *session.context.snapshot()->catalog;

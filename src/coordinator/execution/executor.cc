@@ -217,6 +217,10 @@ ExecutionSettings& Executor::settings() { return implementation_->session.settin
 
 catalog::CatalogPtr Executor::GetCatalog() const { return implementation_->session.GetCatalog(); }
 
+Status Executor::RebaseCatalog() {
+  return implementation_->session.schema_transaction.RebaseCatalog();
+}
+
 const catalog::Catalog* Executor::GetSnapshotCatalog() const {
   const auto& snapshot = implementation_->session.transaction_snapshot;
   return snapshot == nullptr ? nullptr : snapshot->metadata().catalog.get();

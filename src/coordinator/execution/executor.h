@@ -71,6 +71,8 @@ class Executor {
   // The catalog to compile against: the open transaction's private one, or else the loop's.
   // Requires that LoopContext::WaitUntilServing() has succeeded once.
   catalog::CatalogPtr GetCatalog() const;
+  // See SchemaTransaction::RebaseCatalog.
+  Status RebaseCatalog();
   // GetCatalog()->version(), without touching a reference count.
   uint64_t GetCatalogVersion() const;
   // The catalog of a REPEATABLE READ transaction's snapshot, or null. Valid for one statement.

@@ -78,20 +78,37 @@ class RemovalSql {
   ddl::Key new_key_;
 };
 
+// Returns a queued statement that runs `sql` after `count` more passes through the queue.
+std::string RenderRequeuing(const std::string& sql, size_t count) {
+  const std::string requeue = "SELECT kintsugi_defer(iif(?3 = 1, ?2, ?1), ?1, ?2, ?3 - 1)";
+  return fmt::format("SELECT kintsugi_defer({0}, {1}, {2}, {3})",
+                     ddl::RenderText(count == 1 ? sql : requeue), ddl::RenderText(requeue),
+                     ddl::RenderText(sql), count - 1);
+}
+
 // Returns a write that changes no row by itself, but queues the actions as a trigger does.
 rpc::Statement QueueActions(const catalog::Catalog& catalog,
-                            std::span<const KeyRemoval* const> removals) {
+                            std::vector<const KeyRemoval*> removals) {
   rpc::Statement statement;
-  const catalog::Table& table = *catalog.FindConstraint(removals.front()->constraint_id).table;
+  // No schema change can drop a column of the key meanwhile.
+  const auto [table, key] = catalog.FindConstraint(removals.front()->constraint_id);
   statement.set_sql(
       fmt::format("INSERT INTO {} ({}) SELECT NULL FROM kintsugi_rows(-1) WHERE kintsugi_defer(c1)",
-                  catalog::GetPhysicalTableName(table.id()),
-                  catalog::GetPhysicalColumnName(table.columns(0).id())));
+                  catalog::GetPhysicalTableName(table->id()),
+                  catalog::GetPhysicalColumnName(key->column_ids(0))));
   rpc::RowSet& actions = *statement.add_inputs();
   actions.set_column_count(1);
   actions.set_row_count(removals.size());
+  // The queue is first in, first out. A removal that cascades between reference tables have caused
+  // takes the position of the first of those, and passes through the queue once for each.
+  if (std::ranges::any_of(removals, [](auto* removal) { return !removal->cause_ids.empty(); })) {
+    std::ranges::stable_sort(removals, {}, [](const KeyRemoval* removal) {
+      return removal->cause_ids.empty() ? removal->constraint_id : removal->cause_ids.front();
+    });
+  }
   for (const KeyRemoval* removal : removals) {
-    const std::string sql = RemovalSql(catalog, *removal, statement.inputs_size()).RenderAction();
+    std::string sql = RemovalSql(catalog, *removal, statement.inputs_size()).RenderAction();
+    if (!removal->cause_ids.empty()) sql = RenderRequeuing(sql, removal->cause_ids.size());
     types::AppendValue(types::ValueView::Text(sql), actions.mutable_rows());
     *statement.add_inputs() = removal->keys;
   }

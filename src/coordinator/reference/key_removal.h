@@ -20,6 +20,8 @@ struct KeyRemoval {
   bool is_update = false;
   // NO ACTION is checked at the commit, and only for the keys that have not returned by then.
   bool is_deferred = false;
+  // The shortest chain of cascading foreign keys from the statement's table to the keys' table.
+  std::vector<catalog::ObjectId> cause_ids;
   std::vector<uint64_t> row_ids;
   // Each row is the old key and then the new one, which is NULL for a delete.
   rpc::RowSet keys;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <deque>
 #include <utility>
 
 #include "coordinator/reference/rows.h"
@@ -67,6 +69,27 @@ std::vector<ddl::SchemaObject> GenerateCaptureTriggers(const catalog::Catalog& c
           ddl::MakeTrigger(name + "_d", id, "AFTER DELETE", after_delete)};
 }
 
+// Fills KeyRemoval::cause_ids for a statement that writes `table_id`.
+void RecordCauses(const catalog::Catalog& catalog, TableId table_id,
+                  std::vector<KeyRemoval>& removals) {
+  if (removals.empty()) return;
+  std::map<TableId, std::vector<catalog::ObjectId>> chains = {{table_id, {}}};
+  for (std::deque<TableId> queue = {table_id}; !queue.empty(); queue.pop_front()) {
+    for (const auto [child, key] : catalog.GetReferencingConstraints(queue.front())) {
+      if (child->kind() != catalog::TABLE_REFERENCE || chains.contains(child->id()) ||
+          std::max(key->on_delete(), key->on_update()) < catalog::ACTION_CASCADE) {
+        continue;
+      }
+      (chains[child->id()] = chains.at(queue.front())).push_back(key->id());
+      queue.push_back(child->id());
+    }
+  }
+  for (KeyRemoval& removal : removals) {
+    removal.cause_ids =
+        chains[catalog.FindConstraint(removal.constraint_id).constraint->referenced_table_id()];
+  }
+}
+
 void AppendRowId(uint64_t row_id, rpc::RowSet* rows) {
   types::AppendValue(types::ValueView::Integer(static_cast<int64_t>(row_id)), rows->mutable_rows());
   rows->set_column_count(1);
@@ -101,6 +124,7 @@ Result<ReferenceWorkspace::Outcome> ReferenceWorkspace::Execute(const catalog::C
   content_ = status.ok() ? std::move(references) : nullptr;
   RETURN_IF_ERROR(status);
   Result<Outcome> outcome = ExecuteAndCollect(catalog, table_ids, statement);
+  if (outcome.ok()) RecordCauses(catalog, table_id, outcome->effect.removals);
   if (content_ == nullptr) database_ = nullptr;
   // An upper bound: only the connected tables are in the database.
   charge_.Resize(content_ == nullptr ? 0 : content_->GetSizeBytes());

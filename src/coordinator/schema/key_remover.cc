@@ -119,7 +119,8 @@ Task<Status> KeyRemover::RunRemovals(size_t first_index, RemovalFilter filter) {
     std::vector<KeyRemoval> removals;
     for (const KeyRemoval& removal : metadata_.GetEffects()[index].removals) {
       if (metadata_.GetCatalog()->FindConstraint(removal.constraint_id).table == nullptr ||
-          !filter(removal)) {
+          !filter(removal) ||
+          (removal.is_deferred && metadata_.IsChildTruncated(removal.constraint_id))) {
         continue;
       }
       CO_ASSIGN_OR_RETURN(const bool has_rows, co_await PrepareRemoval(removal.constraint_id));

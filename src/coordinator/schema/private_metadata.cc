@@ -163,6 +163,13 @@ bool PrivateMetadata::MayBeReferenced(const KeyRemoval& removal) const {
   return !IsEmpty(GetCatalog()->FindConstraint(removal.constraint_id).table->id());
 }
 
+bool PrivateMetadata::IsChildTruncated(catalog::ObjectId constraint_id) const {
+  const EditedCatalog* edited = GetState().edited_catalog.get();
+  if (edited == nullptr) return false;
+  const catalog::Table* child = edited->result->FindConstraint(constraint_id).table;
+  return child != nullptr && edited->draft.truncated_table_ids.contains(child->id());
+}
+
 std::set<catalog::ObjectId> PrivateMetadata::ListDeferredReferenceConstraints() const {
   std::set<catalog::ObjectId> ids;
   for (const ReferenceEffect& effect : GetEffects()) {

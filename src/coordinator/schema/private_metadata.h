@@ -42,6 +42,8 @@ class PrivateMetadata {
   // Considers the effects from `first_index` on, and only foreign keys that still exist.
   bool HasRemoval(size_t first_index, const RemovalFilter& filter) const;
   bool MayBeReferenced(const KeyRemoval& removal) const;
+  // See SchemaTransaction.
+  bool IsChildTruncated(catalog::ObjectId constraint_id) const;
   // The foreign keys for which reference writes have deferred a check.
   std::set<catalog::ObjectId> ListDeferredReferenceConstraints() const;
   // See SchemaTransaction.

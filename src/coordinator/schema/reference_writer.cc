@@ -94,7 +94,10 @@ Task<Status> ReferenceWriter::RunWorkspaceChecks(ConstraintFilter is_checked) {
     for (const rpc::DeferredCheck& check : effect.deferred_checks) {
       const catalog::Table* table =
           metadata_.GetCatalog()->FindConstraint(check.constraint_id()).table;
-      if (table == nullptr || !is_checked(check.constraint_id())) continue;
+      if (table == nullptr || !is_checked(check.constraint_id()) ||
+          metadata_.IsChildTruncated(check.constraint_id())) {
+        continue;
+      }
       const Result<ReferenceWorkspace::Outcome> outcome = co_await RunInWorkspace(
           table->id(), rpc::MakeCheckStatement(check), metadata_.GetReferences());
       CO_RETURN_IF_ERROR(outcome.status());

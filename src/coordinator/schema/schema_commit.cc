@@ -107,8 +107,9 @@ class SchemaCommit final : public JobDriver {
       return new_catalog_->FindTable(move.table_id)->is_entry_table();
     });
     if (plan.moves.empty()) return plan;
+    const catalog::CatalogPtr stored_catalog = ddl::GetStoredCatalog(snapshot_->catalog);
     for (const ddl::TableMove& move : plan.moves) {
-      const catalog::Table* stored_table = snapshot_->catalog->FindTable(move.table_id);
+      const catalog::Table* stored_table = stored_catalog->FindTable(move.table_id);
       if (stored_table == nullptr) continue;
       catalog::Table& table = *draft_.catalog.tables.Edit(move.table_id);
       table.set_kind(stored_table->kind());

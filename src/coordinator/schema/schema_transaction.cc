@@ -210,6 +210,14 @@ bool SchemaTransaction::IsCatalogCurrent() const {
   return !is_active() || state_->IsBasedOn(*service_.metadata().snapshot()->catalog);
 }
 
+Status SchemaTransaction::RebaseCatalog() {
+  return IsCatalogCurrent() ? Status() : implementation_->metadata.Rebase();
+}
+
+bool SchemaTransaction::IsChildTruncated(catalog::ObjectId constraint_id) const {
+  return is_active() && implementation_->metadata.IsChildTruncated(constraint_id);
+}
+
 uint64_t SchemaTransaction::GetJobId() const { return implementation_->context.stage.job_id(); }
 
 Task<Result<DdlResult>> SchemaTransaction::ExecuteDdl(sql::ParsedStatement statement,

@@ -106,6 +106,10 @@ class SchemaTransaction {
       std::shared_ptr<const storage::ReferenceSnapshot> base) const;
   // Whether the private catalog, if any, includes all published changes.
   bool IsCatalogCurrent() const;
+  // Makes it so. Fails, and changes nothing, if the transaction's edits conflict.
+  Status RebaseCatalog();
+  // Whether a TRUNCATE that no statement has applied yet removes the foreign key's child rows.
+  bool IsChildTruncated(catalog::ObjectId constraint_id) const;
   // The schema job whose locked tables this transaction may use, or zero.
   uint64_t job_id() const { return implementation_ == nullptr ? 0 : GetJobId(); }
 

@@ -59,6 +59,8 @@ void SessionContext::ResolveSearchPath() {
 }
 
 void SessionContext::PrepareForNestedStatement() {
+  // The statement fails with this status when it runs, unless it ends or rolls back the edits.
+  (void)executor.RebaseCatalog();
   UpdateCatalog();
   if (applied_settings_version != settings.version()) ApplySettings();
   if (resolved_setting.second != role_id()) ResolveSearchPath();

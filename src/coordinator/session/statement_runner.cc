@@ -100,6 +100,7 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
                                     ResultWriter& writer) {
   if (statement.kind == Kind::kEmpty) co_return CommandTag();
   const pg_query::Node& node = *statement.parsed.node;
+  if (!node.has_transaction_stmt()) CO_RETURN_IF_ERROR(session.executor.RebaseCatalog());
   switch (node.node_case()) {
     case pg_query::Node::kTransactionStmt: {
       co_return co_await ExecuteTransactionCommand(session, node.transaction_stmt());
@@ -110,6 +111,7 @@ Task<Result<CommandTag>> RunUtility(SessionContext& session, const CompiledState
     case pg_query::Node::kVariableSetStmt: {
       if (!session.context.is_serving() && NeedsCurrentRoles(node.variable_set_stmt())) {
         CO_RETURN_IF_ERROR(co_await session.WaitUntilServing());
+        CO_RETURN_IF_ERROR(session.executor.RebaseCatalog());
         session.PrepareForStatement();
       }
       co_return ExecuteSet(session, node.variable_set_stmt());
