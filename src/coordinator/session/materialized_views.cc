@@ -31,9 +31,11 @@ Task<Result<CommandTag>> WriteView(SessionContext& session, catalog::RoleId owne
                            : node->mutable_delete_stmt()->mutable_relation())
       ->set_relpersistence(std::string(sql::kRefreshedViewMark));
   statement.node = std::move(node);
-  const absl::Cleanup restore = [&session,
+  // Settings that the owner's functions change must not reach the caller's later statements.
+  const absl::Cleanup restore = [&session, settings = session.settings.CreateSavepoint(),
                                  role_id = std::exchange(session.definer_role_id, owner_id)] {
     session.definer_role_id = role_id;
+    session.settings.RollBackTo(settings);
   };
   auto part = RunStatementPart(session, std::move(statement), writer);
   Result<CommandTag> tag = co_await part;

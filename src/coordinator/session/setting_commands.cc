@@ -74,6 +74,12 @@ void WarnOutsideTransaction(SessionContext& session, std::string_view command) {
 Status ChangeSetting(SessionContext& session, std::string_view name,
                      std::optional<std::string_view> value, bool is_local) {
   const SettingDefinition* definition = FindSettingDefinition(name);
+  if (session.definer_role_id != 0 && definition != nullptr &&
+      (definition->name == "role" || definition->name == "session_authorization")) {
+    return MakeError(sqlstate::kInsufficientPrivilege,
+                     "cannot set parameter \"{}\" within security-definer function",
+                     definition->name);
+  }
   const bool is_characteristic =
       definition != nullptr && IsTransactionCharacteristic(definition->name);
   const std::string old_value = is_characteristic ? *session.settings.Get(name) : "";
