@@ -57,6 +57,11 @@ std::vector<ShardId> ListGroupShards(const Snapshot& snapshot, const Group& grou
   return ids;
 }
 
+bool HoldsPlainTables(const Snapshot& snapshot, const Shard& shard) {
+  return std::ranges::count(snapshot.catalog->data().databases(), shard.colocation_id,
+                            &catalog::Database::plain_colocation_id) != 0;
+}
+
 Status CheckShardMaySplit(const Snapshot& snapshot, const Shard& shard) {
   const auto make_error = [&](std::string_view code, std::string_view reason) {
     return MakeError(code, "cannot split shard {}: {}", shard.id, reason);

@@ -26,4 +26,7 @@ Status CheckSplitIsIntact(const Snapshot& snapshot, const Split& split);
 // Sets the fields of `config` that depend on Shard::split_role.
 void AddSplitFields(const Snapshot& snapshot, const Shard& shard, rpc::ShardConfig& config);
 
+// Each database has one such shard, which has no distribution column to split by.
+bool HoldsPlainTables(const Snapshot& snapshot, const Shard& shard);
+
 }  // namespace kintsugi::metadata

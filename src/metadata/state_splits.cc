@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "catalog/definitions.h"
+#include "catalog/schema_job.h"
 #include "common/probe.h"
 #include "metadata/splits.h"
 #include "metadata/state_machine.h"
@@ -15,7 +16,7 @@ namespace {
 
 Status ValidateSplit(const Snapshot& state, const SplitRequest::Split& request) {
   const Shard* shard = state.FindShard(request.shard_id());
-  if (shard == nullptr || !shard->IsRouted() || shard->id == kPlainShardId ||
+  if (shard == nullptr || !shard->IsRouted() || HoldsPlainTables(state, *shard) ||
       state.catalog->FindGroup(shard->colocation_id)->is_dropped()) {
     return MakeError(sqlstate::kSerializationFailure, "shard {} was split or dropped",
                      request.shard_id());
@@ -34,12 +35,16 @@ Status ValidateSplit(const Snapshot& state, const SplitRequest::Split& request) 
 catalog::CatalogPtr ReplaceShardCount(const catalog::Catalog& catalog, const Group& group) {
   catalog::Definitions data = catalog.definitions();
   data.header.set_version(data.header.version() + 1);
-  for (catalog::ColocationGroup& definition : *data.header.mutable_groups()) {
-    if (definition.id() != group.id) continue;
-    if (definition.initial_shard_count() == 0)
-      definition.set_initial_shard_count(definition.shard_count());
-    definition.set_shard_count(group.shard_map.shard_count());
-  }
+  const auto set_count = [&](catalog::CatalogData& target) {
+    for (catalog::ColocationGroup& definition : *target.mutable_groups()) {
+      if (definition.id() != group.id) continue;
+      if (definition.initial_shard_count() == 0)
+        definition.set_initial_shard_count(definition.shard_count());
+      definition.set_shard_count(group.shard_map.shard_count());
+    }
+  };
+  set_count(data.header);
+  catalog::EditPendingCatalogs(data.header, set_count);
   return std::make_shared<const catalog::Catalog>(std::move(data));
 }
 

@@ -172,7 +172,7 @@ Task<Result<RowBatch>> SplitShard(AdminCall call) {
       co_await call.context.metadata().ProposeBarrier();
   CO_RETURN_IF_ERROR(synchronized.status());
   CO_ASSIGN_OR_RETURN(const metadata::Shard shard, FindShard(call, call.arguments[0]));
-  if (shard.id == metadata::kPlainShardId) {
+  if (metadata::HoldsPlainTables(*call.context.snapshot(), shard)) {
     co_return MakeError(sqlstate::kFeatureNotSupported,
                         "shard {} holds the plain tables, which have no distribution column",
                         shard.id);

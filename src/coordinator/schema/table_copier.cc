@@ -323,8 +323,9 @@ Task<Status> TableCopier::CopyShardRows(ColocationId source_group_id, catalog::T
         co_await context_.interruption.Run(context_.locks.FenceGroup(source_group_id)));
     rpc::Statement read;
     read.set_sql(ddl::RenderAllColumnIds(target, query));
-    CO_ASSIGN_OR_RETURN(rows,
-                        co_await context_.shards.Read(metadata::kPlainShardId, std::move(read)));
+    // Only a plain table moves, and its group has one shard.
+    const ShardId shard_id = context_.service.ListShards(source_group_id).at(0);
+    CO_ASSIGN_OR_RETURN(rows, co_await context_.shards.Read(shard_id, std::move(read)));
   }
   if (target.kind() == catalog::TABLE_REFERENCE)
     co_return references_.AddReferenceRows(target, rows);

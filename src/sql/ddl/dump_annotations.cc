@@ -50,11 +50,11 @@ Status ApplyDistributionFields(Editor& editor, catalog::Table* table,
 }
 
 // The plain tables share one shard, so a restore never lowers its count.
-Status RaisePlainPlacementCount(Editor& editor, Fields* fields) {
+Status RaisePlainPlacementCount(Editor& editor, ColocationId group_id, Fields* fields) {
   ASSIGN_OR_RETURN(const int64_t count, TakeNumber(fields, "placement_count"));
   RETURN_IF_ERROR(CheckPlacementCountArgument(count));
   for (catalog::ColocationGroup& group : *editor.data().header.mutable_groups()) {
-    if (group.id() == catalog::kPlainColocationId && catalog::GetPlacementCount(group) < count) {
+    if (group.id() == group_id && catalog::GetPlacementCount(group) < count) {
       group.set_placement_count(count);
     }
   }
@@ -141,7 +141,7 @@ std::string FormatDumpAnnotation(const catalog::Catalog& catalog, const catalog:
     fields = " distribution=reference";
   } else if (table.kind() == catalog::TABLE_PLAIN && column.id() == table.columns(0).id() &&
              catalog.FindTable(table.id()) != nullptr) {  // A view has no placements.
-    const int count = catalog::GetPlacementCount(*catalog.FindGroup(catalog::kPlainColocationId));
+    const int count = catalog::GetPlacementCount(*catalog.FindGroup(table.colocation_id()));
     if (count > kMinPlacementCount) fields = fmt::format(" placement_count={}", count);
   } else if (column.id() == table.distribution_column_id()) {
     const catalog::ColocationGroup& group = *catalog.FindGroup(table.colocation_id());
@@ -191,7 +191,7 @@ Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement) {
       RETURN_IF_ERROR(ApplyDistributionFields(editor, table, command.name(), &fields));
     }
     if (table->kind() == catalog::TABLE_PLAIN && fields.contains("placement_count")) {
-      RETURN_IF_ERROR(RaisePlainPlacementCount(editor, &fields));
+      RETURN_IF_ERROR(RaisePlainPlacementCount(editor, table->colocation_id(), &fields));
     }
     if (fields.contains("expire_after"))
       RETURN_IF_ERROR(ApplyExpiryFields(editor, table, command.name(), &fields));

@@ -67,6 +67,18 @@ TEST_F(SplitTest, ImageKeepsEachStage) {
   EXPECT_THAT(ListShards(), ElementsAre(ShardId(3), ShardId(4)));
 }
 
+TEST_F(SplitTest, PendingCommitGetsTheNewShardCount) {
+  State pending_state = state();
+  catalog::CatalogData data = pending_state.catalog->data();
+  const std::string stored_catalog = data.SerializeAsString();
+  data.add_schema_jobs()->mutable_commit()->set_catalog(stored_catalog);
+  pending_state.catalog = std::make_shared<const catalog::Catalog>(data);
+  ASSERT_TRUE(machine_.Restore(StateMachine::Serialize(pending_state)).ok());
+  Apply(MakeProposal(kParentId, /*completes_split=*/true));
+  ASSERT_TRUE(data.ParseFromString(state().catalog->data().schema_jobs(0).commit().catalog()));
+  EXPECT_EQ(catalog::Catalog(data).FindGroup(kGroupId)->shard_count(), 2U);
+}
+
 TEST_F(SplitTest, NewEpochOfChildVoidsCompletionAndResumesParent) {
   const Command completion = MakeProposal(kParentId, /*completes_split=*/true);
   const Epoch epoch = GetShard(kParentId).epoch;
