@@ -1,6 +1,6 @@
 """Expressions and subqueries are evaluated on the same rows, and as often, as in PostgreSQL.
 
-Each script of sql_corpus/evaluation_rules.sql runs in one session of Kintsugi and one of
+Each script of the files in SCRIPT_FILES runs in one session of Kintsugi and one of
 PostgreSQL. A statement succeeds with the same outcome in both, unless its comment says that it
 fails in both or that Kintsugi refuses it. Rows are compared in order if the comment says so.
 """
@@ -14,9 +14,10 @@ import pytest
 
 from sql_outcomes import distribute_table, get_outcome
 
-SCRIPT_FILE = Path(__file__).parent / "sql_corpus" / "evaluation_rules.sql"
+SCRIPT_FILES = [Path(__file__).parent / "sql_corpus" / name
+                for name in ("evaluation_rules.sql", "skipped_rows.sql", "rare_forms.sql")]
 SCRIPTS = {text.splitlines()[0][3:]: re.split(r"\n(?! )", text.strip())[1:]
-           for text in SCRIPT_FILE.read_text().split("\n\n")}
+           for file in SCRIPT_FILES for text in file.read_text().split("\n\n")}
 # The kinds of a script's tables, as in sql_outcomes.py, repeated as needed. The first column of a
 # table is its distribution column.
 LAYOUTS = ["p", "c", "ccp", "rd"]

@@ -1,20 +1,10 @@
-"""Open differences from PostgreSQL, in statements and in subscriptions."""
+"""Open differences from PostgreSQL, in subscriptions."""
 
 import psycopg
 import pytest
 
 from harness import wait_until
 from open_bugs import expect_fixed, mark_open_bug
-from sql_outcomes import get_outcome
-
-# The set-up, and the statement whose outcome differs.
-STATEMENT_CASES = {
-    "merge_reinserts_referenced_key": (
-        """CREATE TABLE owners (id int PRIMARY KEY); CREATE TABLE pets (id int REFERENCES owners);
-        INSERT INTO owners VALUES (1); INSERT INTO pets VALUES (1)""",
-        """MERGE INTO owners USING (VALUES (1), (2)) source (id) ON owners.id = source.id
-        WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (1)"""),
-}
 
 # The schema, Kintsugi's distribution, the source's first rows, and its change.
 SUBSCRIPTION_CASES = {
@@ -31,20 +21,6 @@ SUBSCRIPTION_CASES = {
         INSERT INTO nullable_distribution_column VALUES (1, NULL, 0), (2, 2, 0)""",
         "UPDATE nullable_distribution_column SET value = 1"),
 }
-
-
-@pytest.mark.parametrize("name", STATEMENT_CASES)
-@mark_open_bug("rare-statement-differences")
-def test_a_rare_statement_has_the_outcome_of_postgres(module_cluster, postgres_url, name):
-    setup, statement = STATEMENT_CASES[name]
-    with psycopg.connect(postgres_url, autocommit=True) as reference:
-        reference.execute(setup)
-        expected, message = get_outcome(reference, statement)
-    assert message == b""
-    with module_cluster.connect() as connection:
-        connection.execute(setup)
-        actual, _ = get_outcome(connection, statement)
-    expect_fixed(actual == expected, f"the outcome is {actual}, expected {expected}")
 
 
 @pytest.mark.parametrize("table", SUBSCRIPTION_CASES)

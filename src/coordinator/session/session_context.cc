@@ -4,6 +4,7 @@
 #include "coordinator/session/authentication.h"
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/system_catalog.h"
+#include "sql/qualified_names.h"
 #include "types/zone_database.h"
 
 namespace kintsugi::coordinator {
@@ -45,8 +46,9 @@ void SessionContext::SetCatalog(catalog::CatalogPtr new_catalog) {
 
 void SessionContext::ResolveSearchPath() {
   resolved_setting = {settings.effective().search_path, role_id()};
-  catalog::SearchPath path = catalog::ResolveSearchPath(
-      catalog->data(), settings.database_id(), role_id(), *ParseSearchPath(resolved_setting.first));
+  catalog::SearchPath path =
+      catalog::ResolveSearchPath(catalog->data(), settings.database_id(), role_id(),
+                                 *sql::ParseSearchPath(resolved_setting.first));
   if (const catalog::Database* database =
           catalog::FindDatabase(catalog->data(), path.database_id)) {
     path.database_name = catalog::GetDatabaseName(*database, context.config().database_name);

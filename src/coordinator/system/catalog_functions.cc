@@ -13,8 +13,10 @@
 #include "coordinator/system/relation.h"
 #include "coordinator/system/routine_definitions.h"
 #include "coordinator/system/version.h"
+#include "sql/generator/deparse.h"
 #include "sql/lexer.h"
 #include "sql/parser.h"
+#include "sql/qualified_names.h"
 #include "types/array.h"
 #include "types/io.h"
 
@@ -121,8 +123,9 @@ Result<Value> FormatTypeName(Arguments arguments, Context) {
   if (arguments[0].is_null()) return Value::Null();
   const types::Oid type = GetOid(arguments[0]);
   if (type == 0) return MakeText("-");
-  const auto modifier = static_cast<int32_t>(arguments[1].is_null() ? -1 : arguments[1].integer());
-  return Value::Text(types::FormatType({type, modifier}));
+  if (arguments[1].is_null()) return Value::Text(types::FormatType(type));
+  const auto modifier = static_cast<int32_t>(std::max<int64_t>(arguments[1].integer(), -1));
+  return Value::Text(sql::FormatExactType({type, modifier}));
 }
 
 // A pg_node_tree holds the expression's text.
@@ -247,7 +250,7 @@ Result<Value> IsTableVisible(Arguments arguments, Context context) {
     return Value::Boolean(relation->schema.oid == kCatalogSchema.oid);
   }
   const std::optional<std::string> name = FormatRelationName(context, id);
-  return name ? Value::Boolean(ParseQualifiedName(*name)->size() == 1) : Value::Null();
+  return name ? Value::Boolean(sql::SplitQualifiedName(*name)->size() == 1) : Value::Null();
 }
 
 Result<Value> IsTypeVisible(Arguments arguments, Context) {

@@ -11,6 +11,7 @@
 #include "coordinator/system/setting_definitions.h"
 #include "coordinator/system/system_catalog.h"
 #include "sql/compiler.h"
+#include "sql/generator/deparse.h"
 #include "sql/lexer.h"
 #include "sql/stored_names.h"
 #include "sql/view_query.h"
@@ -121,11 +122,8 @@ std::string GetDefaultSource(const catalog::Column& column) {
   if (!source.starts_with('\'')) return source;
   const std::string remainder = absl::StrReplaceAll(source.substr(1), {{"''", ""}});
   if (remainder.find('\'') != remainder.size() - 1) return source;
-  // Clients recognize a string constant by its cast. The name "character" would mean character(1).
-  const types::Oid type = column.type_oid();
-  if (type == types::oid::kBpchar) return source + "::bpchar";
-  if (types::GetElementType(type) == types::oid::kBpchar) return source + "::bpchar[]";
-  return source + "::" + types::FormatType(type);
+  // Clients recognize a string constant by its cast.
+  return source + "::" + sql::FormatExactType(column.type_oid());
 }
 
 std::string FormatExpression(const SystemContext& context, std::string_view source,

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "coordinator/system/relation.h"
+#include "sql/qualified_names.h"
 #include "types/io.h"
 
 namespace kintsugi::coordinator {
@@ -22,74 +23,17 @@ std::optional<types::Oid> ParseOid(std::string_view text) {
   return oid;
 }
 
-void SkipSpaces(std::string_view& text) {
-  while (!text.empty() && absl::ascii_isspace(text[0])) text.remove_prefix(1);
-}
-
-// Returns "" if `text` does not start with an identifier.
-std::string ReadIdentifier(std::string_view& text, char separator) {
-  std::string name;
-  if (!text.starts_with('"')) {
-    for (; !text.empty() && text[0] != separator && !absl::ascii_isspace(text[0]);
-         text.remove_prefix(1)) {
-      name.push_back(absl::ascii_tolower(text[0]));
-    }
-    return name;
-  }
-  while (true) {
-    const size_t end = text.find('"', 1);
-    if (end == std::string_view::npos) return {};
-    name.append(text.substr(1, end - 1));
-    text.remove_prefix(end + 1);
-    if (!text.starts_with('"')) return name;
-    name.push_back('"');
-  }
-}
-
 Result<std::string> ParseSimpleName(std::string_view text) {
-  ASSIGN_OR_RETURN(std::vector<std::string> names, ParseQualifiedName(text));
+  ASSIGN_OR_RETURN(std::vector<std::string> names, sql::SplitQualifiedName(text));
   if (names.size() != 1) return MakeError(sqlstate::kInvalidName, "invalid name syntax");
   return std::move(names[0]);
 }
 
 }  // namespace
 
-Result<std::vector<std::string>> ParseQualifiedName(std::string_view text) {
-  std::vector<std::string> names;
-  while (true) {
-    SkipSpaces(text);
-    if (names.emplace_back(ReadIdentifier(text, '.')).empty()) break;
-    SkipSpaces(text);
-    if (text.empty()) return names;
-    if (text[0] != '.') break;
-    text.remove_prefix(1);
-  }
-  return MakeError(sqlstate::kInvalidName, "invalid name syntax");
-}
-
-Result<std::vector<std::string>> ParseSearchPath(std::string_view text) {
-  std::vector<std::string> schemas;
-  std::string_view remainder = text;
-  SkipSpaces(remainder);
-  if (remainder.empty()) return schemas;
-  while (true) {
-    SkipSpaces(remainder);
-    const size_t previous_size = remainder.size();
-    const std::string name = ReadIdentifier(remainder, ',');
-    if (remainder.size() == previous_size) break;
-    schemas.push_back(name);
-    SkipSpaces(remainder);
-    if (remainder.empty()) return schemas;
-    if (remainder[0] != ',') break;
-    remainder.remove_prefix(1);
-  }
-  return MakeError(sqlstate::kInvalidParameterValue,
-                   "invalid value for parameter \"search_path\": \"{}\"", text);
-}
-
 Result<types::Oid> ResolveRelationName(const SystemContext& context, std::string_view text) {
   if (const auto oid = ParseOid(text)) return *oid;
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, ParseQualifiedName(text));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, sql::SplitQualifiedName(text));
   const std::string& name = names.back();
   const bool is_qualified = names.size() > 1;
   const std::string_view schema = is_qualified ? names[names.size() - 2] : kCatalogSchema.name;
@@ -119,7 +63,7 @@ Result<types::Oid> ResolveSchemaName(const SystemContext& context, std::string_v
 
 Result<types::Oid> ResolveFunctionName(std::string_view text) {
   if (const auto oid = ParseOid(text)) return *oid;
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, ParseQualifiedName(text));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, sql::SplitQualifiedName(text));
   if (names.back() == "array_in") return kArrayInputFunctionOid;
   return MakeError(sqlstate::kFeatureNotSupported, "the OID of function \"{}\" is not supported",
                    text);

@@ -17,12 +17,6 @@ namespace kintsugi::coordinator {
 // array_in, by which drivers recognize array types.
 inline constexpr types::Oid kArrayInputFunctionOid = 750;
 
-// Splits a dotted name, and unquotes or folds each part. Fails with 42602.
-Result<std::vector<std::string>> ParseQualifiedName(std::string_view text);
-
-// The names in a value of search_path. Fails with 22023.
-Result<std::vector<std::string>> ParseSearchPath(std::string_view text);
-
 // These accept a name or a number, and fail with PostgreSQL's error for an unknown name.
 Result<types::Oid> ResolveRelationName(const SystemContext& context, std::string_view text);
 Result<types::Oid> ResolveRoleName(const catalog::Catalog& catalog, std::string_view text);

@@ -13,6 +13,7 @@
 #include "coordinator/system/object_names.h"
 #include "coordinator/system/version.h"
 #include "pgwire/encoding.h"
+#include "sql/qualified_names.h"
 #include "types/context.h"
 
 namespace kintsugi::coordinator {
@@ -162,7 +163,7 @@ Result<std::string> NormalizeIntervalStyle(const Definition&, std::string_view v
 
 // Names resolve in pg_catalog and then, in the users' schemas of the path.
 Result<std::string> NormalizeSearchPath(const Definition& definition, std::string_view value) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> schemas, ParseSearchPath(value));
+  ASSIGN_OR_RETURN(const std::vector<std::string> schemas, sql::ParseSearchPath(value));
   const auto contains = [&](std::string_view name) {
     return std::find(schemas.begin(), schemas.end(), name) != schemas.end();
   };

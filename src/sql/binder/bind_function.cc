@@ -176,10 +176,8 @@ Result<ExpressionPtr> Binder::ApplyOverload(OverloadResolver resolve, std::strin
   if (!call.function->comparison.empty()) ConvertComparedTimes(call, &arguments);
   RETURN_IF_ERROR(CoerceArguments(call, &arguments));
   if (arguments.size() > 1) arguments[1] = NormalizeRegexArgument(*call.function, arguments[1]);
-  if (call.function->c_collation_variant != nullptr && HasCCollation(arguments, *context_)) {
-    call.function = call.function->c_collation_variant;
-  }
-  SupplyEnumLabels(&call, &arguments);
+  SelectCollationVariant(arguments, *context_, &call);
+  SupplyCatalogNames(&call, &arguments);
   return MakeCall(call, std::move(arguments));
 }
 
@@ -373,7 +371,7 @@ Result<ExpressionPtr> Binder::BindAggregate(const pg_query::FuncCall& node, Expr
                    context_->AreEqual(StripImplicitCasts(*candidate), *value);
           });
       if (argument != arguments.end()) {
-        // SupplyEnumLabels may have replaced an enum with its label, which has another order.
+        // SupplyCatalogNames may have replaced an enum with its label, which has another order.
         if (!types::IsEnumOrEnumArray(value->type.oid) || value->type == (*argument)->type)
           value = *argument;
       } else if (node.agg_distinct()) {

@@ -4,7 +4,6 @@
 #include "catalog/null_guards.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/write_target.h"
-#include "sql/table_expression.h"
 #include "sql/tree/table_layout.h"
 
 namespace kintsugi::sql {
@@ -48,23 +47,24 @@ Result<bool> AcceptsValue(const pg_query::InsertStmt& node, const catalog::Colum
       .hint = "Use OVERRIDING SYSTEM VALUE to override."};
 }
 
-// Compiles an expression of a conflict target as the index's definition was compiled.
-Result<std::string> CompileIndexText(const Node& node, const catalog::Table& table,
-                                     const std::string& table_name, TableExpressionKind kind,
-                                     const catalog::NameResolver& names) {
-  TableExpressionOptions options = MakeTableExpressionOptions(table, kind, names);
-  options.table_name = table_name;
-  ASSIGN_OR_RETURN(TableExpression expression, CompileTableExpression(node, options));
-  return std::move(expression.sql);
+// Whether the operator `rows` itself draws from the sequence for each of its rows.
+bool DrawsFrom(const Relation& rows, uint32_t sequence_id) {
+  if (sequence_id == 0) return false;
+  if (rows.kind == Kind::kSequence)
+    return rows.object_id == sequence_id && rows.child_outputs.empty();
+  const auto is_draw = [&](const Expression& node) {
+    return node.kind == Expression::Kind::kNextValue && node.id == sequence_id;
+  };
+  return rows.kind == Kind::kValues &&
+         std::ranges::any_of(GetExpressions(rows), [&](const Expression* value) {
+           return ContainsNode(*value, is_draw);
+         });
 }
 
-// An index of an earlier version may store other text for the same expression.
-std::string RecompileIndexText(const catalog::Expression& stored, const catalog::Table& table,
-                               TableExpressionKind kind, const catalog::NameResolver& names) {
-  const auto node = ParseExpression(stored.source());
-  if (!node.ok()) return stored.sql();
-  const Result<std::string> sql = CompileIndexText(**node, table, table.name(), kind, names);
-  return sql.ok() ? *sql : stored.sql();
+bool ContainsStep(const ExpressionPtr& value) {
+  return ContainsNode(*value, [](const Expression& node) {
+    return node.kind == Expression::Kind::kNextValue || node.relation != nullptr;
+  });
 }
 
 }  // namespace
@@ -172,6 +172,7 @@ Status Binder::BindInsertValues(const pg_query::InsertStmt& node, Scope* outer,
     }
     definitions.push_back({values.variables[i], values.rows[0][i]});
   }
+  target->has_value_row = scope.set_calls.empty() && !definitions.empty();
   target->source =
       MakeCompute(ApplySetCalls(MakeEmptyRow(), scope.set_calls), std::move(definitions));
   return {};
@@ -218,109 +219,79 @@ Status Binder::BindMergeInsert(const pg_query::MergeWhenClause& node, Scope* sco
                      BindExpression(node.values(i), {scope, "VALUES", Clause::kStepCalls}));
     ASSIGN_OR_RETURN(value,
                      CoerceToColumn(value, column.name(), GetColumnType(column), "expression"));
+    AssignCallsToColumn(*target->table, column, scope);
     ASSIGN_OR_RETURN(const bool is_stored, AcceptsValue(insertion, column));
     if (is_stored)
       target->action.values[column.id()] = context_->AddDefinition(value, &definitions);
   }
-  target->source =
-      MakeCompute(ApplyStepCalls(target->source, scope->step_calls), std::move(definitions));
-  return CompleteInsert(target);
+  RETURN_IF_ERROR(BindDefaults({scope, "DEFAULT", Clause::kStepCalls}, target, &definitions));
+  return ComputeWrittenValues(std::move(definitions), scope, target);
+}
+
+Status Binder::BindDefaults(const Clause& clause, WriteTarget* target,
+                            std::vector<Definition>* definitions) {
+  for (const catalog::Column& column : target->table->columns()) {
+    if (target->action.values.contains(column.id())) continue;
+    ASSIGN_OR_RETURN(ExpressionPtr value, BindDefault(column, clause));
+    AssignCallsToColumn(*target->table, column, clause.scope);
+    target->action.values[column.id()] = context_->AddDefinition(std::move(value), definitions);
+  }
+  return {};
+}
+
+// If the source draws from the sequence of a default, the draws of both alternate row by row.
+Status Binder::MergeDefaultDraws(WriteTarget* target) {
+  Relation* rows = target->source.get();
+  while (rows->kind == Kind::kCompute) rows = rows->children[0].get();
+  std::vector<Definition> definitions;
+  for (const catalog::Column& column : target->table->columns()) {
+    if (target->action.values.contains(column.id()) || !DrawsFrom(*rows, column.sequence_id()))
+      continue;
+    Scope scope;
+    const Clause clause{
+        &scope, "DEFAULT",
+        rows->kind == Kind::kValues ? Clause::kSingleNextValue : Clause::kStepCalls};
+    for (ExpressionList& row : rows->rows) {
+      ASSIGN_OR_RETURN(row.emplace_back(), BindDefault(column, clause));
+    }
+    if (rows->kind == Kind::kValues) {
+      target->action.values[column.id()] =
+          rows->variables.emplace_back(context_->AddVariable(GetColumnType(column)));
+      continue;
+    }
+    ASSIGN_OR_RETURN(ExpressionPtr value, BindDefault(column, clause));
+    rows->variables.push_back(scope.step_calls[0].variable);
+    target->action.values[column.id()] = context_->AddDefinition(std::move(value), &definitions);
+  }
+  target->source = MakeCompute(target->source, std::move(definitions));
+  return {};
 }
 
 // Adds the defaults of the columns that have no value.
 Status Binder::CompleteInsert(WriteTarget* target) {
+  RETURN_IF_ERROR(MergeDefaultDraws(target));
   const Relation* base = target->source.get();
   while (base->kind == Kind::kCompute) base = base->children[0].get();
   Scope scope;
   const Clause clause{&scope, "DEFAULT",
                       IsEmptyRow(*base) ? Clause::kSingleNextValue : Clause::kStepCalls};
   std::vector<Definition> definitions;
-  for (const catalog::Column& column : target->table->columns()) {
-    if (target->action.values.contains(column.id())) continue;
-    ASSIGN_OR_RETURN(ExpressionPtr value, BindDefault(column, clause));
-    target->action.values[column.id()] = context_->AddDefinition(std::move(value), &definitions);
+  // The steps of one operator's expressions run in the order of those.
+  if (target->has_value_row &&
+      std::ranges::any_of(target->source->definitions, ContainsStep, &Definition::expression)) {
+    definitions = std::move(target->source->definitions);
+    target->source = MakeEmptyRow();
   }
-  target->source =
-      MakeCompute(ApplyStepCalls(target->source, scope.step_calls), std::move(definitions));
-  return {};
-}
-
-Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& node,
-                                                   const catalog::Table& table,
-                                                   const std::string& table_name) {
-  if (!node.conname().empty()) {
-    const catalog::Constraint* constraint = catalog::FindConstraint(table, node.conname());
-    if (constraint == nullptr) {
-      return MakeError(sqlstate::kUndefinedObject,
-                       "constraint \"{}\" for table \"{}\" does not exist", node.conname(),
-                       table.name());
-    }
-    if (constraint->kind() != catalog::CONSTRAINT_PRIMARY_KEY &&
-        constraint->kind() != catalog::CONSTRAINT_UNIQUE) {
-      return MakeError(sqlstate::kWrongObjectType,
-                       "constraint in ON CONFLICT clause has no associated index");
-    }
-    return catalog::FindIndex(table, constraint->index_id());
-  }
-  std::set<std::string> keys;
-  for (const Node& item : node.index_elems()) {
-    const pg_query::IndexElem& element = item.index_elem();
-    RETURN_IF_ERROR(CheckHandledFields(element, {"name", "expr"}));
-    if (element.has_expr()) {
-      ASSIGN_OR_RETURN(const std::string sql,
-                       CompileIndexText(element.expr(), table, table_name,
-                                        TableExpressionKind::kIndexExpression, options_.names));
-      keys.insert(sql);
-    } else if (const catalog::Column* column = catalog::FindColumn(table, element.name())) {
-      keys.insert(catalog::GetPhysicalColumnName(column->id()));
-    } else {
-      return MakeError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", element.name());
-    }
-  }
-  std::string predicate;
-  if (node.has_where_clause()) {
-    ASSIGN_OR_RETURN(predicate,
-                     CompileIndexText(node.where_clause(), table, table_name,
-                                      TableExpressionKind::kIndexPredicate, options_.names));
-  }
-  Status failure = MakeError(
-      sqlstate::kInvalidColumnReference,
-      "there is no unique or exclusion constraint matching the ON CONFLICT specification");
-  // Every matching index is an arbiter, and a whole one has all the conflicts of a partial one.
-  const catalog::Index* partial_index = nullptr;
-  const catalog::Index* whole_index = nullptr;
-  for (const catalog::Index& index : table.indexes()) {
-    if (!index.is_unique()) continue;
-    std::set<std::string> index_keys;
-    for (const catalog::IndexKey* key : catalog::GetDeclaredKeys(index)) {
-      index_keys.insert(key->column_id() != 0
-                            ? RenderIndexKey(*key)
-                            : RecompileIndexText(key->expression(), table,
-                                                 TableExpressionKind::kIndexExpression,
-                                                 options_.names));
-    }
-    if (index_keys != keys) continue;
-    if (index.predicate().sql().empty()) {
-      if (whole_index == nullptr || index.are_nulls_equal()) whole_index = &index;
-      continue;
-    }
-    if (RecompileIndexText(index.predicate(), table, TableExpressionKind::kIndexPredicate,
-                           options_.names) == predicate)
-      partial_index = &index;
-    if (predicate.empty()) continue;
-    failure = MakeUnsupportedError("an ON CONFLICT predicate that differs from the index's");
-  }
-  if (whole_index != nullptr) return whole_index;
-  if (partial_index != nullptr) return partial_index;
-  return failure;
+  RETURN_IF_ERROR(BindDefaults(clause, target, &definitions));
+  return ComputeWrittenValues(std::move(definitions), &scope, target);
 }
 
 Result<ConflictClause> Binder::BindConflict(const pg_query::OnConflictClause& node,
-                                            const WriteTarget& target, Scope* outer) {
-  const catalog::Table& table = *target.table;
+                                            WriteTarget* target, Scope* outer) {
+  const catalog::Table& table = *target->table;
   ConflictClause conflict;
   if (node.has_infer()) {
-    ASSIGN_OR_RETURN(const catalog::Index* index, InferArbiter(node.infer(), table, target.name));
+    ASSIGN_OR_RETURN(const catalog::Index* index, InferArbiter(node.infer(), outer, target));
     for (const catalog::IndexKey& key : catalog::GetConflictIndex(table, *index).keys()) {
       const catalog::Column* column = catalog::FindColumn(table, key.column_id());
       conflict.keys.push_back(RenderIndexKey(key));
@@ -336,15 +307,15 @@ Result<ConflictClause> Binder::BindConflict(const pg_query::OnConflictClause& no
                      "ON CONFLICT DO UPDATE requires inference specification or constraint name");
   }
   GetAccess(table.id()).needs_update = true;
-  Scope scope{.parent = outer};
-  for (const std::string& name : {target.name, std::string("excluded")}) {
+  Scope scope{.parent = outer, .skippable_clause_name = "ON CONFLICT DO UPDATE"};
+  for (const std::string& name : {target->name, std::string("excluded")}) {
     ScopeItem& item = scope.items.emplace_back(MakeTableItem(table, Kind::kTable));
     item.name = name;
     scope.input_variables.merge(GetOutputVariables(*item.relation));
   }
   conflict.existing_variables = scope.items[0].relation->variables;
   conflict.excluded_variables = scope.items[1].relation->variables;
-  is_in_single_row_conflict_ = HasAtMostOneRow(*target.source);
+  is_in_single_row_conflict_ = HasAtMostOneRow(*target->source);
   ASSIGN_OR_RETURN(conflict.assignments, BindAssignments(node.target_list(), table, scope.items[0],
                                                          {&scope, "ON CONFLICT DO UPDATE"}));
   if (node.has_where_clause()) {
@@ -377,7 +348,7 @@ Result<BoundQuery> Binder::BindInsert(const pg_query::InsertStmt& node, Scope* o
   RETURN_IF_ERROR(CompleteInsert(&target));
   if (node.has_on_conflict_clause()) {
     ASSIGN_OR_RETURN(target.action.conflict,
-                     BindConflict(node.on_conflict_clause(), target, &with_scope));
+                     BindConflict(node.on_conflict_clause(), &target, &with_scope));
   }
   Scope scope{.parent = &with_scope};
   return FinishWrite(node.returning_list(), &scope, &target);

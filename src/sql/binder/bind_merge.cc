@@ -130,9 +130,9 @@ Status Binder::BindMergeInput(const pg_query::MergeStmt& node, MergeInput* input
     const MergeWhenClause& clause = node.merge_when_clauses(i).merge_when_clause();
     ExpressionPtr test = clause.matched() ? MakeNot(is_unmatched) : is_unmatched;
     if (clause.has_condition()) {
-      ASSIGN_OR_RETURN(
-          const ExpressionPtr own,
-          BindCondition(clause.condition(), {clause.matched() ? &matched : &unmatched, "WHEN"}));
+      Scope* scope = clause.matched() ? &matched : &unmatched;
+      const SkippableClause skippable(scope, "a WHEN condition");
+      ASSIGN_OR_RETURN(const ExpressionPtr own, BindCondition(clause.condition(), {scope, "WHEN"}));
       test = MakeExpression(Expression::Kind::kCase, oid::kBool, {test, own, MakeBoolean(false)});
     }
     cases.push_back(std::move(test));

@@ -5,6 +5,7 @@
 #include "sql/binder/regex_pattern.h"
 #include "sql/binder/view_recorder.h"
 #include "sql/stored_names.h"
+#include "sql/tree/collation.h"
 #include "types/array.h"
 
 namespace kintsugi::sql {
@@ -144,6 +145,7 @@ Result<ExpressionPtr> Binder::CompareWithSubqueryRow(std::string_view symbol,
   ExpressionList right;
   for (const NamedValue& output : query.outputs) right.push_back(output.value);
   ASSIGN_OR_RETURN(ExpressionPtr test, CompareRows(symbol, left, right));
+  clause.scope->moved_operands.insert(left.begin(), left.end());
   MaterializeValues({&test}, &query.relation);
   return MakeSubqueryFields({query.relation, {{"", test}}})[0];
 }
@@ -271,7 +273,19 @@ Result<ExpressionPtr> Binder::BindNullIf(const pg_query::A_Expr& node, const Cla
   if (IsNativeEquality(*equality) && left->type.oid == equality->arguments[0]->type.oid) {
     return MakeExpression(Kind::kNullIf, left->type, equality->arguments);
   }
-  return MakeExpression(Kind::kCase, left->type, {equality, MakeNull(left->type), left});
+  if (!IsVolatile(*left))
+    return MakeExpression(Kind::kCase, left->type, {equality, MakeNull(left->type), left});
+  if (!IsNativeEquality(*equality) || IsVolatile(*right))
+    return MakeUnsupportedError("NULLIF of volatile values of different types");
+  // The first argument must be evaluated once, so the second is converted to its type, if a value
+  // of that type equals it.
+  right = equality->arguments[1];
+  const ExpressionPtr converted =
+      MakeCast(right, left->type.oid, types::CoercionContext::kExplicit);
+  ASSIGN_OR_RETURN(const ExpressionPtr is_exact, ApplyOperator("=", {converted, right}));
+  return MakeExpression(Kind::kNullIf, left->type,
+                        {left, MakeExpression(Kind::kCase, converted->type,
+                                              {is_exact, converted, MakeNull(converted->type)})});
 }
 
 Result<ExpressionPtr> Binder::BindIn(const pg_query::A_Expr& node, std::string_view symbol,
@@ -355,7 +369,7 @@ Result<ExpressionPtr> Binder::BindArrayComparison(const pg_query::A_Expr& node,
     return MakeError(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
   }
   const types::Oid oids[] = {left->type.oid, element_type};
-  ASSIGN_OR_RETURN(const types::ResolvedCall call, types::ResolveOperator(symbol, oids));
+  ASSIGN_OR_RETURN(types::ResolvedCall call, types::ResolveOperator(symbol, oids));
   if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordCall(*call.function);
   if (call.result_type != oid::kBool) {
     return MakeError(sqlstate::kWrongObjectType,
@@ -370,10 +384,12 @@ Result<ExpressionPtr> Binder::BindArrayComparison(const pg_query::A_Expr& node,
   if (element_type != call.argument_types[1]) {
     ASSIGN_OR_RETURN(array, Coerce(array, array_type));
   }
+  ExpressionList arguments = {left, NormalizeRegexArgument(*call.function, array)};
+  SelectCollationVariant(arguments, *context_, &call);
   const bool is_any = node.kind() == pg_query::AEXPR_OP_ANY;
   return MakeExpression({.kind = is_any ? Kind::kAnyElement : Kind::kAllElements,
                          .type = oid::kBool,
-                         .arguments = {left, NormalizeRegexArgument(*call.function, array)},
+                         .arguments = std::move(arguments),
                          .call = call});
 }
 
@@ -453,6 +469,7 @@ Result<ExpressionPtr> Binder::BindSubqueryComparison(const pg_query::SubLink& no
     result = MakeExpression(std::move(membership));
   } else {
     if (IsVolatile(*test)) return MakeUnsupportedError("ANY or ALL with a volatile left operand");
+    clause.scope->moved_operands.insert(left.begin(), left.end());
     if (is_all && !is_membership) test = MakeNot(test);
     // The maximum of false = 0, NULL = 1 and true = 2 is the disjunction.
     const auto integer = [](int64_t value) { return MakeInteger(oid::kInt4, value); };

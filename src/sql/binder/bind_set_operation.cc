@@ -40,22 +40,36 @@ Status MakeRecursionError(const std::string& name, std::string_view position) {
                    "recursive reference to query \"{}\" must not appear {}", name, position);
 }
 
+// Whether the work table `id` is below `relation`, other than in a WITH query.
+bool ContainsWorkTable(const Relation& relation, VariableId id) {
+  if (relation.kind == Kind::kWorkTable) return relation.recursion_id == id;
+  return relation.common_table == nullptr &&
+         std::ranges::any_of(GetOperands(relation), [&](const Relation* operand) {
+           return ContainsWorkTable(*operand, id);
+         });
+}
+
 // Checks the operators between the recursive term and its work table.
 Status CheckRecursiveTerm(const Relation& relation, const std::string& name, VariableId id) {
   const auto is_recursive = [&](const Relation& operand) {
     return GetFreeVariables(operand).contains(id);
   };
+  // PostgreSQL's rules do not apply to the references to an inner WITH query.
+  const auto refuse = [&](const Relation& operand, std::string_view position) {
+    if (ContainsWorkTable(operand, id)) return MakeRecursionError(name, position);
+    return MakeUnsupportedError(
+        fmt::format("a WITH query that reads the recursive query, {},", position));
+  };
   if (!is_recursive(relation)) return {};
-  if (relation.kind == Kind::kAggregate && !relation.definitions.empty()) {
-    return MakeError(sqlstate::kInvalidRecursion,
-                     "aggregate functions are not allowed in a recursive query's recursive term");
-  }
-  if (relation.kind == Kind::kFullJoin ||
-      (relation.kind == Kind::kLeftJoin && is_recursive(*relation.children[1]))) {
-    return MakeRecursionError(name, "within an outer join");
-  }
+  if (relation.common_table != nullptr)
+    return CheckRecursiveTerm(*relation.common_table->body, name, id);
+  if (relation.kind == Kind::kAggregate && !relation.definitions.empty())
+    return MakeUnsupportedError("a recursive term that aggregates a subquery of its reference");
+  if (relation.kind == Kind::kFullJoin) return refuse(relation, "within an outer join");
+  if (relation.kind == Kind::kLeftJoin && is_recursive(*relation.children[1]))
+    return refuse(*relation.children[1], "within an outer join");
   for (const Expression* subquery : GetSubqueries(relation)) {
-    if (is_recursive(*subquery->relation)) return MakeRecursionError(name, "within a subquery");
+    if (is_recursive(*subquery->relation)) return refuse(*subquery->relation, "within a subquery");
   }
   for (const RelationPtr& child : relation.children) {
     RETURN_IF_ERROR(CheckRecursiveTerm(*child, name, id));
@@ -239,7 +253,7 @@ Result<ScopeItem> Binder::BindCommonTableReference(const CommonTableEntry& entry
   Relation reference{.kind = Kind::kWorkTable, .recursion_id = entry.recursion_id};
   if (entry.recursion_id == 0)
     reference = {.kind = Kind::kCommonTable, .common_table = entry.table};
-  ScopeItem item;
+  ScopeItem item{.is_work_table = entry.recursion_id != 0};
   for (size_t i = 0; i < entry.column_names.size(); ++i) {
     reference.variables.push_back(
         context_->AddVariable(context_->GetVariable(entry.table->outputs[i])));

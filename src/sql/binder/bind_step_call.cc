@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/qualified_names.h"
 
 // Calls of nextval and of routines. Each becomes a step that runs for all rows before the next one.
 namespace kintsugi::sql {
@@ -32,28 +33,14 @@ bool CanMergeDraws(const std::vector<StepCall>& calls) {
   return std::all_of(calls.begin(), calls.end(), IsUnconditionalNextValue);
 }
 
-// A subquery's steps run whether or not the branch that holds it is taken.
-Status RefuseConditionalSubquery(const Scope& scope, std::string_view function_name) {
-  for (const Scope* outer = scope.parent; outer != nullptr; outer = outer->parent) {
-    if (outer->branch_conditions.empty()) continue;
-    return MakeUnsupportedError(
-        fmt::format("{} in a subquery of a conditional expression", function_name));
-  }
-  return {};
-}
-
 Status MakeUndefinedRelationError(std::string_view name) {
   return MakeError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
 }
 
 }  // namespace
 
-// The grammar is that of a column reference.
 Result<catalog::ObjectId> Binder::FindRelationId(std::string_view text) {
-  const auto parsed = ParseExpression(text);
-  if (!parsed.ok() || !(*parsed)->has_column_ref())
-    return MakeError(sqlstate::kInvalidName, "invalid name syntax");
-  const std::vector<std::string> parts = GetNames((*parsed)->column_ref().fields());
+  ASSIGN_OR_RETURN(const std::vector<std::string> parts, SplitQualifiedName(text));
   pg_query::RangeVar name;
   name.set_relname(parts.back());
   if (parts.size() > 1) name.set_schemaname(parts[parts.size() - 2]);
@@ -91,7 +78,7 @@ Result<ExpressionPtr> Binder::BindNextValue(const pg_query::FuncCall& node, cons
 }
 
 Result<ExpressionPtr> Binder::DeferNextValue(uint32_t sequence_id, const Clause& clause) {
-  RETURN_IF_ERROR(RefuseConditionalSubquery(*clause.scope, "nextval"));
+  RETURN_IF_ERROR(RefuseConditionalSubquery(*clause.scope, "nextval", /*has_side_effects=*/true));
   // The guard is evaluated for the draw, and its parts again for the expression.
   const ExpressionList& conditions = clause.scope->branch_conditions;
   const ExpressionPtr guard = conditions.empty() ? nullptr : MakeAnd(conditions);
@@ -147,7 +134,8 @@ Result<ExpressionPtr> Binder::DeferRoutine(const SystemFunction& routine, std::s
     return MakeUnsupportedError(
         fmt::format("{} in a conditional expression, or outside FROM and the select list,", name));
   }
-  RETURN_IF_ERROR(RefuseConditionalSubquery(*clause.scope, name));
+  RETURN_IF_ERROR(RefuseConditionalSubquery(*clause.scope, name,
+                                            routine.sequence_access != SequenceAccess::kRead));
   StepCall call{.variable = context_->AddVariable(routine.result_columns[0].type),
                 .routine = &routine,
                 .arguments = std::move(arguments)};
@@ -208,6 +196,37 @@ RelationPtr Binder::ApplyStepCalls(RelationPtr relation, const std::vector<StepC
     relation = MakeRelation(std::move(draw));
   }
   return relation;
+}
+
+// The binder numbers variables in the order of the text, which is PostgreSQL's order of the calls.
+Binder::SubqueryOrder Binder::FindSubqueryOrder(const Expression& value,
+                                                const std::vector<StepCall>& calls) const {
+  SubqueryOrder order;
+  if (calls.empty() || step_call_lists_.empty()) return order;
+  VariableSet results;
+  const auto add_results = [&](const Relation& node) {
+    results.insert(node.variables.begin(), node.variables.end());
+    return false;
+  };
+  ContainsNode(value, [&](const Expression& node) {
+    return node.relation != nullptr &&
+           ContainsRelation(*node.relation, add_results, /*enters_steps=*/true);
+  });
+  for (const StepCallList& list : step_call_lists_) {
+    for (const StepCall& inner : list.calls) {
+      if (!results.contains(inner.variable)) continue;
+      order.uses_sequence |= GetSequenceAccess(inner) != SequenceAccess::kNone;
+      for (const StepCall& own : calls) {
+        if (!MayAffect(own, inner) && !MayAffect(inner, own)) continue;
+        (own.variable < inner.variable ? order.follows_call : order.precedes_call) = true;
+      }
+    }
+  }
+  return order;
+}
+
+Status Binder::MakeSubqueryOrderError() {
+  return MakeUnsupportedError("using a sequence in this order in a query and in its subquery");
 }
 
 // PostgreSQL leaves the order of the nextval calls of different queries to its plan.

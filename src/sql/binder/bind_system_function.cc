@@ -45,6 +45,7 @@ Result<ExpressionList> Binder::BindArguments(const pg_query::FuncCall& node, con
   ExpressionList arguments;
   const std::string& name = node.funcname().rbegin()->string().sval();
   const bool builds_json = name.starts_with("json_build_") || name.starts_with("jsonb_build_");
+  const SkippableClause skippable(clause.scope, node.has_agg_filter() ? "a call with FILTER" : "");
   bool has_named_argument = false;
   for (const Node& argument : node.args()) {
     if (has_named_argument && !argument.has_named_arg_expr()) {

@@ -340,10 +340,9 @@ Result<ExpressionPtr> Binder::InlineFunction(const Function& function,
 Status Binder::PrepareRoutineCall(const Function& function, const Scope& scope,
                                   ExpressionList* arguments) {
   if (!inlined_functions_.empty()) return MakeUnsupportedError("a call in an inlined function");
+  RETURN_IF_ERROR(RefuseConditionalSubquery(scope, function.name(), IsVolatile(function)));
   for (const Scope* outer = scope.parent; outer != nullptr; outer = outer->parent) {
-    if (outer->branch_conditions.empty() &&
-        (outer->filter_conditions.empty() || !IsVolatile(function)))
-      continue;
+    if (outer->filter_conditions.empty() || !IsVolatile(function)) continue;
     return MakeUnsupportedError(function.name() + " in a subquery of a conditional expression");
   }
   ExpressionList conditions = scope.branch_conditions;

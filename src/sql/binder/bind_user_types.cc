@@ -20,20 +20,29 @@ bool PrintsArguments(const types::Function& function) {
          function.result_type == oid::kJsonb;
 }
 
+// Whether the text form of `value` needs the catalog.
+bool IsPrintedByName(const Expression& value) {
+  const bool is_builtin_type = value.kind == Kind::kConstant && !value.DependsOnLiteral() &&
+                               value.type.oid == oid::kRegtype &&
+                               (value.value.is_null() || !types::IsUserType(value.value.integer()));
+  return types::IsEnumOrEnumArray(value.type.oid) ||
+         (NamesCatalogObject(value.type.oid) && !is_builtin_type);
+}
+
 }  // namespace
 
-void SupplyEnumLabels(types::ResolvedCall* call, ExpressionList* arguments) {
-  if (std::ranges::none_of(call->argument_types, types::IsEnumOrEnumArray)) return;
-  if (call->function->name.starts_with("enum_")) {
+void SupplyCatalogNames(types::ResolvedCall* call, ExpressionList* arguments) {
+  if (call->function->name.starts_with("enum_") &&
+      std::ranges::any_of(call->argument_types, types::IsEnumOrEnumArray)) {
     const std::string_view labels = types::FindEnumLabels(call->argument_types[0]).value_or("");
     arguments->push_back(MakeConstant(oid::kBytea, types::Value::Blob(std::string(labels))));
     *call = MakeFunctionCall(call->function->name + " with labels", *arguments)->call;
     return;
   }
   for (size_t i = 0; i < arguments->size() && PrintsArguments(*call->function); ++i) {
+    if (!IsPrintedByName(*(*arguments)[i])) continue;
     types::Oid& type = call->argument_types[i];
-    if (!types::IsEnumOrEnumArray(type)) continue;
-    type = types::IsEnum(type) ? oid::kText : oid::kTextArray;
+    type = types::GetElementType(type) == oid::kInvalid ? oid::kText : oid::kTextArray;
     (*arguments)[i] = MakeCast((*arguments)[i], type, types::CoercionContext::kImplicit);
   }
 }

@@ -15,7 +15,7 @@ constexpr size_t kMaxArgumentCount = 100;
 ExpressionPtr MakeRowJsonText(const ScopeItem& item) {
   const auto to_json_text = [](ExpressionPtr value) {
     Expression call = *MakeFunctionCall("to_json", {std::move(value)});
-    SupplyEnumLabels(&call.call, &call.arguments);
+    SupplyCatalogNames(&call.call, &call.arguments);
     return MakeCast(MakeExpression(std::move(call)), oid::kText, types::CoercionContext::kExplicit);
   };
   ExpressionList parts = {MakeText("{")};

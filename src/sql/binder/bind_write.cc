@@ -31,6 +31,23 @@ ExpressionPtr GuardDistributionColumn(const catalog::Table& table, const catalog
                         {MakeNotDistinct(old_value, value), value, failure});
 }
 
+void AssignCallsToColumn(const catalog::Table& table, const catalog::Column& column, Scope* scope) {
+  for (StepCall& call : scope->step_calls) {
+    if (!call.column_index) call.column_index = GetColumnIndex(table, column.id());
+  }
+}
+
+void SortByColumn(const catalog::Table& table, const WriteAction& action,
+                  std::vector<Definition>* definitions) {
+  std::map<VariableId, int> indexes;
+  for (int i = 0; i < table.columns_size(); ++i) {
+    const auto value = action.values.find(table.columns(i).id());
+    if (value != action.values.end()) indexes[value->second] = i;
+  }
+  std::ranges::sort(*definitions, {},
+                    [&](const Definition& definition) { return indexes.at(definition.variable); });
+}
+
 Result<Binder::WriteTarget> Binder::BindWriteTarget(const pg_query::RangeVar& node,
                                                     Command command) {
   if (FindSystemRelation(node) != nullptr) {
@@ -117,6 +134,7 @@ Result<std::vector<std::pair<uint32_t, ExpressionPtr>>> Binder::BindAssignments(
       const ExpressionPtr& old_value = old_row.columns[GetColumnIndex(table, column.id())].value;
       value = GuardDistributionColumn(table, column, value, old_value);
     }
+    AssignCallsToColumn(table, column, clause.scope);
     assignments.emplace_back(column.id(), std::move(value));
   }
   return assignments;
@@ -143,6 +161,19 @@ Status Binder::BindWriteSource(const NodeList& from, const Node* where, Scope* s
   return {};
 }
 
+Status Binder::ComputeWrittenValues(std::vector<Definition> definitions, Scope* scope,
+                                    WriteTarget* target) {
+  for (const Definition& definition : definitions) {
+    const SubqueryOrder order = FindSubqueryOrder(*definition.expression, scope->step_calls);
+    if (order.follows_call || order.precedes_call) return MakeSubqueryOrderError();
+  }
+  std::ranges::stable_sort(scope->step_calls, {}, &StepCall::column_index);
+  SortByColumn(*target->table, target->action, &definitions);
+  target->source =
+      MakeCompute(ApplyStepCalls(target->source, scope->step_calls), std::move(definitions));
+  return {};
+}
+
 Status Binder::BindUpdateValues(const NodeList& nodes, Scope* scope, WriteTarget* target) {
   ASSIGN_OR_RETURN(auto assignments, BindAssignments(nodes, *target->table, scope->items[0],
                                                      {scope, "UPDATE", Clause::kStepCalls}));
@@ -151,9 +182,7 @@ Status Binder::BindUpdateValues(const NodeList& nodes, Scope* scope, WriteTarget
     target->action.values[assignment.first] =
         context_->AddDefinition(std::move(assignment.second), &definitions);
   }
-  target->source =
-      MakeCompute(ApplyStepCalls(target->source, scope->step_calls), std::move(definitions));
-  return {};
+  return ComputeWrittenValues(std::move(definitions), scope, target);
 }
 
 Result<BoundQuery> Binder::BindUpdate(const pg_query::UpdateStmt& node, Scope* outer) {

@@ -88,7 +88,7 @@ Result<BoundStatement> Binder::BindStatement(const pg_query::Node& statement) {
   if (!statement.has_select_stmt()) {
     bound.write = last_write_;
     bound.command = last_write_->write->command;
-    bound.returns_rows = last_write_->write->returns_rows = !bound.query.outputs.empty();
+    bound.returns_rows = last_write_->write->keeps_order = !bound.query.outputs.empty();
   }
   return FinishStatement(std::move(bound));
 }
@@ -118,6 +118,9 @@ Result<BoundStatement> Binder::BindCopyFrom(const pg_query::CopyStmt& statement)
                      BindCondition(statement.where_clause(), {&scope, "WHERE"}));
     if (ContainsSubquery(*condition)) return MakeUnsupportedError("a subquery in COPY FROM WHERE");
     if (!GetFreeVariables(*condition).empty()) GetAccess(target.table->id()).needs_select = true;
+    // The defaults' calls also run for the rows that the condition rejects.
+    if (!step_call_lists_.empty())
+      target.source = MakeRelation({.kind = Relation::Kind::kGather, .children = {target.source}});
     target.source = MakeFilter(target.source, {std::move(condition)});
   }
   ASSIGN_OR_RETURN(const BoundQuery write, FinishWrite({}, &scope, &target));

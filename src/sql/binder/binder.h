@@ -108,6 +108,12 @@ class Binder {
     std::vector<StepCall> calls;
     bool has_many_rows = false;
   };
+  // How the sequence calls in an expression's subqueries depend on those of its own query.
+  struct SubqueryOrder {
+    bool uses_sequence = false;
+    bool follows_call = false;   // One of them must run after a call of the query,
+    bool precedes_call = false;  // or before one.
+  };
   struct InlinedCall {
     const catalog::Function* function = nullptr;
     ExpressionList arguments;
@@ -290,6 +296,9 @@ class Binder {
   uint32_t FindSequenceId(const Expression& argument);
   // Refuses calls whose results depend on running row by row and not call by call.
   Status CheckSequenceCallOrder() const;
+  SubqueryOrder FindSubqueryOrder(const Expression& value,
+                                  const std::vector<StepCall>& calls) const;
+  static Status MakeSubqueryOrderError();
   RelationPtr ApplyStepCalls(RelationPtr relation, const std::vector<StepCall>& calls);
   RelationPtr MakeRoutine(RelationPtr child, const SystemFunction& routine,
                           ExpressionList arguments, std::vector<VariableId> results);
@@ -355,6 +364,9 @@ class Binder {
   Status RecordCascadeTriggers(const Relation& write);
 
   // bind_index_expressions.cc
+  // `variables` parallel the table's columns. Returns null if `stored` cannot be bound.
+  ExpressionPtr BindIndexExpression(const catalog::Expression& stored, const catalog::Table& table,
+                                    std::span<const VariableId> variables);
   void BindIndexExpressions(const Relation& scan);
 
   // bind_global_conflicts.cc
@@ -435,14 +447,18 @@ class Binder {
   Status BindInsertValues(const pg_query::InsertStmt& node, Scope* outer, WriteTarget* target);
   Status BindInsertQuery(const pg_query::InsertStmt& node, Scope* outer, WriteTarget* target);
   Status BindMergeInsert(const pg_query::MergeWhenClause& node, Scope* scope, WriteTarget* target);
+  Status BindDefaults(const Clause& clause, WriteTarget* target,
+                      std::vector<Definition>* definitions);
+  Status MergeDefaultDraws(WriteTarget* target);
   Status CompleteInsert(WriteTarget* target);
   Result<ExpressionPtr> BindDefault(const catalog::Column& column, const Clause& clause);
-  Result<ConflictClause> BindConflict(const pg_query::OnConflictClause& node,
-                                      const WriteTarget& target, Scope* outer);
-  // `table_name` is the table's name or alias in the statement.
-  Result<const catalog::Index*> InferArbiter(const pg_query::InferClause& node,
-                                             const catalog::Table& table,
-                                             const std::string& table_name);
+  Result<ConflictClause> BindConflict(const pg_query::OnConflictClause& node, WriteTarget* target,
+                                      Scope* outer);
+
+  // bind_arbiter.cc
+  // If the index matches only for some values of parameters, `target->source` checks those.
+  Result<const catalog::Index*> InferArbiter(const pg_query::InferClause& node, Scope* outer,
+                                             WriteTarget* target);
 
   // bind_write.cc
   Result<WriteTarget> BindWriteTarget(const pg_query::RangeVar& node, Command command);
@@ -453,6 +469,10 @@ class Binder {
   // The first column binds a subquery into `*subquery_fields`, and the others read that.
   Result<ExpressionPtr> BindRowAssignment(const pg_query::MultiAssignRef& node,
                                           const Clause& clause, ExpressionList* subquery_fields);
+  // Computes `definitions`, the values of `target->action`, and the calls of `scope` that they
+  // read.
+  Status ComputeWrittenValues(std::vector<Definition> definitions, Scope* scope,
+                              WriteTarget* target);
   // Binds SET for the rows of the first item of `scope`.
   Status BindUpdateValues(const NodeList& nodes, Scope* scope, WriteTarget* target);
   Result<BoundQuery> BindUpdate(const pg_query::UpdateStmt& node, Scope* outer);
@@ -510,8 +530,9 @@ class Binder {
 Status CheckListSize(size_t size, std::string_view items);
 Status CheckTreeDepth(uint32_t depth);
 
-// Shards have no catalog, so a call that needs the labels of an enum argument gets them here.
-void SupplyEnumLabels(types::ResolvedCall* call, ExpressionList* arguments);
+// Shards have no catalog, so a call that needs the labels of an enum argument, or the name of a
+// regclass or the like, gets them here.
+void SupplyCatalogNames(types::ResolvedCall* call, ExpressionList* arguments);
 
 // Whether `node` is * or name.*.
 bool IsStar(const pg_query::Node& node);

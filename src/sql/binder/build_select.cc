@@ -123,6 +123,10 @@ Result<bool> DrawsAfterLastRow(const Scope& scope, const std::vector<NamedValue>
 }  // namespace
 
 Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
+  if (!scope->aggregates.empty() && std::ranges::any_of(scope->items, &ScopeItem::is_work_table)) {
+    return MakeError(sqlstate::kInvalidRecursion,
+                     "aggregate functions are not allowed in a recursive query's recursive term");
+  }
   ASSIGN_OR_RETURN(VariableMap equal_calls, MoveKeyCalls(clauses->group_keys, scope, context_));
   *relation = ApplyStepCalls(*relation, *scope->input_calls);
   // The set-returning calls that the keys depend on produce the rows to group.
@@ -199,8 +203,8 @@ RelationPtr Binder::KeepTies(RelationPtr relation, SelectClauses* clauses) {
   last_rank = MakeExpression(
       Expression::Kind::kCase, oid::kInt8,
       {MakeOperatorCall(">", limit, zero), last_rank, MakeOperatorCall("=", limit, zero), zero,
-       MakeRaise(oid::kInt8, sqlstate::kInvalidRowCountInLimit,
-                 "LIMIT must not be negative or null")});
+       MakeIsNull(limit), MakeInteger(oid::kInt8, INT64_MAX),
+       MakeRaise(oid::kInt8, sqlstate::kInvalidRowCountInLimit, "LIMIT must not be negative")});
   VariableId rank = 0;
   relation = MakeRanking("rank", std::move(relation), {}, clauses->order_keys, context_, &rank);
   return MakeFilter(std::move(relation),
@@ -268,7 +272,8 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
       std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
                    [&](const OrderKey& key) { return needs_step(key.expression); });
   const bool changes_setting = setting_order_.HasChange(scope.step_calls);
-  const bool orders_settings = changes_setting && HasAtMostOneRow(*relation);
+  const bool has_one_row = HasAtMostOneRow(*relation);
+  const bool orders_settings = changes_setting && has_one_row;
   if (changes_setting) setting_order_.RecordSource(*relation, scope.step_calls);
   for (size_t i = 0; orders_settings && i < scope.step_calls.size(); ++i) {
     for (const ExpressionPtr& argument : scope.step_calls[i].arguments) {
@@ -289,13 +294,18 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
     if (target.value->type.oid == oid::kUnknown) continue;
     // A host function or a system relation shows the effects of the calls before it, such as
     // pg_sleep and set_config. Any function may depend on a setting such as TimeZone.
+    const SubqueryOrder order = FindSubqueryOrder(*target.value, scope.step_calls);
     const bool follows_step =
         !deferred_values.empty() &&
-        (ReadsSystemState(*target.value) ||
+        (ReadsSystemState(*target.value) || (order.uses_sequence && !order.precedes_call) ||
          (changes_setting && !ContainsSubquery(*target.value))) &&
         std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
                      [&](const OrderKey& key) { return key.expression == target.value; });
     const bool is_deferred = defers_steps && (needs_step(target.value) || follows_step);
+    // A subquery runs before or after all calls for all rows.
+    const bool runs_last = is_deferred || !defers_steps;
+    if ((order.precedes_call && runs_last) || (order.follows_call && !(runs_last && has_one_row)))
+      return MakeSubqueryOrderError();
     if (changes_setting)
       setting_order_.RecordTarget(*target.value, scope.step_calls, orders_settings);
     if (orders_settings) {

@@ -14,13 +14,13 @@ bool IsUserCall(const StepCall& call) {
 // Whether `first` has the result of `second` wherever a row reaches that.
 bool IsRepetition(const StepCall& first, const StepCall& second, const VariableMap& replacements,
                   StatementContext* context) {
-  if (!IsUserCall(first) || first.routine != second.routine ||
+  if (first.routine != second.routine || first.sequence_id != second.sequence_id ||
       first.arguments.size() != second.arguments.size()) {
     return false;
   }
   for (size_t i = 0; i < first.arguments.size(); ++i) {
     const Expression& argument = *first.arguments[i];
-    if (i == kGuardIndex && argument.kind == Expression::Kind::kConstant &&
+    if (IsUserCall(first) && i == kGuardIndex && argument.kind == Expression::Kind::kConstant &&
         argument.value == types::Value::Integer(1)) {
       continue;
     }

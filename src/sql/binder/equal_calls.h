@@ -7,8 +7,8 @@
 #include "sql/binder/scope.h"
 #include "sql/tree/statement_context.h"
 
-// Each call of a user's function that is not inlined has its own variable. GROUP BY, ORDER BY and
-// DISTINCT ON must nevertheless recognize the calls that the select list repeats.
+// Each call of nextval or of a routine has its own variable. GROUP BY, ORDER BY and DISTINCT ON
+// must nevertheless recognize the calls that the select list repeats.
 namespace kintsugi::sql {
 
 using VariableMap = std::map<VariableId, ExpressionPtr>;

@@ -152,7 +152,26 @@ Status Grouping::CheckVariable(VariableId variable) {
       "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function", name);
 }
 
+// Unlike the subquery's own expressions, these may equal a key.
+Status Grouping::RewriteMovedOperands(Relation* subquery) {
+  Status status;
+  const std::function<ExpressionPtr(const ExpressionPtr&)> rewrite =
+      [&](const ExpressionPtr& node) {
+        if (!scope_.moved_operands.contains(node)) return MapArguments(node, rewrite);
+        const Result<ExpressionPtr> rewritten = Rewrite(node);
+        if (status.ok()) status = rewritten.status();
+        return rewritten.ok() ? *rewritten : node;
+      };
+  // The binder compares the operands at the top of the subquery, below at most an aggregation.
+  Relation* rows =
+      subquery->kind == Relation::Kind::kAggregate ? subquery->children[0].get() : subquery;
+  for (Definition& definition : rows->definitions)
+    definition.expression = rewrite(definition.expression);
+  return status;
+}
+
 Status Grouping::RewriteSubquery(const RelationPtr& subquery) {
+  if (!scope_.moved_operands.empty()) RETURN_IF_ERROR(RewriteMovedOperands(subquery.get()));
   // A column that some sets lack has a new variable.
   const auto find_key = [&](const ExpressionPtr& variable) {
     const auto key = std::ranges::find_if(keys_, [&](const Definition& candidate) {

@@ -37,6 +37,7 @@ class Grouping {
 
  private:
   Result<ExpressionPtr> RewriteNode(const ExpressionPtr& expression);
+  Status RewriteMovedOperands(Relation* subquery);
   Status RewriteSubquery(const RelationPtr& subquery);
   Status CheckVariable(VariableId variable);
   bool IsKey(VariableId variable) const;

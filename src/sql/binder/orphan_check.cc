@@ -1,5 +1,6 @@
 #include "sql/binder/orphan_check.h"
 
+#include "sql/binder/write_order.h"
 #include "sql/parser.h"
 #include "sql/tree/table_layout.h"
 
@@ -47,20 +48,38 @@ ExpressionPtr MakeIsOrphan(const ddl::ForeignKey& key, const ExpressionList& chi
                   MakeNot(has_parent)});
 }
 
+bool WritesChild(const ddl::ForeignKey& key, const Relation& write) {
+  return write.table == &key.child && write.write->command != Command::kDelete;
+}
+
+// Whether the rows of `write` have the keys of all possible orphans. Otherwise every child row is
+// checked.
+bool ReturnsKeys(const ddl::ForeignKey& key, const Relation& write) {
+  if (write.table == &key.parent && AssignsAny(write, key.parent_column_ids())) return false;
+  return WritesChild(key, write)
+             ? !key.constraint.is_match_full()
+             : write.table == &key.parent && write.write->command == Command::kDelete;
+}
+
 }  // namespace
+
+// The final rows do not show which orphans are older, nor whether a key moved to another row.
+bool CanCheckOrphans(const ddl::ForeignKey& key, const Relation& write) {
+  const catalog::Constraint& constraint = key.constraint;
+  const bool returns_keys = ReturnsKeys(key, write);
+  const bool only_writes_child =
+      WritesChild(key, write) &&
+      !(write.table == &key.parent && AssignsAny(write, key.parent_column_ids()));
+  return !constraint.is_deferrable() &&
+         (!constraint.is_not_valid() ||
+          (returns_keys && write.write->command != Command::kUpdate)) &&
+         (only_writes_child || returns_keys || constraint.on_update() != catalog::ACTION_RESTRICT);
+}
 
 Result<RelationPtr> MakeOrphanCheck(const ddl::ForeignKey& key, const RelationPtr& write,
                                     StatementContext* context) {
-  const WriteAction& action = *write->write;
-  const bool writes_child = write->table == &key.child;
-  const bool deletes_parent = write->table == &key.parent && action.command == Command::kDelete;
-  // Otherwise every child row is checked.
-  const bool returns_keys = deletes_parent || (writes_child && !key.constraint.is_match_full());
-  // The final rows do not show which orphans are older, nor whether a key moved to another row.
-  if (key.constraint.is_deferrable() ||
-      (key.constraint.is_not_valid() && (!returns_keys || action.command == Command::kUpdate)) ||
-      (!writes_child && !deletes_parent &&
-       key.constraint.on_update() == catalog::ACTION_RESTRICT)) {
+  const bool writes_child = WritesChild(key, *write);
+  if (!CanCheckOrphans(key, *write)) {
     return MakeUnsupportedError(fmt::format(
         "updating keys on both sides of the RESTRICT, NOT VALID or DEFERRABLE foreign key \"{}\" "
         "in one statement",
@@ -70,7 +89,7 @@ Result<RelationPtr> MakeOrphanCheck(const ddl::ForeignKey& key, const RelationPt
   const RelationPtr child = MakeLockedScan(key.child, context);
   const ExpressionList child_key = GetColumns(*child, key.child_column_ids(), *context);
   ExpressionList conditions;
-  if (returns_keys) {
+  if (ReturnsKeys(key, *write)) {
     Expression is_written{
         .kind = Kind::kInSubquery, .type = oid::kBool, .arguments = child_key, .relation = write};
     for (const ExpressionPtr& column : GetColumns(

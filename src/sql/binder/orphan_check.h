@@ -11,4 +11,7 @@ namespace kintsugi::sql {
 Result<RelationPtr> MakeOrphanCheck(const ddl::ForeignKey& key, const RelationPtr& write,
                                     StatementContext* context);
 
+// Whether MakeOrphanCheck succeeds.
+bool CanCheckOrphans(const ddl::ForeignKey& key, const Relation& write);
+
 }  // namespace kintsugi::sql

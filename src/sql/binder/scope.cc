@@ -100,4 +100,16 @@ Status ApplyAlias(const pg_query::Alias& alias, ScopeItem* item) {
   return {};
 }
 
+Status RefuseConditionalSubquery(const Scope& scope, std::string_view function_name,
+                                 bool has_side_effects) {
+  for (const Scope* outer = scope.parent; outer != nullptr; outer = outer->parent) {
+    const std::string_view clause_name = outer->branch_conditions.empty()
+                                             ? outer->skippable_clause_name
+                                             : "a conditional expression";
+    if (clause_name.empty() || (outer->branch_conditions.empty() && !has_side_effects)) continue;
+    return MakeUnsupportedError(fmt::format("{} in a subquery of {}", function_name, clause_name));
+  }
+  return {};
+}
+
 }  // namespace kintsugi::sql

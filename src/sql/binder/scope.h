@@ -35,8 +35,9 @@ struct ScopeItem {
   bool is_partial = false;  // A system relation that lacks some of its columns in PostgreSQL.
   const catalog::Table* definition = nullptr;  // Of a table or view in FROM.
   ExpressionPtr table_oid;                     // The hidden column tableoid of a system relation.
-  bool is_variable = false;                    // Of a function's body.
-  ExpressionPtr presence;                      // Of a record variable: whether it is not NULL.
+  bool is_work_table = false;  // The reference of a recursive term to its own query.
+  bool is_variable = false;    // Of a function's body.
+  ExpressionPtr presence;      // Of a record variable: whether it is not NULL.
   // Of a table or view without an alias. Such items of different schemas may share their name.
   std::optional<uint32_t> schema_id;
   bool has_shared_name = false;
@@ -57,6 +58,7 @@ struct StepCall {
   uint32_t sequence_id = 0;
   const SystemFunction* routine = nullptr;
   ExpressionList arguments;  // For nextval: nothing, or the condition under which it is called.
+  std::optional<size_t> column_index;  // In a write: the column whose value makes the call.
 };
 
 // One level of names, and the calls that its query's expressions have deferred to operators.
@@ -76,6 +78,9 @@ struct Scope {
   std::vector<Definition> set_calls;
   std::vector<StepCall> step_calls;
   std::map<std::string, ExpressionPtr> subqueries;  // The first of each syntax.
+  std::set<ExpressionPtr> moved_operands;  // Left operands that their subqueries now evaluate.
+  // Set while a clause is bound that no row may reach, such as ON CONFLICT DO UPDATE.
+  std::string_view skippable_clause_name;
   // The expression that is being bound is evaluated only where all of these are true.
   ExpressionList branch_conditions;
   // The same for the operands of OR in a filter, whose order matters only to volatile functions.
@@ -98,6 +103,27 @@ class BranchConditions {
   ExpressionList& conditions_;
   const size_t outer_count_;
 };
+
+// Sets a scope's skippable_clause_name until it is destroyed, unless `name` is empty.
+class SkippableClause {
+ public:
+  SkippableClause(Scope* scope, std::string_view name)
+      : scope_(scope), outer_name_(scope->skippable_clause_name) {
+    if (!name.empty()) scope->skippable_clause_name = name;
+  }
+  SkippableClause(const SkippableClause&) = delete;
+  SkippableClause& operator=(const SkippableClause&) = delete;
+  ~SkippableClause() { scope_->skippable_clause_name = outer_name_; }
+
+ private:
+  Scope* const scope_;
+  const std::string_view outer_name_;
+};
+
+// A subquery's steps run whether or not the branch or clause that holds it is reached. So this
+// fails for a call of `function_name` in `scope` that may have to be skipped.
+Status RefuseConditionalSubquery(const Scope& scope, std::string_view function_name,
+                                 bool has_side_effects);
 
 // Such a clause has no subquery. Inlined trigger functions also use it.
 inline constexpr std::string_view kTriggerClauseName = "trigger WHEN condition";

@@ -85,6 +85,18 @@ Status RefuseOverlap(const WriteEffect& earlier, const WriteEffect& later, Comma
       table->name()));
 }
 
+// Whether one write of MERGE may remove a referenced key, and a later one add it again. Only NO
+// ACTION permits that.
+bool MayRestoreKey(const ddl::ForeignKey& key, const WriteEffect& earlier,
+                   const WriteEffect& later) {
+  const bool deletes = earlier.write->write->command == Command::kDelete;
+  const catalog::Constraint& constraint = key.constraint;
+  return earlier.ChangesKey(Command::kDelete, key.parent, key.parent_column_ids()) &&
+         later.MayAddKey(key.parent, key.parent_column_ids()) &&
+         (deletes ? constraint.on_delete() : constraint.on_update()) == catalog::ACTION_NO_ACTION &&
+         CanCheckOrphans(key, *earlier.write);
+}
+
 // Postpones the check of `key` if `earlier` may violate it and `later` may satisfy it again.
 Status PostponeCheck(const ddl::ForeignKey& key, const WriteEffect& earlier,
                      const WriteEffect& later, StatementContext* context) {
@@ -93,7 +105,9 @@ Status PostponeCheck(const ddl::ForeignKey& key, const WriteEffect& earlier,
   const bool precedes_child = earlier.MayRemoveKey(key.parent, key.parent_column_ids()) &&
                               later.MayRemoveKey(key.child, key.child_column_ids());
   // Actions run in the order of their writes, so a later one does not satisfy an earlier check.
-  const bool is_postponed = precedes_parent || (precedes_child && later.write->table == &key.child);
+  const bool is_postponed = precedes_parent ||
+                            (precedes_child && later.write->table == &key.child) ||
+                            MayRestoreKey(key, earlier, later);
   if (!is_postponed || key.GetScope() != ddl::ForeignKey::Scope::kLocal) return {};
   WriteAction& action = *earlier.write->write;
   ASSIGN_OR_RETURN(RelationPtr check, MakeOrphanCheck(key, earlier.write, context));
@@ -118,6 +132,24 @@ Status PostponeChecks(const catalog::Catalog& catalog, const WriteEffect& earlie
   return {};
 }
 
+// Sets keeps_order for the writes from whose rows those of `relation` take their order.
+void MarkOrderedWrites(const Relation& relation, std::set<const Relation*>* visited) {
+  if (!visited->insert(&relation).second) return;
+  const auto depends_on_order = [](const Definition& call) {
+    const types::Function* function = call.expression->call.function;
+    return function != nullptr && function->is_order_sensitive &&
+           call.expression->clauses.sort_orders.empty();
+  };
+  const bool loses_order = (relation.kind == Kind::kOrder && !relation.order_keys.empty()) ||
+                           (relation.kind == Kind::kAggregate &&
+                            std::ranges::none_of(relation.definitions, depends_on_order));
+  if (loses_order) return;
+  for (Relation* operand : GetOperands(relation)) {
+    if (operand->write) operand->write->keeps_order = true;
+    MarkOrderedWrites(*operand, visited);
+  }
+}
+
 }  // namespace
 
 bool AssignsAny(const Relation& write, std::span<const catalog::ColumnId> column_ids) {
@@ -139,6 +171,11 @@ Status HideWriteOrder(const catalog::Catalog& catalog, const BoundStatement& sta
   Relation all{.kind = Kind::kInnerJoin, .children = statement.modifying_tables};
   all.children.push_back(statement.query.relation);
   const std::vector<Relation*> relations = ListRelations(&all);
+
+  if (!statement.modifying_tables.empty()) {
+    std::set<const Relation*> visited;
+    for (const RelationPtr& root : all.children) MarkOrderedWrites(*root, &visited);
+  }
 
   std::vector<WriteEffect> effects;
   for (const RelationPtr& write : writes) {

@@ -18,11 +18,19 @@ struct Binder::WriteTarget {
   RelationPtr source;
   WriteAction action;
   bool has_joined_source = false;
+  bool has_value_row = false;  // `source` computes the only row of INSERT ... VALUES.
 };
 
 // Returns the named columns, or all columns if `names` is empty.
 Result<std::vector<const catalog::Column*>> FindColumns(const catalog::Table& table,
                                                         const std::vector<std::string>& names);
+
+// Assigns the step calls of `scope` that have no column yet to `column`.
+void AssignCallsToColumn(const catalog::Table& table, const catalog::Column& column, Scope* scope);
+
+// PostgreSQL evaluates the values of a written row in the order of the table's columns.
+void SortByColumn(const catalog::Table& table, const WriteAction& action,
+                  std::vector<Definition>* definitions);
 
 // A row cannot move to another shard, so its distribution column may only be set to its own value.
 ExpressionPtr GuardDistributionColumn(const catalog::Table& table, const catalog::Column& column,

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "common/memory_account.h"
-#include "sql/lexer.h"
+#include "sql/qualified_names.h"
 #include "types/values/text.h"
 
 namespace kintsugi::sql::ddl {
@@ -315,17 +315,8 @@ Result<QualifiedName> GetQualifiedName(const std::vector<std::string>& parts) {
 }
 
 Result<QualifiedName> ParseQualifiedName(std::string_view text) {
-  Lexer lexer(text);
-  std::vector<std::string> parts;
-  while (true) {
-    const Token token = lexer.ReadToken();
-    if (!token.IsIdentifier()) break;
-    parts.emplace_back(types::TruncateUtf8(token.GetIdentifier(), kMaxNameBytes));
-    const Token separator = lexer.ReadToken();
-    if (separator.kind == Token::Kind::kEnd) return GetQualifiedName(parts);
-    if (!separator.IsSymbol('.')) break;
-  }
-  return MakeError(sqlstate::kInvalidName, "invalid name syntax");
+  ASSIGN_OR_RETURN(const std::vector<std::string> parts, SplitQualifiedName(text));
+  return GetQualifiedName(parts);
 }
 
 Status AddErrorDetail(const Status& status, std::string detail, std::string hint) {

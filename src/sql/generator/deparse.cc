@@ -17,13 +17,7 @@ using Kind = Expression::Kind;
 namespace oid = types::oid;
 
 std::string FormatCastType(types::Type type) {
-  if (HasStoredName(type)) return FormatStoredType(type);
-  // Without a length, `character` means character(1).
-  if (type == types::Type(oid::kBpchar)) return "bpchar";
-  if (type == types::Type(types::GetArrayType(oid::kBpchar))) return "bpchar[]";
-  if (type == types::Type(oid::kBit)) return "\"bit\"";
-  if (type == types::Type(types::GetArrayType(oid::kBit))) return "\"bit\"[]";
-  return types::FormatType(type);
+  return HasStoredName(type) ? FormatStoredType(type) : FormatExactType(type);
 }
 
 // An operator of citext is in the extension's schema, and a dump must name that.
@@ -185,6 +179,14 @@ class Deparser {
 };
 
 }  // namespace
+
+std::string FormatExactType(types::Type type) {
+  if (type == types::Type(oid::kBpchar)) return "bpchar";
+  if (type == types::Type(types::GetArrayType(oid::kBpchar))) return "bpchar[]";
+  if (type == types::Type(oid::kBit)) return "\"bit\"";
+  if (type == types::Type(types::GetArrayType(oid::kBit))) return "\"bit\"[]";
+  return types::FormatType(type);
+}
 
 std::string DeparseExpression(const Expression& expression,
                               const std::map<VariableId, std::string>& column_names) {

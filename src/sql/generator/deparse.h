@@ -12,4 +12,7 @@ namespace kintsugi::sql {
 std::string DeparseExpression(const Expression& expression,
                               const std::map<VariableId, std::string>& column_names);
 
+// A name that is parsed as `type` with its modifier. `character` would mean character(1).
+std::string FormatExactType(types::Type type);
+
 }  // namespace kintsugi::sql

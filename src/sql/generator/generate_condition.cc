@@ -114,7 +114,7 @@ std::string SqlGenerator::RenderInSubquery(const Expression& expression, Usage u
       std::ranges::all_of(expression.arguments, is_repeatable)) {
     return RenderRowLookup(expression, left);
   }
-  const std::string rows = RenderSubquery([&] {
+  const std::string rows = RenderSubquery(*expression.relation, [&] {
     Block block = BuildSelect(*expression.relation, expression.outputs);
     // Without WHERE, SQLite probes an index of the table. It misses the NULLs of a descending
     // index, and confuses columns that the index has in another order.

@@ -262,6 +262,8 @@ std::string SqlGenerator::RenderLogical(const ExpressionPtr& expression, Usage u
                           std::any_of(arguments.begin() + 1, arguments.end(), CanFail);
   for (const ExpressionPtr& argument : arguments) {
     operands.push_back(Render(argument, needs_jump ? Usage::kJump : usage));
+    // SQLite's parser turns `0 AND x` into 0, which is a column's position in ORDER BY.
+    if (operands.back() == "0") operands.back() = "(+0)";
   }
   const bool is_and = expression->kind == Kind::kAnd;
   std::string sql = fmt::format("({})", JoinOperands(std::move(operands), is_and ? "AND" : "OR"));
@@ -361,7 +363,7 @@ std::string SqlGenerator::RenderRowField(const Expression& field) {
   }
   std::string& row = row_subquery_texts_[{&rows, std::move(outer_texts)}];
   if (row.empty()) {
-    row = RenderSubquery([&] {
+    row = RenderSubquery(rows, [&] {
       Block block =
           BindColumns(AddWithEntry(RenderOnlyRow(rows, columns), columns.size()), columns);
       std::vector<std::string> texts = GetTexts(columns);
@@ -455,10 +457,12 @@ std::string SqlGenerator::RenderNode(const ExpressionPtr& expression, Usage usag
       return RenderArrayComparison(*expression, usage);
     case Kind::kScalarSubquery:
       if (expression->outputs.size() > 1) return RenderRowField(*expression);
-      return RenderSubquery(
-          [&] { return RenderOnlyRow(*expression->relation, expression->outputs); });
+      return RenderSubquery(*expression->relation, [&] {
+        return RenderOnlyRow(*expression->relation, expression->outputs);
+      });
     case Kind::kExists:
-      return "EXISTS " + RenderSubquery([&] { return RenderSelect(*expression->relation, {}); });
+      return "EXISTS " + RenderSubquery(*expression->relation,
+                                        [&] { return RenderSelect(*expression->relation, {}); });
     case Kind::kInSubquery:
       return RenderInSubquery(*expression, usage);
     case Kind::kStoredSql:

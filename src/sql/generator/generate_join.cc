@@ -72,17 +72,8 @@ SqlGenerator::Block SqlGenerator::BuildLateral(const Relation& relation) {
         fmt::format("a LATERAL subquery of more than {} columns", types::kMaxPackedColumns)));
     return {};
   }
-  const std::string packed = RenderSubquery([&] {
-    Block rows = Build(relation);
-    if (IsVolatile(relation)) {
-      // The rows are computed anew for each outer row, even if no result depends on it.
-      for (const VariableId outer : GetFreeVariables(relation)) {
-        const auto binding = bindings_.find(outer);
-        if (binding == bindings_.end()) continue;
-        rows.conditions.push_back(fmt::format("(typeof({}) <> '')", binding->second.sql));
-      }
-    }
-    rows = Wrap(rows, relation.used_variables);
+  const std::string packed = RenderSubquery(relation, [&] {
+    const Block rows = Wrap(Build(relation), relation.used_variables);
     std::vector<std::string> texts = GetTexts(columns);
     if (texts.empty()) texts.emplace_back("NULL");
     return RenderSelect(rows, {types::RenderPackRows(texts)});

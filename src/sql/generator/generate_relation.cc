@@ -145,6 +145,23 @@ std::string SqlGenerator::RenderSubquery(const std::function<std::string()>& ren
   return sql;
 }
 
+// SQLite runs a subquery once unless its text reads an outer column. The text may lack the unused
+// ones, and SQLite removes those in `column IS NULL` if they are declared NOT NULL.
+std::string SqlGenerator::RenderSubquery(const Relation& rows,
+                                         const std::function<std::string()>& render_select) {
+  std::vector<std::string> tests;
+  for (const VariableId outer : IsVolatile(rows) ? GetFreeVariables(rows) : VariableSet()) {
+    const auto binding = bindings_.find(outer);
+    if (binding != bindings_.end())
+      tests.push_back(fmt::format("(typeof({}) <> '')", binding->second.sql));
+  }
+  std::string outer_test =
+      std::exchange(correlation_test_, tests.empty() ? "" : JoinOperands(std::move(tests), "AND"));
+  std::string sql = RenderSubquery(render_select);
+  correlation_test_ = std::move(outer_test);
+  return sql;
+}
+
 std::string SqlGenerator::AddWithEntry(const std::string& select, size_t column_count,
                                        std::string name, std::string_view materialization) {
   if (name.empty()) name = fmt::format("w{}", ++name_count_);
@@ -158,7 +175,9 @@ std::string SqlGenerator::AddWithEntry(const std::string& select, size_t column_
 std::string SqlGenerator::AddStatementEntry(const std::function<std::string()>& add_entry) {
   std::vector<std::vector<std::string>> inner(with_entries_.begin() + 1, with_entries_.end());
   with_entries_.resize(1);
+  std::string test = std::exchange(correlation_test_, "");
   std::string name = add_entry();
+  correlation_test_ = std::move(test);
   with_entries_.insert(with_entries_.end(), inner.begin(), inner.end());
   return name;
 }
@@ -182,7 +201,7 @@ SqlGenerator::Block SqlGenerator::Wrap(const Block& block, const VariableSet& va
   const std::vector<VariableId> columns(variables.begin(), variables.end());
   Block inner = block;
   // A merged expression is evaluated at each of its uses.
-  if (block.is_volatile) AddFence(&inner.limit);
+  if (block.is_volatile || block.KeepsFirstRows()) AddFence(&inner.limit);
   const std::string select = RenderSelect(inner, GetTexts(columns));
   std::vector<Binding> inner_bindings;
   inner_bindings.reserve(columns.size());
@@ -275,7 +294,9 @@ SqlGenerator::Block SqlGenerator::BuildValues(const Relation& values) {
   }
   std::vector<std::string> rows;
   for (const ExpressionList& row : values.rows) {
-    const std::vector<std::string> texts = RenderList(SelectUsed(values, row));
+    std::vector<std::string> texts = RenderList(SelectUsed(values, row));
+    if (rows.empty() && !texts.empty() && !correlation_test_.empty() && IsVolatile(values))
+      texts[0] = fmt::format("CASE WHEN {} THEN {} END", correlation_test_, texts[0]);
     rows.push_back(texts.empty() ? "(NULL)" : fmt::format("({})", fmt::join(texts, ", ")));
   }
   return BindColumns(AddWithEntry(fmt::format("VALUES {}", fmt::join(rows, ", ")), columns.size(),
@@ -296,9 +317,10 @@ SqlGenerator::Block SqlGenerator::BuildCommonTable(const Relation& reference) {
   }
   const auto add_entry = [&] {
     Block block = BuildSelect(*table.body, outputs);
-    if (IsMaterialized(table) && !environment_->IsInput(*table.body)) AddFence(&block.limit);
+    if (block.KeepsFirstRows() || (IsMaterialized(table) && !environment_->IsInput(*table.body)))
+      AddFence(&block.limit);
     return AddWithEntry(RenderSelect(block, GetTexts(outputs)), outputs.size(), "",
-                        "MATERIALIZED ");
+                        table.is_streamed ? "" : "MATERIALIZED ");
   };
   if (IsCorrelated(*table.body)) return BindColumns(add_entry(), columns);
   std::string& name = common_table_names_[&table];
@@ -312,13 +334,18 @@ SqlGenerator::Block SqlGenerator::BuildCompute(const Relation& compute) {
   const VariableSet& child_variables = child.used_variables;
   bool reads_child = false;
   bool is_used = false;
+  bool may_fail = false;
   for (const Definition& definition : compute.definitions) {
     if (!compute.used_variables.contains(definition.variable)) continue;
     is_used = true;
+    may_fail |= definition.expression->depth > 1;
     reads_child |= Intersects(GetFreeVariables(*definition.expression), child_variables);
   }
   const bool repeats_cost = block.is_volatile || (block.is_expensive && !block.has_work_table);
-  if ((is_used && block.is_closed) || (reads_child && repeats_cost)) {
+  // SQLite evaluates a select list before it sorts, also for the rows that no parent reads.
+  const bool follows_sort = may_fail && !block.order_by.empty();
+  if (follows_sort) AddFence(&block.limit);
+  if ((is_used && block.is_closed) || (reads_child && repeats_cost) || follows_sort) {
     block = Wrap(block, child_variables);
   }
   for (const Definition& definition : compute.definitions) {
@@ -445,6 +472,10 @@ SqlGenerator::Block SqlGenerator::Build(const Relation& relation) {
   if (MaySkipChildren(relation)) ++conditional_depth_;
   Block block = BuildOperator(relation);
   conditional_depth_ = outer_depth;
+  if (!correlation_test_.empty() && std::ranges::count(block.conditions, correlation_test_) == 0 &&
+      IsVolatile(relation)) {
+    block.conditions.push_back(correlation_test_);
+  }
   return block;
 }
 

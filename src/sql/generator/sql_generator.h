@@ -89,6 +89,8 @@ class SqlGenerator {
     bool has_work_table = false;
 
     bool IsOrdered() const { return !order_by.empty() || !limit.empty(); }
+    // If SQLite merged such a block, it would evaluate the parent's select list before the sort.
+    bool KeepsFirstRows() const { return !order_by.empty() && !limit.empty(); }
   };
 
   // How the value of a boolean expression is used.
@@ -134,6 +136,9 @@ class SqlGenerator {
   std::string RenderSelect(const Relation& relation, const std::vector<VariableId>& columns);
   // Runs `render_select` with a WITH clause and bindings of its own.
   std::string RenderSubquery(const std::function<std::string()>& render_select);
+  // The same for the subquery `rows`, which runs for each outer row if it is volatile.
+  std::string RenderSubquery(const Relation& rows,
+                             const std::function<std::string()>& render_select);
   std::string RenderWithClause() const;
   std::vector<std::string> GetTexts(const std::vector<VariableId>& variables);
 
@@ -224,6 +229,8 @@ class SqlGenerator {
   std::map<VariableId, ExpressionPtr> column_constants_;  // See FindColumnConstants().
   VariableSet fixed_variables_;  // Columns of scans that return at most one row in the statement.
   std::set<const Relation*> planned_relations_;  // A parent has chosen their access path.
+  // In a volatile, correlated subquery: a condition that is always true and reads the outer row.
+  std::string correlation_test_;
   size_t name_count_ = 0;
   size_t operator_count_ = 0;
   size_t conditional_depth_ = 0;  // The enclosing constructs that may skip the current operator.

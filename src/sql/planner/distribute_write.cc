@@ -158,7 +158,7 @@ void Distributor::RouteInsert(Relation* write) {
   // The shards compute what the key does not depend on, such as defaults.
   RelationPtr rows = write->children[0];
   const auto defines_key = [&](const Definition& item) { return item.variable == key; };
-  while (!action.returns_rows && rows->kind == Kind::kCompute && !HasHostCall(*rows) &&
+  while (!action.keeps_order && rows->kind == Kind::kCompute && !HasHostCall(*rows) &&
          GetSubqueries(*rows).empty() &&
          std::none_of(rows->definitions.begin(), rows->definitions.end(), defines_key)) {
     rows = rows->children[0];
@@ -216,7 +216,12 @@ Status Distributor::RestoreInputOrder(Relation* write) {
       context_->AddDefinition(MakeExpression(std::move(call)), &pairs.definitions);
   write->children = {MakeFilter(MakeRelation(std::move(pairs)), {MakeIsNull(position)})};
   write->order_keys = {{context_->MakeReference(pair_position)}};
-  return Distribute(write);
+  RETURN_IF_ERROR(Distribute(write));
+  if (action.is_counted) return {};
+  // The references to a WITH query read the sorted rows as they would read the write.
+  Gather(write);
+  write->location.is_large = false;
+  return {};
 }
 
 Status Distributor::DistributeWrite(Relation* write) {
@@ -255,8 +260,10 @@ Status Distributor::DistributeWrite(Relation* write) {
     if (is_sharded ? !source->location.is_plain : source->location.needs_coordinator)
       Gather(source);
   } else if (action.command == Command::kInsert) {
+    // A WITH query need not restore an order that the shards of its source have chosen.
+    action.keeps_order &= action.is_counted || source->location.kind != Location::Kind::kShards;
     RouteInsert(write);
-    if (action.returns_rows && action.partitioned_rows != nullptr && !HasAtMostOneRow(*source)) {
+    if (action.keeps_order && action.partitioned_rows != nullptr && !HasAtMostOneRow(*source)) {
       return RestoreInputOrder(write);
     }
   } else if (ContainsTarget(*source, action, /*enters_steps=*/false)) {

@@ -54,6 +54,25 @@ Status RefuseVolatileSetCalls(const Relation& join) {
   return {};
 }
 
+// Sets is_streamed for the WITH queries whose rows `relation` passes on one by one. Returns whether
+// one of them is volatile.
+bool MarkStreamedTables(const Relation& relation) {
+  if (relation.is_located) return false;
+  if (CommonTable* table = relation.common_table.get()) {
+    if (table->reference_count > 1 ||
+        ContainsRelation(*table->body, [](const Relation& node) { return node.is_locked; })) {
+      return false;
+    }
+    table->is_streamed = true;
+    MarkStreamedTables(*table->body);
+    return IsVolatile(*table->body);
+  }
+  const bool passes_rows = relation.kind == Kind::kFilter || relation.kind == Kind::kCompute ||
+                           relation.kind == Kind::kInnerJoin || relation.kind == Kind::kLeftJoin ||
+                           (relation.kind == Kind::kOrder && relation.order_keys.empty());
+  return passes_rows && MarkStreamedTables(*relation.children[0]);
+}
+
 // Replaces the children of `component` by their join, with the conditions that read only them.
 void ExtractJoin(const JoinComponent& component, Relation* join) {
   Relation part{.kind = Kind::kInnerJoin};
@@ -91,6 +110,13 @@ Status Distributor::Distribute(Relation* relation) {
   if (relation->is_located) return {};
   if (relation->kind == Kind::kWrite) return DistributeWrite(relation);
   RETURN_IF_ERROR(RefuseVolatileSetCalls(*relation));
+  const bool streams_volatile_rows =
+      relation->limit != nullptr && !IsCorrelated(*relation) && MarkStreamedTables(*relation);
+  for (const Expression* subquery : GetSubqueries(*relation)) {
+    // GatherVolatileSubqueries makes it run once.
+    if (subquery->kind == Expression::Kind::kExists && !IsCorrelated(*subquery->relation))
+      MarkStreamedTables(*subquery->relation);
+  }
   for (Relation* operand : GetOperands(*relation)) RETURN_IF_ERROR(Distribute(operand));
   RETURN_IF_ERROR(GatherVolatileSubqueries(*relation));
   if (relation->IsStep() && IsCorrelated(*relation->children[0])) {
@@ -113,11 +139,13 @@ Status Distributor::Distribute(Relation* relation) {
   RouteByRows(relation);
   relation->is_located = true;
   // A function in FROM is called once, and one in a select list for each row.
-  if (!relation->is_inner_loop && IsVolatileFunction(*relation)) Gather(relation);
+  const bool is_called_once = !relation->is_inner_loop && IsVolatileFunction(*relation);
+  if (is_called_once || streams_volatile_rows) Gather(relation);
   return {};
 }
 
 Status Distributor::ShareCommonTable(const CommonTable& table) {
+  if (table.is_streamed) return {};
   Relation* body = table.body.get();
   const bool is_volatile = IsVolatile(*body);
   const bool is_shared = table.reference_count > 1;

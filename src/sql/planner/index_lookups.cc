@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "catalog/global_indexes.h"
+#include "sql/planner/key_guards.h"
 #include "sql/planner/key_restriction.h"
 #include "sql/planner/location.h"
 #include "sql/planner/normalize.h"
@@ -89,7 +90,11 @@ class LookupPlanner {
   // The filter keeps its other conditions, so an entry only has to lead to the row's shard.
   void Apply(const Lookup& lookup) {
     const VariableId output = lookup.entries->variables[lookup.entries->table->columns_size() - 1];
-    RelationPtr rows = MakeFilter(lookup.entries, lookup.conditions);
+    // The one-time conditions may keep the evaluation of the key from failing.
+    ExpressionList conditions = filter_.conditions;
+    std::erase_if(conditions, [](const ExpressionPtr& item) { return !IsOneTimeCondition(*item); });
+    conditions.insert(conditions.end(), lookup.conditions.begin(), lookup.conditions.end());
+    RelationPtr rows = MakeFilter(lookup.entries, std::move(conditions));
     if (!lookup.is_unique) {
       filter_.conditions.push_back(MakeExpression({.kind = Expression::Kind::kInSubquery,
                                                    .type = types::oid::kBool,

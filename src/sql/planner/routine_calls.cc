@@ -22,6 +22,10 @@ bool IsCall(const Relation& node) {
   return node.kind == Kind::kRoutine || node.kind == Kind::kSequence;
 }
 
+bool IsStableCall(const Relation* call) {
+  return call->kind == Kind::kRoutine && call->object_id == user_routine::kStableFunction;
+}
+
 bool ContainsCall(const Relation& relation) {
   return ContainsRelation(relation, IsCall, /*enters_steps=*/true);
 }
@@ -270,7 +274,12 @@ class CallRestrictor {
       Demand inner{.guards = demand.guards};
       if (subquery->kind == Expression::Kind::kExists) inner.row_count = MakeInteger(oid::kInt8, 1);
       // A subquery of a select list is evaluated when the first row needs it.
-      if (relation->kind == Kind::kCompute && !IsEmptyRow(SkipSelectList(*relation)) &&
+      // The guard gathers the rows, which a stable function does not justify in an aggregation.
+      const bool is_select_list =
+          relation->kind == Kind::kCompute ||
+          ((relation->kind == Kind::kAggregate || relation->kind == Kind::kWindow) &&
+           !std::ranges::all_of(ListLazyCalls(*subquery->relation), IsStableCall));
+      if (is_select_list && !IsEmptyRow(SkipSelectList(*relation->children[0])) &&
           NeedsRowGuard(*subquery->relation, *relation->children[0])) {
         RETURN_IF_ERROR(CheckLockOrder(*subquery->relation, *relation->children[0]));
         if (row_guard == nullptr) {

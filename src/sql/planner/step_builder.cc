@@ -5,6 +5,7 @@
 #include "catalog/catalog.h"
 #include "sql/deferred_error.h"
 #include "sql/planner/index_lookups.h"
+#include "sql/planner/key_guards.h"
 #include "sql/planner/key_restriction.h"
 #include "sql/planner/key_search.h"
 #include "sql/planner/normalize.h"
@@ -21,14 +22,10 @@ using Kind = Relation::Kind;
 constexpr size_t kMaxStepCount = 10'000;
 // Below SQLite's limit on a result's columns.
 constexpr size_t kMaxEvaluatedKeyCount = 1000;
+constexpr size_t kMaxGuardedKeyCount = 100;
 
 std::vector<VariableId> ListUsedVariables(const Relation& relation) {
   return {relation.used_variables.begin(), relation.used_variables.end()};
-}
-
-// Several gathers of one child are the same rows.
-const Relation& GetRowsIdentity(const Relation& relation) {
-  return relation.kind == Kind::kGather ? GetRowsIdentity(*relation.children[0]) : relation;
 }
 
 // A foreign key may refer to a later row of its statement, DO UPDATE must see all repeated keys,
@@ -210,8 +207,9 @@ Result<ValueSource> StepBuilder::AddEvaluation(const ExpressionList& values) {
 Status StepBuilder::EvaluateKeys(const std::vector<ShardKey>& keys) {
   ExpressionList values;
   for (const ShardKey& key : keys) {
-    const bool is_computed =
-        key.value->kind == Expression::Kind::kCall || key.value->kind == Expression::Kind::kCast;
+    const Expression::Kind kind = key.value->kind;
+    const bool is_computed = kind == Expression::Kind::kCall || kind == Expression::Kind::kCast ||
+                             kind == Expression::Kind::kCase;
     if (is_computed && key.rows == nullptr && !ContainsSubquery(*key.value) &&
         !value_sources_.contains(key.value) && values.size() < kMaxEvaluatedKeyCount) {
       values.push_back(key.value);
@@ -251,13 +249,15 @@ Status StepBuilder::SetRoute(const Relation& relation, Step* step) {
       ASSIGN_OR_RETURN(step->row_key, GetValueSource(key));
     }
   }
-  RETURN_IF_ERROR(EvaluateKeys(location.keys));
-  for (const ShardKey& key : location.keys) {
-    ExpressionPtr value = key.value;
-    if (key.rows != nullptr) {
-      value = MakeAggregateSubquery(key.rows, MakeAggregateCall("array_agg", {value}), context_);
-    }
-    ASSIGN_OR_RETURN(ValueSource source, GetValueSource(value));
+  std::vector<ShardKey> keys = location.keys;
+  for (ShardKey& key : keys) {
+    // Each guard takes a pass over the relation.
+    if (key.rows != nullptr || keys.size() <= kMaxGuardedKeyCount)
+      key.value = MakeGuardedKey(relation, key, context_);
+  }
+  RETURN_IF_ERROR(EvaluateKeys(keys));
+  for (const ShardKey& key : keys) {
+    ASSIGN_OR_RETURN(ValueSource source, GetValueSource(key.value));
     step->keys.push_back({std::move(source), key.is_array || key.rows != nullptr});
   }
   // Tables are joined on shards only through equal keys, so no other key's rows matter.

@@ -74,4 +74,10 @@ bool HasCCollation(std::span<const ExpressionPtr> inputs, const StatementContext
   return collation == Collation::kImplicitC || collation == Collation::kExplicitC;
 }
 
+void SelectCollationVariant(std::span<const ExpressionPtr> arguments,
+                            const StatementContext& context, types::ResolvedCall* call) {
+  const types::Function* variant = call->function->c_collation_variant;
+  if (variant != nullptr && HasCCollation(arguments, context)) call->function = variant;
+}
+
 }  // namespace kintsugi::sql

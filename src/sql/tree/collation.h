@@ -21,5 +21,8 @@ bool IsCollateClause(const Expression& expression);
 
 // Whether the collation that PostgreSQL derives from `inputs` together is "C" or an equal one.
 bool HasCCollation(std::span<const ExpressionPtr> inputs, const StatementContext& context);
+// Makes `*call` use its function's variant for the collation of `arguments`.
+void SelectCollationVariant(std::span<const ExpressionPtr> arguments,
+                            const StatementContext& context, types::ResolvedCall* call);
 
 }  // namespace kintsugi::sql

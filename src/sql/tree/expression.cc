@@ -31,12 +31,6 @@ ExpressionPtr MakeResolvedCall(const Result<types::ResolvedCall>& call, Expressi
   return MakeCall(*call, std::move(arguments));
 }
 
-bool NamesCatalogObject(types::Oid type) {
-  if (const types::Oid element = types::GetElementType(type)) type = element;
-  return type == oid::kRegclass || type == oid::kRegnamespace || type == oid::kRegrole ||
-         type == oid::kRegproc || type == oid::kRegprocedure || type == oid::kRegtype;
-}
-
 bool IsObjectNumber(types::Oid type) {
   if (const types::Oid element = types::GetElementType(type)) type = element;
   return types::GetTypeInfo(type).category == types::Category::kNumeric;
@@ -182,6 +176,12 @@ bool IsIntegerType(types::Oid type) {
 
 bool IsNativeEquality(const Expression& expression) {
   return expression.kind == Kind::kCall && expression.call.function->comparison == "=";
+}
+
+bool NamesCatalogObject(types::Oid type) {
+  if (const types::Oid element = types::GetElementType(type)) type = element;
+  return type == oid::kRegclass || type == oid::kRegnamespace || type == oid::kRegrole ||
+         type == oid::kRegproc || type == oid::kRegprocedure || type == oid::kRegtype;
 }
 
 bool IsHostNode(const Expression& expression) {

@@ -175,6 +175,8 @@ void AppendConjuncts(const ExpressionPtr& condition, ExpressionList* conjuncts);
 bool IsIntegerType(types::Oid type);
 // Whether `expression` is a call of "=" that SQLite evaluates natively.
 bool IsNativeEquality(const Expression& expression);
+// Whether `type` is regclass or the like, or an array of such a type.
+bool NamesCatalogObject(types::Oid type);
 // Whether this node, apart from its arguments, can be evaluated only on a coordinator.
 bool IsHostNode(const Expression& expression);
 // The volatility of this node apart from its arguments.

@@ -221,6 +221,10 @@ bool ReadsAny(const Expression& expression, const std::vector<Definition>& defin
   });
 }
 
+const Relation& GetRowsIdentity(const Relation& relation) {
+  return relation.kind == Kind::kGather ? GetRowsIdentity(*relation.children[0]) : relation;
+}
+
 bool IsCorrelated(const Relation& relation) { return !GetFreeVariables(relation).empty(); }
 
 bool IsVolatile(const Relation& relation) {

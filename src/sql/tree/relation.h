@@ -88,10 +88,10 @@ struct WriteAction {
   // UPDATE and DELETE: the variables of the source's scan of the written table.
   std::vector<VariableId> target_variables;
   std::optional<ConflictClause> conflict;
-  bool is_read = false;       // It has a RETURNING clause, or the planner needs one.
-  bool is_counted = false;    // It is the statement itself, and not a WITH query.
-  bool returns_rows = false;  // It is counted, and has a RETURNING clause.
-  std::string sql_prefix;     // Names the foreign keys whose checks it postpones.
+  bool is_read = false;      // It has a RETURNING clause, or the planner needs one.
+  bool is_counted = false;   // It is the statement itself, and not a WITH query.
+  bool keeps_order = false;  // The order of its returned rows shows in the statement's result.
+  std::string sql_prefix;    // Names the foreign keys whose checks it postpones.
   // Queries that check, after the last write, the foreign keys that earlier writes postponed.
   std::vector<RelationPtr> final_checks;
   // The tables that its referential actions may change, by id.
@@ -115,6 +115,8 @@ struct CommonTable {
   uint64_t weight = 0;  // Of the body.
   uint32_t depth = 0;
   std::optional<bool> is_declared_materialized;
+  // Set by the planner. Its only reference reads it once, and may stop before the last row.
+  bool is_streamed = false;
 };
 
 struct Relation {
@@ -251,6 +253,8 @@ ExpressionPtr MapVariables(const ExpressionPtr& expression,
                            const std::function<ExpressionPtr(const ExpressionPtr&)>& map);
 // Whether `expression` reads a variable that `definitions` define.
 bool ReadsAny(const Expression& expression, const std::vector<Definition>& definitions);
+// Several gathers of one child are the same rows.
+const Relation& GetRowsIdentity(const Relation& relation);
 bool IsCorrelated(const Relation& relation);
 bool IsVolatile(const Relation& relation);
 bool IsVolatile(const Expression& expression);
