@@ -1,17 +1,32 @@
-# A removed voter is elected, and committed metadata is lost (open)
+# D66, D70: former voters were elected, and overwrote committed metadata
 
-**Found by** a new seed of the simulator at c6e982c8, one of 8,000: `simulator replay 5007114`. Three others showed [another bug](intact-shard-is-reported-damaged.md).
+**Found by** `simulator replay 5007114` at c6e982c8, one seed of 8,000 (D70), and by a model that tested the real system (D66).
 
-| s | event |
+**How it showed.** In the seed, the voters changed from coordinator-2, coordinator-3 and worker-1 to coordinator-2, worker-1 and worker-2. The two that stayed lost their logs, coordinator-3 was elected,
+and worker-2 aborted on a conflict with a committed entry. In D66, coordinator-3 returned with its own disk beside two empty coordinators, while workers voted. Those had restarted, knew no
+commit index, and truncated their logs. One variant lost no current voter's disk.
+
+**Cause.** Recovery followed the chain of configurations, and assumed that some member of each remembers its successor. But former voters may all lose their disks.
+After that election, nothing protected the current voters' logs.
+
+**Fix.** `src/consensus/raft.h` lists the invariants.
+
+| safety rule | what it does |
 |---|---|
-| 17.87 | coordinator-3 loses power, and restarts at 18.56. |
-| 19.08 | The voters change to coordinator-2, worker-1 and worker-2. At that moment coordinator-2's log is damaged. |
-| 19.13 | worker-1, now the primary, loses its disk. |
-| 20.70 | coordinator-3 is elected in term 3, and coordinator-2 follows it. worker-2 has committed entries that it lacks. |
-| 20.70 | worker-2 is told to truncate them, and aborts on `index > commit_index_` in `raft_replication.cc`. |
+| `raft_awaits_possible_voters` | A log that was found empty or damaged says so until it has caught up, also across restarts. If a majority of a configuration does, recovery waits for every node that the newest log lists as up. A sole voter's rule is now a case of this. |
+| `raft_keeps_committed_entries` | Each write stores the commit index, and no leader replaces an entry up to it. Only a generation's image does, which keeps `metadata.log.superseded`. A leader also sends nothing to a learner whose stored position it lacks. |
+| `raft_compares_term_ids` | Entries carry a random id of their leader. Two groups can elect leaders in one term, and their logs were spliced. |
+| `only_served_history_reported` | A member reports no position of a leader that never renewed a session. The former voters' entries had marked the current voters' state as outdated too. |
 
-Two of the three new voters lost their logs, so the cluster should have waited for worker-2's log, or for a declared loss. It seems that coordinator-3 recovered and was elected under the
-earlier set of voters, which does not include worker-2. That is read from the log above, and not confirmed. The run ends at the abort, so it does not show which changes are lost for
-good, or whether worker-2 aborts again after a restart.
+**What remains.** A rolled-back disk looks intact. If a majority of a former configuration is rolled back, or one is beside an empty one, it still elects a leader. That leader is found outdated and overwrites nothing,
+and emptying the coordinators restores the cluster. A node that the old log lists as down, or not at all, is not awaited, with the same result.
 
-No fix was attempted. The seed is the only reproduction: there is no test that is expected to fail.
+**Rejected.** Asking all nodes after every restart of a majority: one dead worker of 400 would stop the cluster. Letting the outdated group yield by itself: a running coordinator's state would go backward.
+
+**Wrong guesses.** The first version asked the workers at once. The members of a new cluster answer with empty logs for a moment, so every worker started a Raft member; the condition must now hold for four rounds.
+The new random test also stalled in 6 of 150 seeds with five voters: an empty voter whose contacts were empty too never asked the voters that asked it. It now asks back.
+
+**Cost.** With two of three disks lost, a worker that is down must be started or declared lost. An entry is 9 bytes longer. Logs of releases gain the protection with their first write.
+A learner that has applied an outdated leader's entries refuses the current one until it gets an image or is emptied.
+
+**Tests.** `former_voter_test.cc`, with three and five voters; the scenarios `reunite_empty_voters` and `reunite_old_voters`; `test_former_voters_with_empty_disks_wait_for_the_current_ones`.

@@ -1,12 +1,15 @@
 #include "consensus/log.h"
 
 #include "common/check.h"
+#include "common/probe.h"
 
 namespace kintsugi::consensus {
 
 void PersistentState::ApplyWrite(PersistentState write) {
   term = write.term;
   voted_for = write.voted_for;
+  commit_index = write.commit_index;
+  has_lost_entries = write.has_lost_entries;
   if (write.image.data != nullptr) {
     image = std::move(write.image);
     entries.clear();
@@ -34,6 +37,13 @@ const Entry& Log::GetEntry(Index index) const {
   return entries_[index - base_.index - 1];
 }
 
+bool Log::HasEntry(LogPosition position, uint64_t term_id) const {
+  if (position.index > last().index || GetTerm(position.index) != position.term) return false;
+  const uint64_t own_term_id = GetTermId(position.index);
+  return own_term_id == term_id || own_term_id == 0 || term_id == 0 ||
+         !KINTSUGI_SAFETY_RULE("raft_compares_term_ids");
+}
+
 void Log::Append(Entry entry) {
   KINTSUGI_CHECK(entry.index() == last().index + 1);
   if (entry.has_configuration()) configurations_[entry.index()] = entry.configuration();
@@ -48,6 +58,7 @@ void Log::TruncateFrom(Index index) {
 
 void Log::Reset(const StateImage& image) {
   base_ = image.position;
+  base_term_id_ = image.term_id;
   entries_.clear();
   configurations_.erase(configurations_.upper_bound(0), configurations_.end());
   if (image.configuration.stage() != Configuration::INITIAL) {
@@ -63,6 +74,7 @@ void Log::DropPrefix(Index index, size_t retained_bytes) {
   }
   while (base_.index < index) {
     base_ = {entries_.front().term(), entries_.front().index()};
+    base_term_id_ = entries_.front().term_id();
     if (entries_.front().has_configuration()) {
       configurations_.erase(configurations_.upper_bound(0), configurations_.find(base_.index));
     }

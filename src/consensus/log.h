@@ -28,15 +28,19 @@ struct StateImage {
   LogPosition position;
   std::shared_ptr<const std::string> data;  // Null if there is no image.
   Configuration configuration;              // Its voters are ignored if its stage is INITIAL.
+  uint64_t term_id = 0;                     // See Entry.
 };
 
 // What a node keeps on disk. As a write, it replaces everything if it has an image, and otherwise
-// the term, the vote and the entries from its first entry's index on.
+// all but the image and the entries before its first one.
 struct PersistentState {
   Term term = 0;
   PeerId voted_for;
   StateImage image;
   std::vector<Entry> entries;  // Consecutive.
+  Index commit_index = 0;      // A lower bound: it is stored only together with other changes.
+  // The log was found empty or damaged, and has not caught up since.
+  bool has_lost_entries = false;
 
   void ApplyWrite(PersistentState write);
 };
@@ -58,6 +62,11 @@ class Log {
   Term GetTerm(Index index) const {
     return index == base_.index ? base_.term : GetEntry(index).term();
   }
+  uint64_t GetTermId(Index index) const {
+    return index == base_.index ? base_term_id_ : GetEntry(index).term_id();
+  }
+  // Whether one leader made the entry at `position` here and in the log that has `term_id` there.
+  bool HasEntry(LogPosition position, uint64_t term_id) const;
 
   // The configuration in effect at `index`. Requires base().index <= index.
   const Configuration& GetConfiguration(Index index) const;
@@ -72,6 +81,7 @@ class Log {
 
  private:
   LogPosition base_;
+  uint64_t base_term_id_ = 0;
   std::deque<Entry> entries_;
   std::map<Index, Configuration> configurations_;  // Index 0 has the initial one.
 };

@@ -6,6 +6,8 @@
 #include <optional>
 #include <string_view>
 
+#include "common/check.h"
+#include "common/shrinkable_limit.h"
 #include "consensus/generation.h"
 
 namespace kintsugi::consensus {
@@ -15,6 +17,8 @@ constexpr std::string_view kFileHeader = "KTRAFT03";
 constexpr std::string_view kFileHeaderPrefix = "KTRAFT";
 // Added to the seed of the size checksum. Formats 1 and 2 add nothing.
 constexpr uint64_t kFormatSeed = uint64_t{3} << 56;
+// A record ends with the image or the entry that passes this.
+const ShrinkableLimit<size_t> kMaxRecordBytes("consensus.max_record_bytes", 64 << 20, 1 << 10);
 
 struct RecordHeader {
   uint32_t payload_size;
@@ -26,23 +30,53 @@ uint32_t ComputeSizeChecksum(uint32_t payload_size, uint64_t seed) {
   return static_cast<uint32_t>(XXH3_64bits_withSeed(&payload_size, sizeof(payload_size), seed));
 }
 
-std::string EncodeRecord(const PersistentState& write, uint64_t offset) {
+// Without the image and the entries.
+StorageRecord MakeRecord(const PersistentState& write) {
   StorageRecord record;
   record.set_term(write.term);
   record.set_voted_for(write.voted_for);
-  if (write.image.data != nullptr) {
-    record.set_snapshot_term(write.image.position.term);
-    record.set_snapshot_index(write.image.position.index);
-    record.set_snapshot_data(*write.image.data);
-    *record.mutable_snapshot_configuration() = write.image.configuration;
+  record.set_commit_index(write.commit_index);
+  record.set_has_lost_entries(write.has_lost_entries);
+  return record;
+}
+
+// `bytes` starts at `file_offset`.
+void AppendRecord(const StorageRecord& record, uint64_t file_offset, std::string& bytes) {
+  const size_t header_offset = bytes.size();
+  const size_t payload_offset = header_offset + sizeof(RecordHeader);
+  bytes.resize(payload_offset);
+  KINTSUGI_CHECK(record.AppendToString(&bytes));
+  auto size = static_cast<uint32_t>(bytes.size() - payload_offset);
+  RecordHeader header{size, ComputeSizeChecksum(size, kFormatSeed + file_offset + header_offset),
+                      XXH3_64bits(bytes.data() + payload_offset, size)};
+  std::memcpy(bytes.data() + header_offset, &header, sizeof(header));
+}
+
+std::string EncodeFile(const PersistentState& state) {
+  std::string bytes(kFileHeader);
+  StorageRecord record = MakeRecord(state);
+  size_t size_bytes = 0;
+  if (state.image.data != nullptr) {
+    record.set_snapshot_term(state.image.position.term);
+    record.set_snapshot_index(state.image.position.index);
+    record.set_snapshot_term_id(state.image.term_id);
+    record.set_snapshot_data(*state.image.data);
+    *record.mutable_snapshot_configuration() = state.image.configuration;
+    size_bytes = state.image.data->size();
   }
-  record.mutable_entries()->Add(write.entries.begin(), write.entries.end());
-  std::string bytes(sizeof(RecordHeader), '\0');
-  record.AppendToString(&bytes);
-  auto size = static_cast<uint32_t>(bytes.size() - sizeof(RecordHeader));
-  RecordHeader header{size, ComputeSizeChecksum(size, kFormatSeed + offset),
-                      XXH3_64bits(bytes.data() + sizeof(RecordHeader), size)};
-  std::memcpy(bytes.data(), &header, sizeof(header));
+  for (const Entry& entry : state.entries) {
+    if (size_bytes >= kMaxRecordBytes.value()) {
+      AppendRecord(record, 0, bytes);
+      record = MakeRecord(state);
+      size_bytes = 0;
+    }
+    *record.add_entries() = entry;
+    size_bytes += sizeof(Entry) + entry.data().size();
+  }
+  const bool has_several_records = bytes.size() > kFileHeader.size();
+  AppendRecord(record, 0, bytes);
+  // Damage of the last record would be taken for a torn write.
+  if (has_several_records) AppendRecord(MakeRecord(state), 0, bytes);
   return bytes;
 }
 
@@ -74,11 +108,15 @@ bool HasUnsupportedFormat(std::string_view file) {
 }
 
 PersistentState DecodeRecord(StorageRecord record) {
-  PersistentState write{.term = record.term(), .voted_for = record.voted_for()};
+  PersistentState write{.term = record.term(),
+                        .voted_for = record.voted_for(),
+                        .commit_index = record.commit_index(),
+                        .has_lost_entries = record.has_lost_entries()};
   if (record.snapshot_index() != 0) {
     write.image = {{record.snapshot_term(), record.snapshot_index()},
                    std::make_shared<const std::string>(std::move(*record.mutable_snapshot_data())),
-                   record.snapshot_configuration()};
+                   record.snapshot_configuration(),
+                   record.snapshot_term_id()};
   }
   for (Entry& entry : *record.mutable_entries()) write.entries.push_back(std::move(entry));
   return write;
@@ -121,17 +159,19 @@ Result<LogFile::Content> LogFile::Open(bool tolerates_damage) {
                        valid_size);
     }
     RETURN_IF_ERROR(file_system_.WriteFileAtomically(path_ + ".damaged", file));
+    content.state.has_lost_entries = true;
   }
+  file = std::string();
   // Rewriting also makes durable what a killed process wrote but did not sync.
-  RETURN_IF_ERROR(
-      ReplaceFile(std::string(kFileHeader) + EncodeRecord(content.state, kFileHeader.size())));
+  RETURN_IF_ERROR(ReplaceFile(content.state));
   if (content.state.image.data != nullptr || !content.state.entries.empty()) {
     generation_ = GetGeneration(content.state.image.position.index);
   }
   return content;
 }
 
-Status LogFile::ReplaceFile(const std::string& content) {
+Status LogFile::ReplaceFile(const PersistentState& state) {
+  const std::string content = EncodeFile(state);
   RETURN_IF_ERROR(file_system_.WriteFileAtomically(path_, content));
   ASSIGN_OR_RETURN(file_, file_system_.Open(path_, OpenMode::kReadWrite));
   size_bytes_ = content.size();
@@ -147,13 +187,16 @@ Status LogFile::Write(const PersistentState& write) {
       RETURN_IF_ERROR(file_system_.WriteFileAtomically(path_ + ".superseded", file));
     }
     generation_ = generation;
-    return ReplaceFile(std::string(kFileHeader) + EncodeRecord(write, kFileHeader.size()));
+    return ReplaceFile(write);
   }
   if (!generation_ && !write.entries.empty()) generation_ = 0;
-  std::string record = EncodeRecord(write, size_bytes_);
-  RETURN_IF_ERROR(file_->Write(size_bytes_, record));
+  StorageRecord record = MakeRecord(write);
+  record.mutable_entries()->Add(write.entries.begin(), write.entries.end());
+  std::string bytes;
+  AppendRecord(record, size_bytes_, bytes);
+  RETURN_IF_ERROR(file_->Write(size_bytes_, bytes));
   RETURN_IF_ERROR(file_->Sync());
-  size_bytes_ += record.size();
+  size_bytes_ += bytes.size();
   return {};
 }
 

@@ -21,6 +21,7 @@ namespace kintsugi::consensus {
 // image replaces the file by renaming. "KTRAFT01" and "KTRAFT02" are read too: their seed is the
 // offset alone, and the records of the first have no configurations.
 // A later format must also change the size checksum, or its version is taken for a bit flip.
+// A replaced file has several records if it is large, because protobuf parses at most 2 GiB.
 class LogFile {
  public:
   struct Content {
@@ -41,7 +42,7 @@ class LogFile {
   Status Write(const PersistentState& write);
 
  private:
-  Status ReplaceFile(const std::string& content);
+  Status ReplaceFile(const PersistentState& state);
 
   FileSystem& file_system_;
   const std::string path_;

@@ -29,13 +29,18 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
   log_.Reset(image_);
   for (Entry& entry : state.entries) log_.Append(std::move(entry));
   durable_index_ = written_index_ = last_index();
+  stored_commit_index_ = std::min(state.commit_index, last_index());
   was_log_empty_ = last_index() == 0;
+  has_lost_entries_ = was_log_empty_ || state.has_lost_entries;
   FinishRecoveryIfComplete();
 }
 
 void Raft::Tick(Time now) {
   now_ = now;
-  if (role_ == Role::kRecovering && now_ >= next_recovery_request_at_) RequestRecovery();
+  if (now_ >= next_recovery_request_at_ &&
+      (role_ == Role::kRecovering || (leader_id_.empty() && MayHaveForgottenSuccessor()))) {
+    RequestRecovery();
+  }
   if (role_ == Role::kLeader) return TickLeader();
   if (now_ >= next_incarnation_notice_at_) SendKnownIncarnations();
   if (now_ >= election_deadline_) Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);
@@ -65,7 +70,10 @@ void Raft::Receive(const Message& message, Time now) {
     return;
   }
   if (is_from_leader) {
-    KINTSUGI_CHECK(role_ != Role::kLeader || message.term() > term_);
+    if (role_ == Role::kLeader && message.term() == term_) {
+      conflicting_leader_id_ = message.from();
+      return;
+    }
     BecomeFollower(message.term(), message.from());
   } else if (message.term() > term_) {
     BecomeFollower(message.term(), {});
@@ -97,7 +105,10 @@ Index Raft::Propose(std::string data) {
 void Raft::Compact(Index index, std::shared_ptr<const std::string> data) {
   if (index <= image_.position.index) return;
   KINTSUGI_CHECK(index <= applied_index_);
-  image_ = {{log_.GetTerm(index), index}, std::move(data), log_.GetConfiguration(index)};
+  image_ = {{log_.GetTerm(index), index},
+            std::move(data),
+            log_.GetConfiguration(index),
+            log_.GetTermId(index)};
   is_image_unwritten_ = true;
   log_.DropPrefix(index, options_.retained_log_bytes);
 }
@@ -108,7 +119,11 @@ bool Raft::HasUnwrittenChanges() const {
 
 std::optional<PersistentState> Raft::TakeWrite() {
   if (is_writing() || !HasUnwrittenChanges()) return std::nullopt;
-  PersistentState write{.term = term_, .voted_for = voted_for_};
+  has_lost_entries_ = HasLostEntries();
+  PersistentState write{.term = term_,
+                        .voted_for = voted_for_,
+                        .commit_index = std::max(commit_index_, stored_commit_index_),
+                        .has_lost_entries = has_lost_entries_};
   if (is_image_unwritten_) {
     write.image = image_;
     written_index_ = image_.position.index;

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <random>
@@ -29,8 +30,8 @@ struct RaftOptions {
   PeerId id;
   // The voters of a log without a configuration. Recovery also asks them for the current one.
   std::vector<Member> initial_voters;
-  // The nodes that a sole voter may have added in entries that its disk lacks. Recovery asks them.
-  std::vector<Member> possible_voters;
+  // Returns the nodes that entries after the end of the log may have made voters. Optional.
+  std::function<std::vector<Member>(const StateImage& image, const Log& log)> list_possible_voters;
   bool may_create_group = true;  // See Raft::SetMayCreateGroup.
   uint64_t random_seed = 0;      // Must differ between starts of one member.
   Time heartbeat_interval = std::chrono::milliseconds(50);
@@ -56,6 +57,17 @@ struct RaftOptions {
 // quorum with an earlier process of the member. Either its answer shows what that quorum did, or
 // its vote or acknowledgment names the new process, which voids those of the earlier one. See
 // journal/five-voters.md.
+//
+// The disks of former voters may all be lost, so those of an old configuration can meet again.
+//  1. Vote and lead: only after recovery. If a majority of the newest configuration is known to
+//     have lost entries, or it has one voter, no member may remember its successor. Recovery then
+//     also waits for every possible voter of the most up-to-date log.
+//  2. Rolled-back disks look intact, so a majority of them can still elect a leader and fork the
+//     history. The owner must detect that before it serves. Term ids keep the two logs apart.
+//  3. Truncate: never an entry that this process or its disk knows as committed, whatever the
+//     leader's term. Only the image of a later generation replaces one, and LogFile keeps a copy.
+//  4. Declare: an operator may declare any member lost. A declaration that is derived from the
+//     state needs HasCurrentState(), and a sender that is a member of the newest configuration.
 class Raft {
  public:
   enum class Role { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };
@@ -137,6 +149,12 @@ class Raft {
            reported_configuration_position_.index == 0;
   }
   bool has_recovery_answer() const { return !informed_peer_ids_.empty(); }
+  // Whether this member has recovered, and has applied all that may have committed before that.
+  bool HasCurrentState() const;
+  // The leader that has last asked to replace a committed entry, or empty.
+  const PeerId& conflicting_leader_id() const { return conflicting_leader_id_; }
+  // This log's, or the one that recovery has heard of.
+  const Configuration& GetNewestConfiguration() const;
   // The members that recovery still waits for.
   std::vector<PeerId> ListAwaitedPeers() const;
   // The members that this one must be able to reach, apart from its learners.
@@ -173,8 +191,17 @@ class Raft {
   bool IsLogIntact() const {
     return role_ != Role::kRecovering && log_.last() >= recovered_position_;
   }
-  const Configuration& GetNewestConfiguration() const;
   bool IsConfirmedNonMember() const;
+  bool HasLostEntries() const { return has_lost_entries_ && !IsLogIntact(); }
+  // Whether all members that have stored a later configuration may have lost it.
+  bool MayHaveForgottenSuccessor() const;
+  // Null until the member with the most up-to-date log has listed them.
+  const std::vector<Member>* FindPossibleVoters() const;
+  const std::vector<Member>& GetOwnPossibleVoters() const;
+  bool AsksPossibleVoters() const;
+  std::vector<Member> ListAwaitedPossibleVoters() const;
+  // Whether recovery needs the answers of possible voters that this member does not ask.
+  bool LacksPossibleVoters() const;
   // Whether the answers let this voter recover without the silent members.
   bool HasIntactMajority() const;
   // If most voters have restarted, they may have forgotten a process that only they had accepted.
@@ -236,6 +263,8 @@ class Raft {
   void SendEntries(const PeerId& peer_id, Progress& progress);
   void SendImageChunk(const PeerId& peer_id, Progress& progress);
   void Rewind(Progress& progress, Index index);
+  // Returns false if the entry at `index`, which the sender's log lacks, must stay.
+  bool AdmitConflict(const Message& message, Index index);
   void HandleAppendRequest(const Message& message);
   void HandleAppendResponse(const Message& message, Progress& progress);
   void InstallImage(StateImage image);
@@ -254,11 +283,15 @@ class Raft {
   Log log_;
   StateImage image_;  // log_.base().index <= image_.position.index <= commit_index_.
   Index commit_index_;
+  // Known from the disk. The entries up to it are applied only under a leader.
+  Index stored_commit_index_ = 0;
+  PeerId conflicting_leader_id_;
   Index applied_index_;
   bool must_restore_image_;
 
   bool may_create_group_ = options_.may_create_group;
-  bool was_log_empty_ = false;  // At the start.
+  bool was_log_empty_ = false;     // At the start.
+  bool has_lost_entries_ = false;  // See PersistentState.
   bool has_recovered_alone_ = false;
   uint64_t recovery_nonce_;
   // A counter in the high half, and random bits in the low half. See Message.incarnation.
@@ -270,16 +303,22 @@ class Raft {
   Time next_recovery_refresh_at_{};
   Time next_incarnation_notice_at_{};
   std::set<PeerId> answered_peer_ids_;
-  std::set<PeerId> informed_peer_ids_;  // Any process of theirs has ever answered incarnation_.
-  std::set<PeerId> intact_peer_ids_;    // Those that answered with is_log_intact.
+  std::set<PeerId> informed_peer_ids_;     // Any process of theirs has ever answered incarnation_.
+  std::set<PeerId> intact_peer_ids_;       // Those that answered with is_log_intact.
+  std::set<PeerId> incomplete_peer_ids_;   // Those whose last answer had has_lost_entries.
+  int64_t lost_majority_round_count_ = 0;  // Of requests, while MayHaveForgottenSuccessor().
   // The configurations in the answers.
   std::map<PeerId, Configuration> answered_configurations_;
   // The processes without which this one has recovered.
   std::map<PeerId, uint64_t> skipped_incarnations_;
   LogPosition position_at_recovery_;  // The highest that any member had then.
   LostPeers lost_peers_;
-  Configuration reported_configuration_;         // Of the most up-to-date log in the answers,
-  LogPosition reported_configuration_position_;  // which ends here.
+  Configuration reported_configuration_;          // Of the most up-to-date log in the answers,
+  LogPosition reported_configuration_position_;   // which ends here.
+  PeerId reporting_peer_id_;                      // Its owner,
+  std::vector<Member> reported_possible_voters_;  // which lists these on request.
+  // A cache, with the end of the log for which it is valid.
+  mutable std::pair<LogPosition, std::vector<Member>> own_possible_voters_;
   LogPosition reported_position_;   // The highest in the voters' answers to recovery_nonce_.
   LogPosition recovered_position_;  // No vote goes to a log behind this, the own log included.
 
@@ -294,6 +333,7 @@ class Raft {
   std::set<PeerId> learner_ids_;
   std::map<PeerId, Progress> progress_;
   Index term_start_ = 0;
+  uint64_t term_id_ = 0;
   PeerId transfer_target_id_;
   Time transfer_deadline_{};
 

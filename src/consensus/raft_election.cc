@@ -178,6 +178,8 @@ void Raft::BecomeLeader() {
   role_ = Role::kLeader;
   leader_id_ = options_.id;
   term_start_ = last_index() + 1;
+  // Differs between processes. A member wins each term at most once per process.
+  term_id_ = options_.random_seed | 1;
   UpdateFollowers();
   if (configuration().stage() != Configuration::INITIAL) return AppendEntry({});
   Configuration first = configuration();

@@ -7,6 +7,12 @@
 #include "consensus/raft.h"
 
 namespace kintsugi::consensus {
+namespace {
+
+// The members of a new group answer with empty logs for a moment, which must not involve all nodes.
+constexpr int kLostMajorityRoundCount = 4;
+
+}  // namespace
 
 const Configuration& Raft::GetNewestConfiguration() const {
   const bool is_reported_newer = reported_configuration_position_ > log_.last() &&
@@ -22,6 +28,63 @@ bool Raft::IsConfirmedNonMember() const {
   if (FindMember(newest, options_.id) != nullptr) return false;
   return !KINTSUGI_SAFETY_RULE("raft_confirms_non_member") ||
          HasQuorum(newest, [&](const PeerId& id) { return intact_peer_ids_.contains(id); });
+}
+
+bool Raft::HasCurrentState() const {
+  return role_ != Role::kRecovering &&
+         LogPosition{log_.GetTerm(applied_index_), applied_index_} >= position_at_recovery_;
+}
+
+bool Raft::MayHaveForgottenSuccessor() const {
+  const Configuration& newest = GetNewestConfiguration();
+  if (IsLogIntact() || newest.stage() == Configuration::INITIAL) return false;
+  // A sole voter commits a change of voters alone, so no peer can report it.
+  if (IsSoleVoter(newest, options_.id)) return true;
+  const auto has_lost_entries = [&](const Member& member) {
+    if (member.id() == options_.id) return HasLostEntries();
+    if (answered_peer_ids_.contains(member.id()) || !lost_peers_.contains(member.id())) {
+      return incomplete_peer_ids_.contains(member.id());
+    }
+    // An operator's declaration accepts the loss, but nobody has confirmed a standing one.
+    return lost_peers_.at(member.id()) == kAnyGeneration;
+  };
+  const auto has_lost_majority = [&](const VoterSet& voters) {
+    return std::ranges::count_if(voters, has_lost_entries) > voters.size() / 2;
+  };
+  return (has_lost_majority(newest.voters()) || has_lost_majority(newest.previous_voters())) &&
+         KINTSUGI_SAFETY_RULE("raft_awaits_possible_voters");
+}
+
+const std::vector<Member>& Raft::GetOwnPossibleVoters() const {
+  auto& [position, members] = own_possible_voters_;
+  if (position == log_.last() && !members.empty()) return members;
+  position = log_.last();
+  members.clear();
+  if (options_.list_possible_voters) members = options_.list_possible_voters(image_, log_);
+  members.emplace_back().set_id(options_.id);
+  return members;
+}
+
+const std::vector<Member>* Raft::FindPossibleVoters() const {
+  if (log_.last() >= reported_configuration_position_) return &GetOwnPossibleVoters();
+  return reported_possible_voters_.empty() ? nullptr : &reported_possible_voters_;
+}
+
+// Non-members wait for the members instead, or every node would connect to every other.
+bool Raft::AsksPossibleVoters() const {
+  const Configuration& newest = GetNewestConfiguration();
+  return FindMember(newest, options_.id) != nullptr && MayHaveForgottenSuccessor() &&
+         (role_ != Role::kRecovering || IsSoleVoter(newest, options_.id) ||
+          lost_majority_round_count_ >= kLostMajorityRoundCount);
+}
+
+std::vector<Member> Raft::ListAwaitedPossibleVoters() const {
+  const std::vector<Member>* members = AsksPossibleVoters() ? FindPossibleVoters() : nullptr;
+  return members != nullptr ? *members : std::vector<Member>();
+}
+
+bool Raft::LacksPossibleVoters() const {
+  return MayHaveForgottenSuccessor() && (!AsksPossibleVoters() || FindPossibleVoters() == nullptr);
 }
 
 // Three such voters complete any change of voters by themselves, so recovery can wait for that.
@@ -65,11 +128,10 @@ std::vector<PeerId> Raft::ListSilentPeers() const {
       ids.insert(member.id());
     }
   }
-  // A sole voter commits a change of voters alone, so no peer in `newest` can report it.
   if (ids.size() == 1) {
     for (const Member& member : options_.initial_voters) ids.insert(member.id());
-    for (const Member& member : options_.possible_voters) ids.insert(member.id());
   }
+  for (const Member& member : ListAwaitedPossibleVoters()) ids.insert(member.id());
   std::erase_if(
       ids, [&](const PeerId& id) { return id == options_.id || answered_peer_ids_.contains(id); });
   return {ids.begin(), ids.end()};
@@ -97,7 +159,7 @@ std::vector<Member> Raft::ListContacts() const {
   if (!IsLogIntact()) add_contacts(ListMembers(reported_configuration_));
   add_contacts(ListMembers(configuration()));
   if (!IsLogIntact()) add_contacts(options_.initial_voters);
-  if (!IsLogIntact()) add_contacts(options_.possible_voters);
+  add_contacts(ListAwaitedPossibleVoters());
   contacts.erase(options_.id);
   std::vector<Member> members;
   members.reserve(contacts.size());
@@ -237,14 +299,18 @@ void Raft::HandleSupersession(const Message& message) {
 }
 
 void Raft::SendRecoveryRequest(const PeerId& to) {
-  outbox_.emplace_back(MakeMessage(to)).mutable_recovery_request()->set_nonce(recovery_nonce_);
+  RecoveryRequest& request = *outbox_.emplace_back(MakeMessage(to)).mutable_recovery_request();
+  request.set_nonce(recovery_nonce_);
+  request.set_needs_possible_voters(to == reporting_peer_id_ && AsksPossibleVoters() &&
+                                    FindPossibleVoters() == nullptr);
   AddPeerIncarnations(outbox_.back());
 }
 
 // Members that have answered are asked again, less often, because the configuration may change.
 void Raft::RequestRecovery() {
   next_recovery_request_at_ = now_ + options_.heartbeat_interval;
-  const bool asks_all = now_ >= next_recovery_refresh_at_;
+  lost_majority_round_count_ = MayHaveForgottenSuccessor() ? lost_majority_round_count_ + 1 : 0;
+  const bool asks_all = now_ >= next_recovery_refresh_at_ || LacksPossibleVoters();
   if (asks_all) next_recovery_refresh_at_ = now_ + options_.election_timeout;
   std::set<PeerId> ids;
   for (const Member& member : ListContacts()) ids.insert(member.id());
@@ -272,6 +338,7 @@ void Raft::RepeatRecovery() {
   recovery_nonce_ = random_();
   answered_peer_ids_.clear();
   intact_peer_ids_.clear();
+  reporting_peer_id_.clear();
   reported_position_ = reported_configuration_position_ = {};
   RequestRecovery();
 }
@@ -286,10 +353,20 @@ void Raft::HandleRecoveryRequest(const Message& message) {
   response.set_last_term(log_.last().term);
   response.set_last_index(log_.last().index);
   response.set_is_log_intact(IsLogIntact());
+  response.set_has_lost_entries(HasLostEntries());
+  if (message.recovery_request().needs_possible_voters()) {
+    const std::vector<Member>& members = GetOwnPossibleVoters();
+    response.mutable_possible_voters()->Add(members.begin(), members.end());
+  }
   *response.mutable_configuration() = configuration();
   AddPeerIncarnations(outbox_.back());
   if (auto found = progress_.find(message.from()); found != progress_.end()) {
     found->second.match_index = 0;
+  }
+  // The sender may know a later configuration, which this member's contacts have lost.
+  if (role_ == Role::kRecovering && !informed_peer_ids_.contains(message.from()) &&
+      FindMember(GetNewestConfiguration(), message.from()) == nullptr) {
+    SendRecoveryRequest(message.from());
   }
 }
 
@@ -310,6 +387,19 @@ void Raft::HandleRecoveryResponse(const Message& message) {
     }
     reported_configuration_position_ = position;
     reported_configuration_ = response.configuration();
+    reporting_peer_id_ = message.from();
+    reported_possible_voters_.clear();
+  }
+  if (message.from() == reporting_peer_id_ && !response.possible_voters().empty()) {
+    // That member has lost its log since.
+    if (position < reported_configuration_position_) return RepeatRecovery();
+    reported_possible_voters_.assign(response.possible_voters().begin(),
+                                     response.possible_voters().end());
+  }
+  if (response.has_lost_entries()) {
+    incomplete_peer_ids_.insert(message.from());
+  } else {
+    incomplete_peer_ids_.erase(message.from());
   }
   // Members that are being added must not form a new group with a member that has an empty disk.
   if (GetNewestConfiguration().stage() == Configuration::INITIAL &&
@@ -332,8 +422,8 @@ void Raft::FinishRecoveryIfComplete() {
   auto has_answered = [&](const PeerId& id) {
     return id == options_.id || answered_peer_ids_.contains(id);
   };
-  const bool has_heard_all =
-      HasQuorum(GetNewestConfiguration(), has_answered) && ListAwaitedPeers().empty();
+  const bool has_heard_all = HasQuorum(GetNewestConfiguration(), has_answered) &&
+                             ListAwaitedPeers().empty() && !LacksPossibleVoters();
   const bool has_intact_majority = HasIntactMajority();
   if ((!has_heard_all && !has_intact_majority && !IsConfirmedNonMember()) || IsAwaitingLog() ||
       RestartSurvivingVoters()) {

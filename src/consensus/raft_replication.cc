@@ -11,6 +11,7 @@ namespace kintsugi::consensus {
 
 void Raft::AppendEntry(Entry entry) {
   entry.set_term(term_);
+  entry.set_term_id(term_id_);
   entry.set_index(last_index() + 1);
   log_.Append(std::move(entry));
 }
@@ -56,6 +57,7 @@ void Raft::SendEntries(const PeerId& peer_id, Progress& progress) {
     AppendRequest& request = *outbox_.emplace_back(MakeMessage(peer_id)).mutable_append_request();
     request.set_previous_index(progress.next_index - 1);
     request.set_previous_term(log_.GetTerm(progress.next_index - 1));
+    request.set_previous_term_id(log_.GetTermId(progress.next_index - 1));
     request.set_commit_index(commit_index_);
     request.set_round(progress.round);
     size_t size_bytes = 0;
@@ -82,6 +84,7 @@ void Raft::SendImageChunk(const PeerId& peer_id, Progress& progress) {
   SnapshotChunk& chunk = *outbox_.emplace_back(MakeMessage(peer_id)).mutable_snapshot_chunk();
   chunk.set_term(progress.image.position.term);
   chunk.set_index(progress.image.position.index);
+  chunk.set_term_id(progress.image.term_id);
   chunk.set_size_bytes(progress.image.data->size());
   chunk.set_offset(progress.image_offset);
   chunk.set_round(progress.round);
@@ -109,7 +112,7 @@ void Raft::InstallImage(StateImage image) {
   log_.Reset(image_);
   durable_index_ = std::min(durable_index_, commit_index_);
   written_index_ = std::min(written_index_, commit_index_);
-  commit_index_ = applied_index_ = image_.position.index;
+  commit_index_ = applied_index_ = stored_commit_index_ = image_.position.index;
   is_image_unwritten_ = must_restore_image_ = true;
 }
 
@@ -117,10 +120,8 @@ void Raft::HandleSnapshotChunk(const Message& message) {
   const SnapshotChunk& chunk = message.snapshot_chunk();
   LogPosition position{chunk.term(), chunk.index()};
   // Entries that follow a matching one may have been acknowledged, so they must not be dropped.
-  bool is_in_log =
-      position.index <= commit_index_ ||
-      (position.index <= last_index() && log_.GetTerm(position.index) == position.term);
-  if (!is_in_log) {
+  if (position.index >= log_.base().index && !log_.HasEntry(position, chunk.term_id())) {
+    if (!AdmitConflict(message, position.index)) return;
     if (position != incoming_image_position_) incoming_image_.clear();
     incoming_image_position_ = position;
     if (chunk.offset() == incoming_image_.size()) incoming_image_ += chunk.data();
@@ -132,7 +133,7 @@ void Raft::HandleSnapshotChunk(const Message& message) {
       return;
     }
     InstallImage({position, std::make_shared<const std::string>(std::exchange(incoming_image_, {})),
-                  chunk.configuration()});
+                  chunk.configuration(), chunk.term_id()});
   }
   SendWhenDurable(MakeAppendResponse(message.from(), true, position.index, chunk.round()));
 }
@@ -149,11 +150,22 @@ Message Raft::MakeAppendResponse(const PeerId& to, bool is_accepted, Index index
   return message;
 }
 
+// The leader has forked the history, or will replace this log by the image of a later generation.
+bool Raft::AdmitConflict(const Message& message, Index index) {
+  if (index > commit_index_ &&
+      (index > stored_commit_index_ || !KINTSUGI_SAFETY_RULE("raft_keeps_committed_entries"))) {
+    return true;
+  }
+  if (!IsGenerationPending()) conflicting_leader_id_ = message.from();
+  return false;
+}
+
 void Raft::HandleAppendRequest(const Message& message) {
   const AppendRequest& request = message.append_request();
   Index index = request.previous_index();
-  if (index > last_index() ||
-      (index >= log_.base().index && log_.GetTerm(index) != request.previous_term())) {
+  if (index >= log_.base().index &&
+      !log_.HasEntry({request.previous_term(), index}, request.previous_term_id())) {
+    if (!AdmitConflict(message, index)) return;
     Index retry_index = index > last_index() ? last_index() : commit_index_;
     outbox_.push_back(MakeAppendResponse(message.from(), false, retry_index, request.round()));
     return;
@@ -162,20 +174,15 @@ void Raft::HandleAppendRequest(const Message& message) {
     if (entry.index() != ++index) return;
     if (index <= log_.base().index) continue;
     if (index <= last_index()) {
-      if (log_.GetTerm(index) == entry.term()) continue;
-      // This member has applied lost entries. The image that starts the generation replaces them.
-      // A learner can have seen them even if all voters have forgotten them, and so start none.
-      if (index <= commit_index_ &&
-          (IsGenerationPending() || !IsVoter(configuration(), options_.id))) {
-        return;
-      }
-      KINTSUGI_CHECK(index > commit_index_);
+      if (log_.HasEntry({entry.term(), index}, entry.term_id())) continue;
+      if (!AdmitConflict(message, index)) return;
       log_.TruncateFrom(index);
       durable_index_ = std::min(durable_index_, index - 1);
       written_index_ = std::min(written_index_, index - 1);
     }
     log_.Append(entry);
   }
+  if (index >= std::max(commit_index_, stored_commit_index_)) conflicting_leader_id_.clear();
   commit_index_ = std::max(commit_index_, std::min(request.commit_index(), index));
   if (request.entries().empty() && request.previous_index() > durable_index_) {
     // A heartbeat is answered at once, so that a slow disk does not depose the leader.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/log.h"
+#include "common/probe.h"
 #include "metadata/role_digest.h"
 
 namespace kintsugi::metadata {
@@ -112,6 +113,10 @@ void RaftMember::Tick() {
       LOG_WARNING("waiting for the metadata of an existing cluster", "cluster_id",
                   fmt::format("{:016x}", network_.cluster().id()));
     }
+    if (!log_->raft().conflicting_leader_id().empty()) {
+      LOG_ERROR("refusing a leader whose log lacks committed entries; see the runbook on old disks",
+                "leader", log_->raft().conflicting_leader_id());
+    }
     UpdateLostPeers();
     StartGenerationIfOutdated();
     UpdateVoters();
@@ -135,6 +140,15 @@ void RaftMember::ConnectToPeers() {
     if (!raft.leader_id().empty()) peers[node.name].clear();
     peers[node.name].push_back(node.address);
   });
+  for (const auto& [name, peer] : heartbeats_) {
+    for (const consensus::Member& worker : peer.heartbeat.worker_peers()) {
+      const auto found = peers.find(worker.id());
+      if (found != peers.end() && std::ranges::count(found->second, worker.address()) == 0 &&
+          KINTSUGI_SAFETY_RULE("worker_addresses_relayed")) {
+        found->second.push_back(worker.address());
+      }
+    }
+  }
   // A coordinator that has left its configured address connects to this member itself.
   for (auto& [name, addresses] : peers) {
     const auto configured = configured_addresses_.find(name);
@@ -152,7 +166,15 @@ void RaftMember::SendHeartbeat() {
   heartbeat.set_awaits_first_worker(awaits_first_worker_);
   // Only a sole voter with an old disk has another leader, which has lost nothing.
   if (!IsSoleVoter(log_->raft().configuration(), config_.name)) {
-    *heartbeat.mutable_history_position() = log_->state().history_position;
+    *heartbeat.mutable_history_position() = log_->served_history().applied_position();
+    *heartbeat.mutable_stored_position() = log_->served_history().stored_position();
+  }
+  if (config_.role == NodeRole::kWorker) heartbeat.set_worker_address(config_.advertise_address);
+  for (const auto& [name, peer] : heartbeats_) {
+    if (peer.heartbeat.worker_address().empty() || !log_->raft().leader_id().empty()) continue;
+    consensus::Member& worker = *heartbeat.add_worker_peers();
+    worker.set_id(name);
+    worker.set_address(peer.heartbeat.worker_address());
   }
   for (const LossDeclaration& declaration : declarations_.entries()) {
     if (declaration.node_name() != config_.name) *heartbeat.add_declarations() = declaration;
@@ -165,25 +187,56 @@ void RaftMember::SendHeartbeat() {
       sent_heartbeat_.applied_roles().catalog_version() == catalog.version()
           ? sent_heartbeat_.applied_roles()
           : ComputeRoleDigest(catalog);
-  if (log_->raft().role() == Role::kRecovering) *heartbeat.mutable_stored_roles() = stored_roles_;
-  // A recovering member's state may be old enough to predate the coordinator's replacement.
-  if (log_->raft().role() != Role::kRecovering) {
-    log_->state().nodes.Visit([&](const Node& node) {
-      if (node.membership != REMOVED ||
-          (node.role == NodeRole::kWorker &&
-           FindMember(log_->raft().configuration(), node.name) == nullptr))
-        return;
-      // Its name may have been added again.
-      if (const Node* current = log_->state().FindNode(node.name);
-          current == nullptr || current == &node) {
-        LossDeclaration& declaration = *heartbeat.add_declarations();
-        declaration.set_node_name(node.name);
-        declaration.set_generation(consensus::kAnyGeneration);
-      }
-    });
+  if (log_->raft().role() == Role::kRecovering) {
+    *heartbeat.mutable_stored_roles() = stored_roles_;
+    if (FindMember(log_->raft().GetNewestConfiguration(), config_.name) != nullptr) {
+      for (const std::string& name : log_->raft().ListAwaitedPeers())
+        heartbeat.add_awaited_names(name);
+    }
   }
+  AddStandingDeclarations(heartbeat);
   sent_heartbeat_ = heartbeat;
   network_.Broadcast(message);
+}
+
+const Node* RaftMember::FindRemovedNode(const std::string& name) const {
+  // Its name may have been added again.
+  const Node* last = nullptr;
+  log_->state().nodes.Visit([&](const Node& node) {
+    if (node.name == name) last = &node;
+  });
+  return last != nullptr && last->membership == REMOVED ? last : nullptr;
+}
+
+// An older state may predate the node's return, and only members hear of each other's starts.
+void RaftMember::AddStandingDeclarations(Heartbeat& heartbeat) {
+  const consensus::Raft& raft = log_->raft();
+  std::erase_if(returned_names_, [&](const std::string& name) {
+    // A worker that the primary refuses exits again.
+    return FindRemovedNode(name) == nullptr ||
+           (!heartbeats_.contains(name) && !raft.leader_id().empty());
+  });
+  if (raft.role() == Role::kRecovering ||
+      (!raft.HasCurrentState() && KINTSUGI_SAFETY_RULE("declaration_needs_current_state"))) {
+    return;
+  }
+  for (const consensus::Member& member : ListMembers(raft.configuration())) {
+    if (FindRemovedNode(member.id()) == nullptr || returned_names_.contains(member.id())) continue;
+    LossDeclaration& declaration = *heartbeat.add_declarations();
+    declaration.set_node_name(member.id());
+    declaration.set_generation(consensus::kAnyGeneration);
+  }
+}
+
+std::set<std::string> RaftMember::ListAwaitedNames() const {
+  std::set<std::string> names;
+  const auto add_names = [&](const Heartbeat& heartbeat) {
+    names.insert(heartbeat.awaited_names().begin(), heartbeat.awaited_names().end());
+  };
+  add_names(sent_heartbeat_);
+  for (const auto& [name, peer] : heartbeats_) add_names(peer.heartbeat);
+  names.erase(config_.name);
+  return names;
 }
 
 void RaftMember::UpdateLostPeers() {
@@ -200,7 +253,12 @@ void RaftMember::UpdateLostPeers() {
   for (const auto& [name, heartbeat] : heartbeats) {
     const bool has_newest_roles = heartbeat->applied_roles().digest() == newest_roles->digest();
     for (const LossDeclaration& declaration : heartbeat->declarations()) {
-      if (!declarations_.IsValid(name, declaration)) continue;
+      if (!declarations_.IsValid(name, declaration) ||
+          (declaration.generation() == consensus::kAnyGeneration &&
+           FindMember(log_->raft().GetNewestConfiguration(), name) == nullptr &&
+           KINTSUGI_SAFETY_RULE("declaration_needs_current_state"))) {
+        continue;
+      }
       if (has_newest_roles || !declaration.is_from_call()) {
         uint64_t& generation = lost_peers[declaration.node_name()];
         generation = std::max(generation, declaration.generation());
@@ -237,6 +295,17 @@ void RaftMember::UpdateVoters() {
   voter_manager_->Tick(loop_.GetMonotonicTimeUs());
 }
 
+// The image that starts a generation replaces any log of an earlier one.
+bool RaftMember::HasOtherHistory(const Heartbeat& heartbeat) const {
+  const auto is_lost = [&](const rpc::HistoryPosition& position) {
+    return consensus::GetGeneration(position.index()) >=
+               consensus::GetGeneration(log_->state().index) &&
+           log_->LacksPosition(position);
+  };
+  return log_->raft().IsReadyLeader() &&
+         (is_lost(heartbeat.history_position()) || is_lost(heartbeat.stored_position()));
+}
+
 // Followers keep the set too, so that a new leader reaches the learners with its first message.
 void RaftMember::UpdateLearners() {
   learner_names_ = voter_manager_ ? voter_manager_->incoming_names() : std::set<std::string>();
@@ -246,7 +315,7 @@ void RaftMember::UpdateLearners() {
   // Another member proves a sole voter's disk old, and must not get its entries.
   const bool is_sole_voter = IsSoleVoter(log_->raft().configuration(), config_.name);
   for (const auto& [name, peer] : heartbeats_) {
-    if (peer.heartbeat.is_member() && is_sole_voter) {
+    if ((peer.heartbeat.is_member() && is_sole_voter) || HasOtherHistory(peer.heartbeat)) {
       learner_names_.erase(name);
     } else if (peer.heartbeat.is_member() || peer.heartbeat.is_coordinator()) {
       learner_names_.insert(name);
@@ -259,7 +328,13 @@ void RaftMember::UpdateLearners() {
 void RaftMember::HandleMessage(const std::string& from, CoordinatorMessage& message) {
   declarations_.RemoveNode(from);
   if (message.has_raft()) {
-    if (message.raft().from() == from) log_->Receive(message.raft());
+    if (message.raft().from() != from) return;
+    // That process can count toward a quorum before this member applies its return.
+    if (message.raft().has_recovery_request() && FindRemovedNode(from) != nullptr &&
+        returned_names_.insert(from).second) {
+      SendHeartbeat();
+    }
+    log_->Receive(message.raft());
   } else if (message.has_heartbeat()) {
     heartbeats_[from] = {message.heartbeat(), loop_.GetMonotonicTimeUs()};
     for (const SettingUse& use : message.heartbeat().setting_uses()) declarations_.MergeUse(use);
@@ -267,9 +342,14 @@ void RaftMember::HandleMessage(const std::string& from, CoordinatorMessage& mess
     if (log_->raft().role() == Role::kRecovering) UpdateLostPeers();
     if (!log_->raft().IsReadyLeader()) return;
     LostPositionReport report;
-    *report.mutable_position() = message.heartbeat().history_position();
     report.set_node_name(from);
-    log_->ReportPosition(report);
+    *report.mutable_position() = message.heartbeat().history_position();
+    if (log_->LacksPosition(report.position())) {
+      log_->ReportPosition(report);
+    } else if (HasOtherHistory(message.heartbeat())) {
+      *report.mutable_position() = message.heartbeat().stored_position();
+      log_->ReportPosition(report);
+    }
   } else if (handlers_.on_message) {
     handlers_.on_message(from, message);
   }

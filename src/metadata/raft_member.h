@@ -49,6 +49,8 @@ class RaftMember {
   void set_awaits_first_worker(bool value) { awaits_first_worker_ = value; }
   // See Heartbeat.awaits_first_worker.
   bool IsPrimaryAwaitingFirstWorker() const;
+  // The nodes that the recovery of this member or of a peer waits for.
+  std::set<std::string> ListAwaitedNames() const;
 
   // Requires Start().
   ReplicatedLog& log() { return *log_; }
@@ -66,9 +68,14 @@ class RaftMember {
   void OnProgress(const Changes& changes, bool was_restored);
   void ConnectToPeers();
   void SendHeartbeat();
+  // Returns null unless the last node of that name was removed or declared lost.
+  const Node* FindRemovedNode(const std::string& name) const;
+  void AddStandingDeclarations(Heartbeat& heartbeat);
   void UpdateLostPeers();
   void StartGenerationIfOutdated();
   void UpdateVoters();
+  // Whether this member leads, and lacks entries that the sender has stored as committed.
+  bool HasOtherHistory(const Heartbeat& heartbeat) const;
   void UpdateLearners();
   void HandleMessage(const std::string& from, CoordinatorMessage& message);
 
@@ -81,6 +88,7 @@ class RaftMember {
   std::map<std::string, std::string> configured_addresses_;
   std::set<std::string> learner_names_;
   LossDeclarations declarations_;
+  std::set<std::string> returned_names_;  // Of removed nodes that have started again.
   RoleDigest stored_roles_;
   Heartbeat sent_heartbeat_;
   std::map<std::string, PeerHeartbeat> heartbeats_;

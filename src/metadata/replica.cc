@@ -258,8 +258,7 @@ void Replica::AcceptWorker(std::unique_ptr<rpc::Channel> channel) {
     return waiting_workers_.push_back(std::move(channel));
   }
   const consensus::Raft& raft = log_->raft();
-  if (raft.role() == consensus::Raft::Role::kRecovering &&
-      std::ranges::count(raft.ListAwaitedPeers(), channel->peer_name()) != 0) {
+  if (member_->ListAwaitedNames().contains(channel->peer_name())) {
     rpc::PrimaryMessage message;
     message.set_is_voter_awaited(true);
     channel->Send(message);
@@ -451,16 +450,26 @@ std::string Replica::DescribeUnavailability() const {
     return fmt::format("the session of another process named \"{}\", at {}, has not ended",
                        config_.name, node->address);
   }
-  if (raft.role() != consensus::Raft::Role::kRecovering || raft.ListAwaitedPeers().empty()) {
-    return "it has no session lease from a majority of the coordinators";
+  const bool is_recovering = raft.role() == consensus::Raft::Role::kRecovering;
+  std::vector<consensus::PeerId> awaited_ids;
+  if (is_recovering) {
+    awaited_ids = raft.ListAwaitedPeers();
+  } else if (raft.leader_id().empty()) {
+    std::ranges::copy(member_->ListAwaitedNames(), std::back_inserter(awaited_ids));
   }
-  const std::vector<consensus::PeerId> awaited_ids = raft.ListAwaitedPeers();
-  const size_t max_lost_count = consensus::ToleratesTwoFailures(raft.configuration()) ? 2 : 1;
-  const std::span lost_ids(awaited_ids.data(), std::min(awaited_ids.size(), max_lost_count));
+  if (awaited_ids.empty()) return "it has no session lease from a majority of the coordinators";
+  // A majority of the members must answer, but any number of possible voters may be lost.
+  const consensus::Configuration& newest = raft.GetNewestConfiguration();
+  size_t max_lost_count = consensus::ToleratesTwoFailures(newest) ? 2 : 1;
+  std::vector<std::string_view> lost_ids;
+  for (const consensus::PeerId& id : awaited_ids) {
+    if (FindMember(newest, id) == nullptr) ++max_lost_count;
+    if (lost_ids.size() < max_lost_count) lost_ids.push_back(id);
+  }
   return fmt::format(
-      "it has restarted and has not heard from {}; start that node, or if it is gone for good, see "
+      "{} has restarted and has not heard from {}; start that node, or if it is gone for good, see "
       "kintsugi.declare_coordinator_lost and the setting lost_coordinator = \"{}\"",
-      fmt::join(awaited_ids, " and "),
+      is_recovering ? "it" : "a voter", fmt::join(awaited_ids, " and "),
       member_->FormatLossSetting(fmt::format("{}", fmt::join(lost_ids, ","))));
 }
 

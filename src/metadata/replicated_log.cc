@@ -38,27 +38,33 @@ uint64_t FindClusterId(const consensus::PersistentState& state) {
   return 0;
 }
 
-void ApplyEntry(const consensus::Entry& entry, StateMachine& state_machine) {
+CommandBatch ParseBatch(const consensus::Entry& entry) {
   CommandBatch batch;
   KINTSUGI_CHECK(batch.ParseFromString(entry.data()));
-  state_machine.Apply(entry.index(), batch);
+  return batch;
 }
 
-// If `name` is the sole voter of `log`, which has then committed in full, returns the workers that
-// it lists as up. VoterManager may have given them votes.
-std::vector<consensus::Member> ListPossibleVoters(const consensus::PersistentState& log,
-                                                  const std::string& name) {
-  const consensus::Configuration* configuration = &log.image.configuration;
-  for (const consensus::Entry& entry : log.entries) {
-    if (entry.has_configuration()) configuration = &entry.configuration();
+// A proposed report proves nothing, because the leader may have been deposed.
+void LogLostPositions(const CommandBatch& batch, const State& state) {
+  for (const Command& command : batch.commands()) {
+    if (!command.has_lost_position() || !IsReportNew(state, command.lost_position())) continue;
+    LOG_WARNING("a node has seen metadata that this log lacks", "peer",
+                command.lost_position().node_name(), "index",
+                command.lost_position().position().index());
   }
-  if (!IsSoleVoter(*configuration, name)) return {};
+}
+
+// Returns the nodes that the whole log lists as up. VoterManager may have given them votes.
+std::vector<consensus::Member> ListPossibleVoters(const consensus::StateImage& image,
+                                                  const consensus::Log& log) {
   StateMachine state_machine;
-  if (log.image.data != nullptr) KINTSUGI_CHECK(state_machine.Restore(*log.image.data).ok());
-  for (const consensus::Entry& entry : log.entries) ApplyEntry(entry, state_machine);
+  if (image.data != nullptr) KINTSUGI_CHECK(state_machine.Restore(*image.data).ok());
+  for (consensus::Index index = image.position.index + 1; index <= log.last().index; ++index) {
+    state_machine.Apply(index, ParseBatch(log.GetEntry(index)));
+  }
   std::vector<consensus::Member> members;
   state_machine.state().nodes.Visit([&](const Node& node) {
-    if (node.role != NodeRole::kWorker || !node.is_up) return;
+    if (!node.is_up) return;
     members.emplace_back().set_id(node.name);
     members.back().set_address(node.address);
   });
@@ -80,16 +86,17 @@ Result<ReplicatedLog::StoredLog> ReplicatedLog::LoadFile(const NodeConfig& confi
   }
   const uint64_t cluster_id = FindClusterId(content.state);
   RoleDigest roles = FindStoredRoleDigest(content.state);
-  std::vector<consensus::Member> possible_voters = ListPossibleVoters(content.state, config.name);
+  ServedHistory served_history;
+  served_history.RecordStoredLog(content.state);
   return StoredLog{std::move(file), std::move(content.state), cluster_id, std::move(roles),
-                   std::move(possible_voters)};
+                   std::move(served_history)};
 }
 
 std::unique_ptr<ReplicatedLog> ReplicatedLog::Open(EventLoop& loop, const NodeConfig& config,
                                                    StoredLog stored, MemberNetwork& network,
                                                    ProgressHandler on_progress) {
   consensus::RaftOptions options{.id = config.name,
-                                 .possible_voters = std::move(stored.possible_voters),
+                                 .list_possible_voters = ListPossibleVoters,
                                  .may_create_group = false,
                                  .random_seed = loop.GetRandom()};
   for (const CoordinatorAddress& coordinator : config.coordinators) {
@@ -98,21 +105,21 @@ std::unique_ptr<ReplicatedLog> ReplicatedLog::Open(EventLoop& loop, const NodeCo
     voter.set_address(coordinator.address);
   }
   return std::unique_ptr<ReplicatedLog>(new ReplicatedLog(
-      loop, network, std::move(stored.file), std::move(options), std::move(stored.state),
+      loop, network, std::move(stored), std::move(options),
       std::chrono::milliseconds(config.session_lease_ms), std::move(on_progress)));
 }
 
-ReplicatedLog::ReplicatedLog(EventLoop& loop, MemberNetwork& network,
-                             std::shared_ptr<consensus::LogFile> file,
-                             consensus::RaftOptions options, consensus::PersistentState state,
-                             consensus::Time session_lease, ProgressHandler on_progress)
+ReplicatedLog::ReplicatedLog(EventLoop& loop, MemberNetwork& network, StoredLog stored,
+                             consensus::RaftOptions options, consensus::Time session_lease,
+                             ProgressHandler on_progress)
     : loop_(loop),
       network_(network),
-      file_(std::move(file)),
+      file_(std::move(stored.file)),
       random_seed_(options.random_seed),
       session_lease_(session_lease),
       max_transfer_time_(session_lease * 3 / 4 - 2 * options.election_timeout),
-      raft_(std::move(options), std::move(state), GetTime()),
+      raft_(std::move(options), std::move(stored.state), GetTime()),
+      served_history_(std::move(stored.served_history)),
       on_progress_(std::move(on_progress)),
       write_retry_timer_(loop) {}
 
@@ -190,11 +197,15 @@ void ReplicatedLog::RequestGeneration(uint64_t generation) {
   ScheduleWork();
 }
 
+// A follower can apply a committed entry before its leader does.
+bool ReplicatedLog::LacksPosition(const rpc::HistoryPosition& position) const {
+  return (position.index() <= state().index || position.index() > raft_.commit_index()) &&
+         IsPositionLost(state(), position);
+}
+
 // A deposed leader may lack the position, but then its entry never commits.
 bool ReplicatedLog::ReportPosition(const LostPositionReport& report) {
   if (!IsReportNew(state(), report)) return false;
-  LOG_WARNING("a node has seen metadata that this log lacks", "peer", report.node_name(), "index",
-              report.position().index());
   Command command;
   *command.mutable_lost_position() = report;
   command.mutable_lost_position()->set_edits_pending_catalogs(true);
@@ -311,13 +322,19 @@ bool ReplicatedLog::ApplyCommittedEntries() {
   if (image) {
     KINTSUGI_PROBE("metadata.image_restored");
     KINTSUGI_CHECK(state_machine_.Restore(*image->data).ok());
+    served_history_.RecordImage(state());
     image_size_bytes_ = image->data->size();
     applied_bytes_ = 0;
   }
   for (int count = 0; count < kMaxEntriesPerRound; ++count) {
     const consensus::Entry* entry = raft_.TakeCommittedEntry();
     if (entry == nullptr) return image.has_value();
-    ApplyEntry(*entry, state_machine_);
+    const CommandBatch batch = ParseBatch(*entry);
+    if (raft_.role() == consensus::Raft::Role::kLeader && entry->term() == raft_.term()) {
+      LogLostPositions(batch, state());
+    }
+    state_machine_.Apply(entry->index(), batch);
+    served_history_.RecordBatch(batch, state());
     applied_bytes_ += sizeof(consensus::Entry) + entry->data().size();
   }
   loop_.Post(lifetime_.Guard([this] { ScheduleWork(); }));

@@ -9,6 +9,7 @@
 #include "consensus/raft.h"
 #include "io/event_loop.h"
 #include "metadata/member_network.h"
+#include "metadata/served_history.h"
 #include "metadata/state_machine.h"
 
 namespace kintsugi::metadata {
@@ -27,7 +28,7 @@ class ReplicatedLog {
     consensus::PersistentState state;
     uint64_t cluster_id = 0;  // 0 unless `state` shows that a Bootstrap has committed.
     RoleDigest roles;         // See FindStoredRoleDigest.
-    std::vector<consensus::Member> possible_voters;  // See RaftOptions.
+    ServedHistory served_history;
   };
 
   // Blocking, and for any thread.
@@ -43,6 +44,7 @@ class ReplicatedLog {
   const State& state() const { return state_machine_.state(); }
   Observations& observations() { return state_machine_.observations(); }
   const consensus::Raft& raft() const { return raft_; }
+  const ServedHistory& served_history() const { return served_history_; }
 
   // Commands enter the log in the order of the calls, for as long as this member leads in the
   // current term. Others are dropped.
@@ -61,13 +63,15 @@ class ReplicatedLog {
   bool ChangeVoters(const consensus::VoterSet& voters);
   bool TransferLeadership();
   void RequestGeneration(uint64_t generation);
+  // For a ready leader: whether a peer that reports `position` has entries that this log lacks.
+  bool LacksPosition(const rpc::HistoryPosition& position) const;
   // Appends `report` if it would change the state, and returns whether it would.
   bool ReportPosition(const LostPositionReport& report);
 
  private:
-  ReplicatedLog(EventLoop& loop, MemberNetwork& network, std::shared_ptr<consensus::LogFile> file,
-                consensus::RaftOptions options, consensus::PersistentState state,
-                consensus::Time session_lease, ProgressHandler on_progress);
+  ReplicatedLog(EventLoop& loop, MemberNetwork& network, StoredLog stored,
+                consensus::RaftOptions options, consensus::Time session_lease,
+                ProgressHandler on_progress);
 
   consensus::Time GetTime() { return std::chrono::microseconds(loop_.GetMonotonicTimeUs()); }
   void ScheduleWork();
@@ -91,6 +95,7 @@ class ReplicatedLog {
   const consensus::Time max_transfer_time_;
   consensus::Time applied_at_{};
   consensus::Raft raft_;
+  ServedHistory served_history_;
   StateMachine state_machine_;
   ProgressHandler on_progress_;
 

@@ -23,7 +23,9 @@ StandbyVoter::~StandbyVoter() = default;
 
 void StandbyVoter::Start() {
   const Result<bool> has_log = file_system_.Exists(ReplicatedLog::GetPath(config_));
-  if (has_log.ok() && *has_log) RequestMember();
+  if (!has_log.ok() || !*has_log) return;
+  is_recovering_ = true;
+  RequestMember();
 }
 
 void StandbyVoter::RequestMember() {
@@ -39,6 +41,7 @@ void StandbyVoter::Accept(std::unique_ptr<rpc::Channel> channel) {
 void StandbyVoter::StartMember() {
   used_at_us_ = loop_.GetMonotonicTimeUs();
   if (member_ != nullptr || std::exchange(is_loading_, true)) return;
+  is_recovering_ = true;
   auto stored = std::make_shared<Result<ReplicatedLog::StoredLog>>(ReplicatedLog::StoredLog());
   auto declarations = std::make_shared<Result<LossDeclarations>>(LossDeclarations());
   auto load = [stored, declarations, config = config_, &file_system = file_system_] {
@@ -49,19 +52,30 @@ void StandbyVoter::StartMember() {
   loop_.RunInBackground(
       Lane::kGeneral, std::move(load), lifetime_.Guard([this, stored, declarations] {
         is_loading_ = false;
-        member_ =
-            std::make_unique<RaftMember>(loop_, config_, credentials_, RaftMember::Handlers());
+        member_ = std::make_unique<RaftMember>(
+            loop_, config_, credentials_,
+            RaftMember::Handlers{
+                .on_tick = [this](bool /*is_heartbeat_due*/) { UpdateIsRecovering(); }});
         const Status status = stored->ok()
                                   ? member_->Start(*std::move(*stored), *std::move(*declarations))
                                   : stored->status();
         if (!status.ok()) {
           LOG_ERROR("cannot open the metadata log", "error", status.ToString());
+          is_recovering_ = false;
           return member_.reset();
         }
         LOG_INFO("standby voter started");
         used_at_us_ = loop_.GetMonotonicTimeUs();
         StopMemberIfUnused();
       }));
+}
+
+void StandbyVoter::UpdateIsRecovering() {
+  const consensus::Raft& raft = member_->log().raft();
+  const consensus::Configuration& newest = raft.GetNewestConfiguration();
+  is_recovering_ = raft.role() == consensus::Raft::Role::kRecovering &&
+                   (newest.stage() == consensus::Configuration::INITIAL ||
+                    FindMember(newest, config_.name) != nullptr);
 }
 
 void StandbyVoter::StopMemberIfUnused() {
@@ -76,6 +90,7 @@ void StandbyVoter::StopMemberIfUnused() {
     return idle_timer_.Start(kIdleCheckIntervalUs, [this] { StopMemberIfUnused(); });
   }
   LOG_INFO("standby voter stopped");
+  is_recovering_ = false;
   member_.reset();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "common/config.h"
@@ -25,9 +26,12 @@ class StandbyVoter {
   void RequestMember();
   // Takes a channel of the `raft` service, on `loop`.
   void Accept(std::unique_ptr<rpc::Channel> channel);
+  // Thread-safe. Whether this worker may be a voter that does not count toward a quorum yet.
+  bool is_recovering() const { return is_recovering_; }
 
  private:
   void StartMember();
+  void UpdateIsRecovering();
   void StopMemberIfUnused();
 
   EventLoop& loop_;
@@ -36,6 +40,7 @@ class StandbyVoter {
   const rpc::Credentials credentials_;
   std::unique_ptr<RaftMember> member_;
   bool is_loading_ = false;
+  std::atomic<bool> is_recovering_ = false;
   int64_t used_at_us_ = 0;
   Timer idle_timer_;
   Lifetime lifetime_;

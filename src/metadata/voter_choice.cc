@@ -7,6 +7,13 @@
 #include "metadata/placement.h"
 
 namespace kintsugi::metadata {
+namespace {
+
+bool IsVoter(const Snapshot& snapshot, const Node& node) {
+  return std::ranges::count(snapshot.voter_names, node.name) != 0;
+}
+
+}  // namespace
 
 size_t GetVoterCount(const Snapshot& snapshot) {
   size_t count = 0;
@@ -22,6 +29,32 @@ bool IsShortOfVoters(const Snapshot& snapshot) {
       [&](const Node& node) { up_count += node.is_up && node.membership == MEMBER; });
   const size_t voter_count = GetVoterCount(snapshot);
   return snapshot.voter_names.size() < voter_count && up_count >= voter_count;
+}
+
+bool IsVoteMoving(const Snapshot& snapshot, const Node& worker) {
+  if (!IsVoter(snapshot, worker)) return false;
+  size_t available_count = 0;
+  size_t spare_count = 0;
+  snapshot.nodes.Visit([&](const Node& node) {
+    if (!node.is_up || node.is_stopping || node.membership != MEMBER || node.id == worker.id)
+      return;
+    ++available_count;
+    spare_count += !IsVoter(snapshot, node);
+  });
+  size_t voter_count = GetVoterCount(snapshot);
+  if (snapshot.voter_names.size() + spare_count < voter_count)
+    voter_count = consensus::kMinVoterCount;
+  // During a change, voter_names has the outgoing and the incoming voters.
+  return available_count >= voter_count || spare_count != 0 ||
+         snapshot.voter_names.size() > voter_count;
+}
+
+bool IsNeededForMajority(const Snapshot& snapshot, const Node& worker) {
+  const auto up_count = std::ranges::count_if(snapshot.voter_names, [&](const std::string& name) {
+    const Node* voter = snapshot.FindNode(name);
+    return name != worker.name && voter != nullptr && voter->is_up;
+  });
+  return IsVoter(snapshot, worker) && up_count <= std::ssize(snapshot.voter_names) / 2;
 }
 
 std::vector<const Node*> ChooseVoters(std::vector<VoterCandidate> candidates, size_t voter_count) {

@@ -21,6 +21,12 @@ size_t GetVoterCount(const Snapshot& snapshot);
 // Whether fewer nodes vote than GetVoterCount(), although enough are up.
 bool IsShortOfVoters(const Snapshot& snapshot);
 
+// Whether `worker` votes, and another node may take its vote while it is drained.
+bool IsVoteMoving(const Snapshot& snapshot, const Node& worker);
+
+// Whether `worker` votes, and the other voters that are up are no majority.
+bool IsNeededForMajority(const Snapshot& snapshot, const Node& worker);
+
 // Returns the `voter_count` nodes that should vote, best first. With too few candidates it returns
 // three, or else none. An unavailable node is chosen only if it votes already and nothing can
 // replace it. After that the criteria are, in order: fewer failed attempts; a zone, a machine and

@@ -246,7 +246,9 @@ void WorkerNode::SendHeartbeat() {
   scheduler_.AdvanceClock();
   placements_.ScheduleDeferredPolls();
   stalls_.Poll(control_.is_synchronized());
-  loop_.metrics().set_ready(control_.is_synchronized() && !has_failed_ &&
+  // An operator restarts the next voter once this one is ready, so it must count toward a quorum.
+  has_started_ |= control_.is_synchronized() && !standby_voter_.is_recovering();
+  loop_.metrics().set_ready(has_started_ && control_.is_synchronized() && !has_failed_ &&
                             !stalls_.is_disk_stalled());
   storage::DiskBudget& disk_budget = directory_->pool()->disk_budget();
   disk_budget.Refresh();

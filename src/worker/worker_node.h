@@ -90,6 +90,7 @@ class WorkerNode : public replication::Host {
   const rpc::Credentials credentials_;
   const std::shared_ptr<storage::ShardDirectory> directory_;
   Function<void(Status)> fatal_handler_;
+  bool has_started_ = false;
   bool has_failed_ = false;
   bool is_confirming_shards_ = false;  // See PrimaryMessage.
   int64_t next_migration_time_us_ = 0;

@@ -95,6 +95,12 @@ void Machine::Shutdown() {
                             [this] { Crash(/*is_power_loss=*/false); });
 }
 
+void Machine::ChangePort() {
+  Crash(/*is_power_loss=*/false);
+  const int port = std::stoi(config_.listen_address.substr(GetHost().size() + 1));
+  config_.listen_address = config_.advertise_address = fmt::format("{}:{}", GetHost(), port + 1);
+}
+
 void Machine::ReleaseHold() {
   --hold_count_;
   ScheduleStart(0);

@@ -55,6 +55,8 @@ class Machine {
     replacement_disk_ = std::move(disk);
     has_had_disk_replaced = true;
   }
+  // Stops the node, which starts again at another address on the same host.
+  void ChangePort();
 
   // Conditions that outlast restarts. Each count is of the faults that impose it.
   struct Conditions {
@@ -93,7 +95,7 @@ class Machine {
   Network* network_;
   Verdict* verdict_;
   Disk* shared_disk_;
-  const NodeConfig config_;
+  NodeConfig config_;
   Disk disk_;
   std::optional<Disk> replacement_disk_;
   Conditions conditions_;

@@ -223,6 +223,19 @@ class Simulation {
   std::vector<Machine*> RequireVoters(Function<bool(const Machine&)> is_expected);
   void RequireWriteThrough(const Machine& coordinator);
 
+  // In former_voter_scenarios.cc.
+  void ReuniteEmptyVoters(const Cast& cast);
+  void ReuniteOldVoters(const Cast& cast);
+  void RestartFormerVoter(const Cast& cast);
+  void MoveVoters(const Cast& cast);
+  void RemoveVoters(const Cast& cast);
+  void ReuniteFormerVoters(const Cast& cast, bool has_old_disks);
+  // Stops each until Heal(), and waits for its replacement. Returns the workers that then vote.
+  std::vector<Machine*> ReplaceVoters(const std::vector<Machine*>& coordinators);
+  std::vector<Machine*> ListOtherCoordinators(const Machine& coordinator);
+  // Returns the name of a new table. A session reports its absence as a violation.
+  std::string CreateMarkerTable();
+
   // Repeats `sql` until it succeeds.
   void RequireSuccess(const std::string& sql);
   void RequireHealth();

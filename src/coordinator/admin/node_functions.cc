@@ -58,6 +58,35 @@ Task<Status> WaitUntilLastWritesArchived(AdminCall& call, NodeId id) {
   }
 }
 
+// An operator stops a drained worker, and a removed one exits.
+Task<Status> WaitUntilVoteMoved(AdminCall& call, NodeId id) {
+  while (true) {
+    const metadata::SnapshotPtr snapshot = call.context.snapshot();
+    const Node& node = *snapshot->FindNode(id);
+    if (node.membership == metadata::MEMBER) {
+      co_return MakeError(sqlstate::kQueryCanceled, "the drain of {} was undone", node.name);
+    }
+    if (!node.is_up || !metadata::IsVoteMoving(*snapshot, node)) co_return Status();
+    CO_RETURN_IF_ERROR(co_await WaitForNextPoll(call));
+  }
+}
+
+// Lets the running worker `id`, which has no active placement, exit without stopping the cluster.
+Task<Status> ReleaseVote(AdminCall& call, NodeId id) {
+  const metadata::SnapshotPtr before = call.context.snapshot();
+  if (!before->FindNode(id)->is_up) co_return Status();
+  if (metadata::IsVoteMoving(*before, *before->FindNode(id))) {
+    metadata::Command command = MakeMembershipChange(id, metadata::DRAINING);
+    CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+    CO_RETURN_IF_ERROR(co_await WaitUntilVoteMoved(call, id));
+  }
+  const metadata::SnapshotPtr after = call.context.snapshot();
+  if (!metadata::IsNeededForMajority(*after, *after->FindNode(id))) co_return Status();
+  co_return MakeError(sqlstate::kObjectInUse,
+                      "{} is needed for a majority of the voters; first start another node",
+                      after->GetNodeName(id));
+}
+
 Task<Result<RowBatch>> DrainWorker(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kWorker));
   metadata::Command command = MakeMembershipChange(node.id, metadata::DRAINING);
@@ -72,6 +101,7 @@ Task<Result<RowBatch>> DrainWorker(AdminCall call) {
     CO_RETURN_IF_ERROR(co_await WaitForNextPoll(call));
   }
   if (waits) CO_RETURN_IF_ERROR(co_await WaitUntilLastWritesArchived(call, node.id));
+  if (waits) CO_RETURN_IF_ERROR(co_await WaitUntilVoteMoved(call, node.id));
   CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
   co_return MakeVoidResult();
 }
@@ -89,6 +119,7 @@ Task<Result<RowBatch>> SetWorkerMembership(AdminCall call) {
   if (NewMembership == metadata::REMOVED &&
       CountActivePlacements(*call.context.snapshot(), node.id) == 0) {
     CO_RETURN_IF_ERROR(co_await WaitUntilLastWritesArchived(call, node.id));
+    CO_RETURN_IF_ERROR(co_await ReleaseVote(call, node.id));
   }
   metadata::Command command = MakeMembershipChange(node.id, NewMembership);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));

@@ -1,7 +1,9 @@
 #include "consensus/log_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
+#include "common/shrinkable_limit.h"
 #include "unit/io/temporary_directory.h"
 
 namespace kintsugi::consensus {
@@ -44,6 +46,23 @@ TEST_F(LogFileTest, LaterWritesReplaceEntriesAndImageReplacesEverything) {
   EXPECT_TRUE(IsVoter(state.image.configuration, "voter"));
   ASSERT_EQ(state.entries.size(), 2);
   EXPECT_EQ(state.entries[1].data(), "new");
+}
+
+TEST_F(LogFileTest, RewrittenLogHasRecordsOfBoundedSizeAndNoneIsTakenForTorn) {
+  const LimitSwitch& limit = *GetShrinkableLimits().at("consensus.max_record_bytes");
+  limit.set_shrunk(true);
+  absl::Cleanup restore_limit = [&] { limit.set_shrunk(false); };
+  const std::string data(2000, 'x');
+  WriteAll({MakeWrite(1, 1, data), MakeWrite(1, 2, data), MakeWrite(1, 3, data + "last")});
+  ASSERT_TRUE(Reopen(false).ok());
+  EXPECT_EQ(Reopen(false)->state.entries.size(), 3);
+
+  std::string content = *file_system_.ReadFile(path_);
+  content[content.find("last")] ^= 1;
+  ASSERT_TRUE(file_system_.WriteFileAtomically(path_, content).ok());
+  EXPECT_FALSE(Reopen(false).ok());
+  EXPECT_EQ(Reopen(true)->state.entries.size(), 2);
+  EXPECT_TRUE(Reopen(false)->state.has_lost_entries);
 }
 
 TEST_F(LogFileTest, TornLastRecordIsCutOffAtEveryLength) {

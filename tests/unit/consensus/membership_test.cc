@@ -271,6 +271,17 @@ void ReplaceEntryOfEarlierTerm(SimulatedGroup& group) {
   group.drops_message = nullptr;
 }
 
+// "3" has missed two changes. It returns beside "1" and "2", which have empty disks.
+void ReuniteWithEmptyDisks(SimulatedGroup& group) {
+  group.Crash("3");
+  CompleteChange(group, {"1", "4", "5"});
+  group.Propose("forgotten");
+  group.RunFor(20ms);
+  group.Isolate({"4", "5"});
+  for (const char* id : {"1", "2"}) RestartWithDisk(group, id);
+  group.Start("3");
+}
+
 void CompleteChangeToFive(SimulatedGroup& group) { CompleteChange(group, group.ids()); }
 
 // "1" misses the restart of "2", and keeps its acknowledgment of an entry that "2" has forgotten.
@@ -453,6 +464,7 @@ INSTANTIATE_TEST_SUITE_P(
                     RuleScript{"raft_confirms_non_member", RecoverFromStaleNonVoter},
                     RuleScript{"raft_awaits_both_voter_sets", ForgetVoteForOutgoingVoter},
                     RuleScript{"raft_compares_initial_voters", JoinThroughEmptyMember},
+                    RuleScript{"raft_awaits_possible_voters", ReuniteWithEmptyDisks},
                     RuleScript{"raft_commits_own_term", ReplaceEntryOfEarlierTerm},
                     RuleScript{"raft_quorum_names_incarnations", CountForgottenAcknowledgment},
                     RuleScript{"raft_needs_intact_majority", RecoverFromRecoveringVoter},

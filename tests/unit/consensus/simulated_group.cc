@@ -24,6 +24,11 @@ void SimulatedGroup::Start(const PeerId& id) {
   for (const PeerId& voter_id : member.initial_voter_ids) {
     options.initial_voters.emplace_back().set_id(voter_id);
   }
+  options.list_possible_voters = [this](const StateImage& /*image*/, const Log& /*log*/) {
+    std::vector<consensus::Member> members;
+    for (const PeerId& each : ids_) members.emplace_back().set_id(each);
+    return members;
+  };
   member.raft = std::make_unique<Raft>(options, member.disk, now_);
   member.raft->SetLearners({ids_.begin(), ids_.end()});
   member.state.clear();
@@ -98,7 +103,7 @@ void SimulatedGroup::Step() {
     Member& member = members_.at(message.to());
     if (member.raft == nullptr || cut_links.contains({message.from(), message.to()})) continue;
     if (drops_message && drops_message(message)) continue;
-    // Raft itself aborts on these, so the checker reports them first.
+    // Raft itself refuses these, which would show only as a stall.
     for (const Entry& entry : message.append_request().entries()) {
       auto known = states_.find(entry.index());
       if (message.term() >= member.raft->term() && entry.index() <= member.raft->commit_index() &&
