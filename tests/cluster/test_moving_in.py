@@ -15,7 +15,12 @@ SOURCE_SCRIPT = """
                          parcel_id bigint REFERENCES parcels, depot_id int REFERENCES depots);
     INSERT INTO depots (city) VALUES ('Lyon'), ('Porto');
     INSERT INTO parcels (tracking_number) SELECT 'KT-' || g FROM generate_series(1, 500) g;
-    INSERT INTO events (parcel_id, depot_id) SELECT g, g % 2 + 1 FROM generate_series(1, 500) g"""
+    INSERT INTO events (parcel_id, depot_id) SELECT g, g % 2 + 1 FROM generate_series(1, 500) g;
+    CREATE FUNCTION add_suffix() RETURNS trigger LANGUAGE plpgsql AS
+      $$BEGIN NEW.city := NEW.city || '!'; RETURN NEW; END$$;
+    CREATE TRIGGER add_suffix BEFORE INSERT ON depots FOR EACH ROW EXECUTE FUNCTION add_suffix();
+    CREATE TRIGGER unused BEFORE INSERT ON depots FOR EACH ROW EXECUTE FUNCTION add_suffix();
+    ALTER TABLE depots DISABLE TRIGGER unused"""
 INSERT_PARCEL = "INSERT INTO parcels (tracking_number) VALUES (%s) RETURNING parcel_id"
 
 
@@ -46,3 +51,4 @@ def test_the_guide_moves_rows_and_sequences(start_cluster, postgres_url, method)
     kinds = "SELECT kind FROM kintsugi.tables WHERE schema_name = 'public' ORDER BY table_name"
     assert cluster.query(kinds) == [("reference",), ("distributed",), ("distributed",)]
     assert cluster.query_value(INSERT_PARCEL, ["the target's first"]) == 502
+    assert cluster.query_value("INSERT INTO depots VALUES (3, 'Graz') RETURNING city") == "Graz!"

@@ -121,11 +121,22 @@ void AddTableDependencies(const Table& table, RowBuilder& rows) {
     for (const catalog::IndexKey* key : catalog::GetDeclaredKeys(index)) {
       rows.Add({kClassOid, index.id(), kClassOid, table.id(), key->column_id(), "a"});
     }
+    // Its entries hold the primary key.
+    const catalog::Index* primary_key = catalog::FindDeclaredPrimaryKey(table);
+    if (index.has_global() && !index.is_unique() && primary_key != nullptr)
+      rows.Add({kClassOid, index.id(), kConstraintOid, primary_key->constraint_id(), 0, "n"});
+  }
+  // pg_restore --jobs waits for a table's rows only before the objects that depend on the table.
+  for (const catalog::Trigger& trigger : table.triggers()) {
+    rows.Add({kTriggerOid, trigger.id(), kClassOid, table.id(), 0, "a"});
+    rows.Add({kTriggerOid, trigger.id(), kFunctionOid, trigger.function_id(), 0, "n"});
   }
   for (const catalog::Constraint& constraint : table.constraints()) {
     for (const catalog::ColumnId id : constraint.column_ids()) {
       rows.Add({kConstraintOid, constraint.id(), kClassOid, table.id(), id, "a"});
     }
+    if (constraint.column_ids().empty())
+      rows.Add({kConstraintOid, constraint.id(), kClassOid, table.id(), 0, "a"});
     AddNamedObjects(kConstraintOid, constraint.id(), constraint.check().source(), rows);
     if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
     rows.Add({kConstraintOid, constraint.id(), kClassOid, constraint.index_id(), 0, "n"});

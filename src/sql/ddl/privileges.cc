@@ -7,6 +7,7 @@
 #include "sql/ddl/edits.h"
 #include "sql/ddl/namespaces.h"
 #include "sql/ddl/routines.h"
+#include "sql/ddl/subscriptions.h"
 #include "sql/ddl/user_types.h"
 
 namespace kintsugi::sql::ddl {
@@ -205,6 +206,7 @@ Status ChangeOwner(Editor& editor, const pg_query::AlterOwnerStmt& statement) {
   }
   if (type == pg_query::OBJECT_SCHEMA) return set_owner(ResolveOwnedSchema(editor, name));
   if (type == pg_query::OBJECT_DATABASE) return set_owner(ResolveOwnedDatabase(editor, name));
+  if (type == pg_query::OBJECT_SUBSCRIPTION) return set_owner(ResolveSubscription(editor, name));
   return MakeUnsupportedError("changing the owner of a " + DescribeObjectType(type));
 }
 

@@ -66,6 +66,19 @@ Status RemoveSubscription(Editor& editor, const pg_query::DropSubscriptionStmt& 
   return {};
 }
 
+Result<catalog::Subscription*> ResolveSubscription(Editor& editor, std::string_view name) {
+  if (!editor.IsSuperuser()) {
+    return MakeError(sqlstate::kInsufficientPrivilege,
+                     "must be superuser to run ALTER SUBSCRIPTION");
+  }
+  catalog::CatalogData& data = editor.data().header;
+  const catalog::Subscription* found =
+      FindSubscription(data, editor.GetNames().path().database_id, name);
+  if (found == nullptr) return MakeUndefinedSubscriptionError(name);
+  return &*std::ranges::find(*data.mutable_subscriptions(), found->id(),
+                             &catalog::Subscription::id);
+}
+
 const catalog::Subscription* FindSubscription(const catalog::CatalogData& data,
                                               uint32_t database_id, std::string_view name) {
   for (const catalog::Subscription& subscription : data.subscriptions()) {

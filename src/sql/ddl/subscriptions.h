@@ -15,6 +15,8 @@ ParsedStatement MakeSubscriptionUpdate(const ParsedStatement& original,
 // Requires a statement of MakeSubscriptionUpdate.
 Status UpdateSubscription(Editor& editor, const pg_query::AlterSubscriptionStmt& statement);
 Status RemoveSubscription(Editor& editor, const pg_query::DropSubscriptionStmt& statement);
+// Fails with 42501 unless the role is a superuser.
+Result<catalog::Subscription*> ResolveSubscription(Editor& editor, std::string_view name);
 
 const catalog::Subscription* FindSubscription(const catalog::CatalogData& data,
                                               uint32_t database_id, std::string_view name);
