@@ -130,7 +130,7 @@ def run_noise(machine: Machine, seed: str = "1", burst_interval: str = "20", los
     delays its packets by `slow_delay_ms`. No node fails, so each rebuild counts as needless. A
     second run then cuts `cut` off during the same noise, until the restore or for 60 s. It needs
     root."""
-    options = {"reference_writes": "0", "schema_change_interval": "0", **options}
+    options = {"schema_change_interval": "0", **options}
     with contextlib.ExitStack() as conditions:
         if float(burst_interval):
             conditions.enter_context(impose_bursts(machine, int(seed), float(burst_interval)))
