@@ -51,10 +51,20 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A subscription has stopped, and its source keeps its log: see pg_stat_subscription."}
       - alert: KintsugiBackupBehind
-        expr: min(kintsugi_backup_lag_ms) > 60000
+        expr: min(kintsugi_backup_lag_ms != 0) > 60000  # A coordinator without a session has 0.
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The backups cannot restore the last minute."}
+      - alert: KintsugiBackupFailing
+        expr: max(kintsugi_backup_failing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A node cannot write the backup: see kintsugi.get_backup_status()."}
+      - alert: KintsugiBackupIncomplete
+        expr: min(kintsugi_backup_pending_shards != 0) > 0
+        for: 7d
+        labels: {severity: warning}
+        annotations: {summary: "No backup has completed for a week, so none is removed either."}
       - alert: KintsugiCertificateExpiring
         expr: (kintsugi_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: {severity: warning}

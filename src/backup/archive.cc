@@ -17,7 +17,8 @@ namespace {
 std::string_view GetFileName(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 constexpr std::array kSections = {Archive::Section::kMetadata, Archive::Section::kLog,
-                                  Archive::Section::kImages, Archive::Section::kProgress};
+                                  Archive::Section::kImages, Archive::Section::kProgress,
+                                  Archive::Section::kInventory};
 
 // The name of every segment and image is three numbers.
 bool IsArchiveFileName(std::string_view name) {
@@ -215,7 +216,7 @@ Result<std::map<uint64_t, RestorePin>> Archive::ListPins() const {
 
 std::string Archive::GetSectionDirectory(BackupId backup_id, Section section) const {
   constexpr std::array<std::string_view, kSections.size()> kNames = {"metadata", "log", "images",
-                                                                     "progress"};
+                                                                     "progress", "inventory"};
   return fmt::format("{}/{}/{}", directory_, backup_id, kNames[static_cast<size_t>(section)]);
 }
 

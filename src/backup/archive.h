@@ -29,13 +29,14 @@ using BackupId = uint64_t;
 //   <backup id>/log/<node id>/<segment>         LogBatches, from each worker
 //   <backup id>/images/<node id>/<shard id>-<epoch>-<lsn>
 //   <backup id>/progress/<node id>/<segment>    A copy of a coordinator's latest MetadataPoint
+//   <backup id>/inventory/<node id>/<segment>   InventoryEntries, from each node
 // Files with other names are ignored, and never removed.
 // A backup has one image of each shard, and the segments from its start to the next one's. The
 // names of segments sort by the Raft index at which they were created.
 // Cheap to copy. Calls that return a Status or Result block, perhaps forever: see Lane::kArchive.
 class Archive {
  public:
-  enum class Section { kMetadata, kLog, kImages, kProgress };
+  enum class Section { kMetadata, kLog, kImages, kProgress, kInventory };
   // Of a file that is not finished. Listings omit it.
   static constexpr std::string_view kTemporarySuffix = ".tmp";
 

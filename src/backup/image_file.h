@@ -23,6 +23,7 @@ class ImageFileWriter {
   Status Append(std::string_view pages);
   // Removes an unfinished image.
   Status Discard();
+  const std::string& path() const { return path_; }
 
  private:
   const Archive archive_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "backup/archive_job.h"
+#include "backup/inventory.h"
 #include "backup/retention.h"
 #include "common/shrinkable_limit.h"
 #include "consensus/generation.h"
@@ -17,6 +18,9 @@ namespace {
 constexpr int64_t kTickIntervalUs = 500 * kMicrosecondsPerMillisecond;
 constexpr int64_t kPollIntervalUs = 50 * kMicrosecondsPerMillisecond;
 constexpr int64_t kRetryIntervalUs = 2 * kMicrosecondsPerSecond;
+constexpr int64_t kMinCheckPauseUs = 5 * kMicrosecondsPerSecond;
+constexpr int64_t kMaxCheckPauseUs = 600 * kMicrosecondsPerSecond;
+constexpr int64_t kCheckPauseFactor = 50;  // Times the duration of the last check.
 // While the directory is slow or hangs, the points beyond these limits are left out.
 constexpr size_t kMaxPendingSnapshotCount = 64;
 constexpr size_t kMaxPendingPointCount = 50'000;
@@ -59,13 +63,22 @@ Result<ArchiveEnd> ReadArchiveEnd(const Archive& archive) {
   return end;
 }
 
+// Returns the primary, unless only other coordinators can write.
+NodeId ChooseScheduler(const metadata::Snapshot& snapshot) {
+  if (GetBackupError(snapshot, snapshot.primary_node_id).empty()) return snapshot.primary_node_id;
+  const auto session = std::ranges::find_if(snapshot.sessions, [&](const metadata::Session& other) {
+    return GetBackupError(snapshot, other.node_id).empty();
+  });
+  return session != snapshot.sessions.end() ? session->node_id : snapshot.primary_node_id;
+}
+
 }  // namespace
 
 // Used by one background job at a time.
 class MetadataArchiver::SegmentWriter {
  public:
-  SegmentWriter(Archive archive, NodeId node_id)
-      : archive_(std::move(archive)), node_id_(node_id) {}
+  SegmentWriter(Archive archive, NodeId node_id, Incarnation incarnation)
+      : archive_(std::move(archive)), node_id_(node_id), incarnation_(incarnation) {}
 
   // Set if the last Write has written nothing, because the archive has this position and `current`
   // lacks it. Either this coordinator lags, or the voters have started with old disks.
@@ -78,10 +91,9 @@ class MetadataArchiver::SegmentWriter {
   }
 
   // A coordinator that lags may have points of a backup that retention has removed.
-  Status Write(const PendingPoint& pending, Incarnation incarnation,
-               const metadata::State& current) {
+  Status Write(const PendingPoint& pending, const metadata::State& current) {
     if (MayReuseIndex(pending.point, current)) return {};
-    Status status = WritePoint(pending, incarnation);
+    Status status = WritePoint(pending);
     if (status.ok()) {
       if (!archive_end_) archive_end_.emplace();
       archive_end_->position.Clear();
@@ -116,7 +128,7 @@ class MetadataArchiver::SegmentWriter {
     return true;
   }
 
-  Status WritePoint(const PendingPoint& pending, Incarnation incarnation) {
+  Status WritePoint(const PendingPoint& pending) {
     if (pending.snapshot) snapshot_ = pending.snapshot;
     if (std::exchange(backup_id_, pending.backup_id) != pending.backup_id) {
       writer_ = nullptr;
@@ -130,7 +142,7 @@ class MetadataArchiver::SegmentWriter {
     RETURN_IF_ERROR(status);
     if (!writer_ || writer_->size_bytes() >= kSegmentSizeBytes + first_payload_size_bytes_ ||
         change_count_ == kMaxSegmentChangeCount) {
-      status = StartSegment(pending.point, incarnation);
+      status = StartSegment(pending.point);
     } else {
       status = pending.snapshot ? AppendChange(pending.point) : writer_->Append(pending.point);
     }
@@ -154,25 +166,30 @@ class MetadataArchiver::SegmentWriter {
   }
 
   // A repetition replaces the file of the failed attempt.
-  Status StartSegment(const MetadataPoint& point, Incarnation incarnation) {
+  Status StartSegment(const MetadataPoint& point) {
     const std::string path = archive_.GetPath(backup_id_, Archive::Section::kMetadata, node_id_,
-                                              MakeSegmentName(point.index(), incarnation, 0));
+                                              MakeSegmentName(point.index(), incarnation_, 0));
     ASSIGN_OR_RETURN(RecordWriter writer, archive_.CreateFile(path));
     writer_ = std::make_unique<RecordWriter>(std::move(writer));
     std::string payload = prefix_ = metadata::ExportContent(*snapshot_).SerializeAsString();
     written_references_ = snapshot_->references;
     metadata::ClusterContent rows;
     rows.set_references(written_references_->Export());
+    *rows.mutable_time_zones() = *(written_time_zones_ = snapshot_->time_zones);
     rows.AppendToString(&payload);
     first_payload_size_bytes_ = payload.size();
     change_count_ = 0;
-    return writer_->Append(point, payload);
+    RETURN_IF_ERROR(writer_->Append(point, payload));
+    return inventory_.AddFile(backup_id_, path);
   }
 
   Status AppendChange(MetadataPoint point) {
     metadata::ClusterContent content = metadata::ExportContent(*snapshot_);
     content.set_references(snapshot_->references->ExportChangeSince(*written_references_));
     written_references_ = snapshot_->references;
+    if (std::exchange(written_time_zones_, snapshot_->time_zones) != snapshot_->time_zones) {
+      *content.mutable_time_zones() = *snapshot_->time_zones;
+    }
     ++change_count_;
     point.set_prefix_size_bytes(prefix_.size());
     return writer_->Append(point, content.SerializeAsString(), prefix_);
@@ -180,6 +197,8 @@ class MetadataArchiver::SegmentWriter {
 
   const Archive archive_;
   const NodeId node_id_;
+  const Incarnation incarnation_;
+  InventoryWriter inventory_{archive_, node_id_, incarnation_};
   std::optional<ArchiveEnd> archive_end_;  // Its position is zero once a point is written.
   std::unique_ptr<File> lock_;
   std::optional<rpc::HistoryPosition> unknown_position_;
@@ -188,10 +207,11 @@ class MetadataArchiver::SegmentWriter {
   std::unique_ptr<RecordWriter> writer_;
   std::optional<RecordWriter> written_file_;  // As of the last point of this backup.
   metadata::SnapshotPtr snapshot_;            // It has the content of the last point.
-  std::string prefix_;                        // The first payload, without the reference rows.
+  std::string prefix_;                        // The first payload, without rows and time zones.
   uint64_t first_payload_size_bytes_ = 0;
   int change_count_ = 0;
   std::shared_ptr<const storage::ReferenceSnapshot> written_references_;
+  std::shared_ptr<const rpc::TimeZones> written_time_zones_;
 };
 
 MetadataArchiver::MetadataArchiver(metadata::Client& metadata, FileSystem& file_system,
@@ -205,6 +225,8 @@ MetadataArchiver::MetadataArchiver(metadata::Client& metadata, FileSystem& file_
                                        "Age of the latest state that the backups can restore.")),
       pending_shard_count_(loop_.metrics().AddGauge(
           "kintsugi_backup_pending_shards", "Shards that lack their image of the latest backup.")),
+      is_failing_(loop_.metrics().AddGauge("kintsugi_backup_failing",
+                                           "1 while any node cannot write the backup.")),
       snapshot_(metadata.snapshot()) {
   metadata.AddListener(lifetime_.Guard([this] { HandleSnapshot(); }));
 }
@@ -222,6 +244,10 @@ void MetadataArchiver::HandleSnapshot() {
   const metadata::SnapshotPtr previous = std::exchange(snapshot_, metadata_.snapshot());
   const bool is_same_archive = IsSameArchive(previous->backup_settings, GetSettings());
   if (!is_same_archive) Restart();
+  if (previous->backup_settings.min_intact_backup_id() != GetSettings().min_intact_backup_id()) {
+    state_.check_status = {};
+    PublishProgress();
+  }
   if (GetSettings().directory().empty() || previous->index == snapshot_->index) return;
   const uint64_t version = metadata::ComputeContentVersion(*snapshot_);
   if (std::exchange(content_version_, version) == version) return;
@@ -233,12 +259,15 @@ void MetadataArchiver::Restart() {
   tasks_.CancelAll();
   state_ = {};
   shared_progress_.Set({});
+  metadata_.ReportBackupError(0, "");
   lag_ms_.Set(0);
   pending_shard_count_.Set(0);
+  is_failing_.Set(0);
   if (GetSettings().directory().empty()) return;
   tasks_.Spawn(RunTicks());
   tasks_.Spawn(WritePoints());
-  tasks_.Spawn(RunPrimaryDuties());
+  tasks_.Spawn(CheckFiles());
+  tasks_.Spawn(RunSchedule());
 }
 
 void MetadataArchiver::AddPoint(const metadata::SnapshotPtr& snapshot) {
@@ -279,32 +308,44 @@ Task<> MetadataArchiver::RunTicks() {
 void MetadataArchiver::UpdateRestorableIndex() {
   const ShardProgress shards = CombineReports(*snapshot_);
   pending_shard_count_.Set(static_cast<int64_t>(shards.pending_shard_count));
+  is_failing_.Set(shards.error.empty() ? 0 : 1);
   state_.clocks.Update(*snapshot_, shards.leader_node_ids, metadata_.everywhere_applied_index());
-  if (shards.pending_shard_count == 0 && state_.imaged_backup_id != GetSettings().backup_id()) {
+  const Coverage coverage = state_.coverage.Update(*snapshot_);
+  if (coverage.imaged_backup_id == GetSettings().backup_id() &&
+      state_.imaged_backup_id != GetSettings().backup_id()) {
     state_.imaged_backup_id = GetSettings().backup_id();
     state_.imaged_index = snapshot_->index;
   }
   const auto unclosed =
-      std::ranges::lower_bound(state_.recent_points, std::pair(shards.closed_index, INT64_MIN));
-  if (unclosed != state_.recent_points.begin() && unclosed[-1].first >= shards.base_index &&
+      std::ranges::lower_bound(state_.recent_points, std::pair(coverage.closed_index, INT64_MIN));
+  if (unclosed != state_.recent_points.begin() && unclosed[-1].first >= coverage.base_index &&
       unclosed[-1].first > state_.restorable_index) {
     state_.restorable_index = unclosed[-1].first;
-    state_.base_index = shards.base_index;
+    state_.base_index = coverage.base_index;
   }
 }
 
 void MetadataArchiver::PublishProgress() {
-  shared_progress_.Set(state_.progress);
-  const int64_t time_us = state_.progress.restorable_index != 0 ? state_.progress.restorable_time_us
-                                                                : GetSettings().started_at_us();
+  const rpc::BackupSettings& settings = GetSettings();
+  if (settings.directory().empty()) return;
+  ArchiveProgress progress = state_.progress;
+  if (progress.status.ok()) progress.status = state_.check_status;
+  if (progress.complete_backup_id < settings.min_intact_backup_id()) {
+    progress = {.checked_index = progress.checked_index, .status = progress.status};
+  }
+  shared_progress_.Set(progress);
+  metadata_.ReportBackupError(settings.backup_id(),
+                              progress.status.ok() ? "" : progress.status.error().message);
+  const int64_t time_us =
+      progress.restorable_index != 0 ? progress.restorable_time_us : settings.started_at_us();
   lag_ms_.Set((loop_.GetWallTimeUs() - time_us) / kMicrosecondsPerMillisecond);
 }
 
 Task<> MetadataArchiver::WritePoints() {
-  auto writer = std::make_shared<SegmentWriter>(GetArchive(), metadata_.node_id());
+  auto writer =
+      std::make_shared<SegmentWriter>(GetArchive(), metadata_.node_id(), metadata_.session_id());
   const absl::Cleanup release = [&] { ReleaseInBackground(loop_, std::move(writer)); };
   BackupId backup_id = 0;
-  const Incarnation incarnation = metadata_.session_id();
   ArchiveProgress& progress = state_.progress;
   auto& recent_points = state_.recent_points;
   while (true) {
@@ -323,15 +364,14 @@ Task<> MetadataArchiver::WritePoints() {
     point.set_backup_age_us(now_us - start_time_us);
     // Every snapshot that metadata::Replica publishes is a State.
     const auto current = std::static_pointer_cast<const metadata::State>(metadata_.snapshot());
-    auto write = [writer, pending, incarnation, current] {
-      return writer->Write(pending, incarnation, *current);
-    };
+    auto write = [writer, pending, current] { return writer->Write(pending, *current); };
     const Status status = co_await RunArchiveJob(loop_, std::move(write), progress.status);
     start_time_us =
         std::min(start_time_us, loop_.GetMonotonicTimeUs() - writer->TakeArchivedAgeUs(backup_id));
     if (status.HasCode(sqlstate::kDataCorrupted)) {
       // The workers check their own files, and their reports confirm what is left.
       state_.restorable_index = state_.imaged_backup_id = 0;
+      state_.coverage = {};
       recent_points.clear();
       progress = {};
     }
@@ -358,17 +398,51 @@ Task<> MetadataArchiver::WritePoints() {
   }
 }
 
-Task<> MetadataArchiver::RunPrimaryDuties() {
+// The restorable point relies on the last complete backup, and on the one that is being written.
+Task<> MetadataArchiver::CheckFiles() {
+  const auto checker = std::make_shared<InventoryChecker>(GetArchive());
+  for (int64_t due_time_us = 0;; co_await Sleep(loop_, kPollIntervalUs)) {
+    const int64_t start_time_us = loop_.GetMonotonicTimeUs();
+    const bool is_requested = state_.check_status.ok() && shared_progress_.IsCheckRequested();
+    if (start_time_us < due_time_us && !is_requested) continue;
+    const metadata::SnapshotPtr snapshot = snapshot_;
+    const rpc::BackupSettings& settings = snapshot->backup_settings;
+    std::set<BackupId> backup_ids{settings.backup_id()};
+    if (const BackupId id = shared_progress_.Get().complete_backup_id; id != 0) {
+      backup_ids.insert(id);
+    }
+    auto check = [checker, backup_ids] { return checker->CheckBackups(backup_ids); };
+    const Status status = co_await RunArchiveJob(loop_, std::move(check), state_.check_status);
+    const int64_t now_us = loop_.GetMonotonicTimeUs();
+    if (settings.backup_id() != GetSettings().backup_id()) continue;
+    // The second check keeps a file that is put back at once from costing a whole backup.
+    const bool is_loss_confirmed = status.HasCode(sqlstate::kDataCorrupted) &&
+                                   state_.check_status.HasCode(sqlstate::kDataCorrupted);
+    SetArchiveStatus(status, state_.check_status);
+    if (status.ok()) state_.progress.checked_index = snapshot->index;
+    PublishProgress();
+    due_time_us = now_us + (status.ok() ? std::clamp(kCheckPauseFactor * (now_us - start_time_us),
+                                                     kMinCheckPauseUs, kMaxCheckPauseUs)
+                                        : kRetryIntervalUs);
+    if (!is_loss_confirmed) continue;
+    metadata::Command command;
+    *command.mutable_backup_settings() = settings;
+    command.mutable_backup_settings()->set_min_intact_backup_id(UINT64_MAX);
+    std::ignore = co_await metadata_.Propose(std::move(command));
+  }
+}
+
+Task<> MetadataArchiver::RunSchedule() {
   const auto retention = std::make_shared<Retention>(GetArchive());
-  BackupId cleaned_backup_id = 0;
+  // Retention also runs when a backup begins, so that a lower count frees a full directory.
+  std::pair<BackupId, bool> cleaned_state;
   while (true) {
     co_await Sleep(loop_, kTickIntervalUs);
     const rpc::BackupSettings settings = GetSettings();
-    if (snapshot_->primary_node_id != metadata_.node_id() || !metadata_.HasLease() ||
-        state_.progress.complete_backup_id != settings.backup_id()) {
-      continue;
-    }
-    if (cleaned_backup_id != settings.backup_id()) {
+    if (ChooseScheduler(*snapshot_) != metadata_.node_id() || !metadata_.HasLease()) continue;
+    const bool is_complete = state_.progress.complete_backup_id == settings.backup_id();
+    if (const std::pair current_state(settings.backup_id(), is_complete);
+        cleaned_state != current_state) {
       auto remove = [retention, count = settings.retained_count(),
                      now_us = loop_.GetMonotonicTimeUs()] {
         return retention->RemoveOldBackups(count, now_us);
@@ -376,10 +450,11 @@ Task<> MetadataArchiver::RunPrimaryDuties() {
       const auto removal = RunInBackground(loop_, Lane::kArchive, std::move(remove));
       const Status status = co_await removal;
       // After another failure, the next backup tries again.
-      if (!status.HasCode(sqlstate::kObjectInUse)) cleaned_backup_id = settings.backup_id();
+      if (!status.HasCode(sqlstate::kObjectInUse)) cleaned_state = current_state;
       if (!status.ok()) LOG_WARNING("cannot remove old backups", "error", status.ToString());
     }
-    if (loop_.GetMonotonicTimeUs() - state_.backup_start_time_us >= settings.interval_us()) {
+    if (is_complete &&
+        loop_.GetMonotonicTimeUs() - state_.backup_start_time_us >= settings.interval_us()) {
       metadata::Command command;
       *command.mutable_backup_settings() = settings;
       std::ignore = co_await metadata_.Propose(std::move(command));

@@ -6,6 +6,7 @@
 
 #include "backup/archive.pb.h"
 #include "backup/clock_report_tracker.h"
+#include "backup/coverage_tracker.h"
 #include "backup/progress.h"
 #include "io/task.h"
 #include "metadata/client.h"
@@ -14,8 +15,8 @@ namespace kintsugi::backup {
 
 // A coordinator's part in backups. Every coordinator archives the metadata, so that an election
 // leaves no gap: a point twice a second, and one on each side of a change. The points also say how
-// far the workers have come. The primary starts each periodic backup, and removes old ones.
-// No wall clock takes part in either decision.
+// far the workers have come. One that can write starts each periodic backup, and removes old
+// ones. No wall clock takes part in either decision.
 class MetadataArchiver {
  public:
   // It runs on the loop of `metadata`. The references outlive it.
@@ -39,7 +40,8 @@ class MetadataArchiver {
   void UpdateRestorableIndex();
   void PublishProgress();
   Task<> WritePoints();
-  Task<> RunPrimaryDuties();
+  Task<> CheckFiles();
+  Task<> RunSchedule();
 
   metadata::Client& metadata_;
   EventLoop& loop_;
@@ -48,6 +50,7 @@ class MetadataArchiver {
   const int64_t session_lease_us_;
   Metric& lag_ms_;
   Metric& pending_shard_count_;
+  Metric& is_failing_;
 
   metadata::SnapshotPtr snapshot_;
   uint64_t content_version_ = 0;  // Of snapshot_.
@@ -61,6 +64,7 @@ class MetadataArchiver {
     // The (index, time) of the points that are not known to be restorable in the archive.
     std::deque<std::pair<uint64_t, int64_t>> recent_points;
     uint64_t restorable_index = 0;
+    CoverageTracker coverage;
     ClockReportTracker clocks;
     // The monotonic time at which MetadataPoint.backup_age_us of the last point's backup was zero.
     int64_t backup_start_time_us = 0;
@@ -69,6 +73,7 @@ class MetadataArchiver {
     BackupId imaged_backup_id = 0;
     uint64_t imaged_index = 0;
     ArchiveProgress progress;
+    Status check_status;
   };
   State state_;
 

@@ -270,13 +270,16 @@ Result<metadata::ClusterContent> MetadataHistory::ReadContent(const Point& point
   const std::string prefix =
       std::exchange(first_payload, {}).substr(0, message.prefix_size_bytes());
   auto references = storage::ReferenceSnapshot().Apply(content.references());
+  rpc::TimeZones time_zones = content.time_zones();
   for (; offset <= point.content_offset; offset = reader.next_offset()) {
     RETURN_IF_ERROR(reader.ReadAt(offset, message));
     if (!reader.has_payload()) continue;
     ASSIGN_OR_RETURN(const std::string payload, reader.ReadPayload(prefix));
     RETURN_IF_ERROR(parse_content(payload));
     references = references->Apply(content.references());
+    if (content.has_time_zones()) time_zones = content.time_zones();
   }
+  *content.mutable_time_zones() = std::move(time_zones);
   content.set_references(references->Export());
   return content;
 }

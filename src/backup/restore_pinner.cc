@@ -112,7 +112,7 @@ Task<Result<std::string>> ArchiveHold::DescribeRetentionRisk() {
   co_return fmt::format(
       "the restore can neither pin the backup ({}) nor share a lock with the original cluster, "
       "whose retention may then delete it. Make {} writable. Otherwise call kintsugi.stop_backup() "
-      "there, and pass confirm => true",
+      "there, and pass confirm_retention => true",
       protection.pin_status.error().message, state_->archive.directory());
 }
 

@@ -18,7 +18,8 @@ using EntryId = std::pair<Epoch, Lsn>;
 // What the scanned files have of one shard.
 struct ShardFiles {
   std::multimap<EntryId, ChunkLocation> chunks;  // By their last entry.
-  std::map<EntryId, std::string> image_paths;    // Those that have no write beyond the cut.
+  // The leader epoch and the path of the images that have no write beyond the cut.
+  std::map<EntryId, std::pair<Epoch, std::string>> images;
   // The entries at which a restore may end, with the index at which the shard is closed there.
   std::map<EntryId, uint64_t> ends;
 };
@@ -47,9 +48,9 @@ Result<RestorePlan> TraceChain(const ShardFiles& files, EntryId entry) {
     const ChunkLocation* chunk = FindChunk(files, entry);
     if (chunk != nullptr) plan.chunks.emplace_back(*chunk).last_lsn = entry.second;
     const EntryId first_entry(entry.first, chunk != nullptr ? chunk->first_lsn : entry.second);
-    auto image = files.image_paths.upper_bound(entry);
-    if (image != files.image_paths.begin() && (--image)->first >= first_entry) {
-      plan.image_path = image->second;
+    auto image = files.images.upper_bound(entry);
+    if (image != files.images.begin() && (--image)->first >= first_entry) {
+      plan.image_path = image->second.second;
       break;
     }
     if (chunk == nullptr) {
@@ -116,7 +117,8 @@ class Planner {
         (IncludesWrite(*cut_, timestamp.metadata_index(), timestamp.commit_time_us()) &&
          header.schema_version() <= GetSchemaVersion(*cut_, shards_.at(shard_id)));
     if (is_usable && header.shard_id() == shard_id) {
-      files_[shard_id].image_paths[{header.epoch(), header.lsn()}] = path;
+      auto& image = files_[shard_id].images[{header.epoch(), header.lsn()}];
+      if (header.leader_epoch() >= image.first) image = {header.leader_epoch(), path};
     }
     return {};
   }

@@ -26,7 +26,7 @@ ShardArchiver::ShardArchiver(replication::Host& host, FileSystem& file_system,
 
 void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
   if (update.is_complete()) cluster_id_ = update.cluster_id();
-  metadata_index_ = update.metadata_index();
+  const uint64_t previous_index = std::exchange(metadata_index_, update.metadata_index());
   if (update.has_backup_settings()) ApplySettings(update.backup_settings());
   if (clock_reporter_) clock_reporter_->HandleUpdate(update);
   std::set<ShardId> unlisted_shard_ids;
@@ -45,8 +45,8 @@ void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
     }
     EndChain(config.shard_id(), /*dropped_at_index=*/0);
     if (!is_led) continue;
-    const ChainPointer chain = chains_[config.shard_id()] =
-        CreateChain(config, is_enabled() && config.leader_epoch() > 1 && !update.is_complete());
+    const ChainPointer chain = chains_[config.shard_id()] = CreateChain(
+        config, is_enabled() && config.leader_epoch() > 1 && !update.is_complete(), previous_index);
     if (!is_enabled() || config.epoch() != 1 || update.is_complete()) continue;
     chain->StartEmpty(settings_.backup_id());
     needs_new_segment_ = true;
@@ -68,20 +68,29 @@ void ShardArchiver::FillReport(rpc::BackupReport& report) {
     closed_index = std::min(closed_index, increment.closed_index);
   }
   uint64_t digest = 0;
+  uint64_t covered_index = metadata_index_;
   uint64_t base_index = 0;
+  BackupId imaged_backup_id = settings_.backup_id();
   uint64_t pending_bytes = 0;
   for (const auto& [shard_id, chain] : chains_) {
     const ShardPosition& position = chain->position();
     digest += HashLeadership(shard_id, chain->leader_epoch());
-    closed_index = std::min(closed_index, chain->closed_index());
-    base_index =
-        std::max(base_index, position.backup_id() == 0 ? UINT64_MAX : position.base_index());
+    if (chain->closed_index() == 0) {
+      covered_index = std::min(covered_index, chain->preceding_index());
+    } else {
+      closed_index = std::min(closed_index, chain->closed_index());
+      base_index = std::max(base_index,
+                            chain->HasIntactImage(settings_) ? position.base_index() : UINT64_MAX);
+      imaged_backup_id = std::min(imaged_backup_id, position.backup_id());
+    }
     if (position.backup_id() == settings_.backup_id()) continue;
     report.set_pending_shard_count(report.pending_shard_count() + 1);
     const replication::ShardStore& store = find_placement_(shard_id)->store();
     if (store.file_lsn() != 0) pending_bytes += store.GetSizeBytes();
   }
   report.set_leadership_digest(digest);
+  report.set_covered_index(covered_index);
+  report.set_imaged_backup_id(imaged_backup_id);
   report.set_closed_index(closed_index);
   report.set_base_index(base_index);
   report.set_pending_bytes(pending_bytes - std::min(pending_bytes, copied_bytes_));
@@ -115,6 +124,9 @@ void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
   copied_bytes_ = 0;
   ResetChains();
   if (!is_enabled()) return;
+  const replication::ClusterView& cluster = host_.cluster();
+  inventory_ =
+      std::make_shared<InventoryWriter>(GetArchive(), cluster.own_node_id, cluster.own_incarnation);
   tasks_.Spawn(ArchiveLog());
   tasks_.Spawn(ArchiveImages());
   clock_reporter_.emplace(host_);
@@ -126,19 +138,22 @@ void ShardArchiver::ResetChains() {
   retired_chains_.clear();
   final_increments_.clear();
   for (auto& [shard_id, chain] : chains_) {
-    chain = CreateChain(find_placement_(shard_id)->config(), /*has_predecessor=*/false);
+    chain = CreateChain(find_placement_(shard_id)->config(), /*has_predecessor=*/false,
+                        /*preceding_index=*/0);
   }
 }
 
 ShardArchiver::ChainPointer ShardArchiver::CreateChain(const rpc::ShardConfig& config,
-                                                       bool has_predecessor) const {
+                                                       bool has_predecessor,
+                                                       uint64_t preceding_index) const {
   std::vector<NodeId> node_ids(config.inactive_node_ids().begin(),
                                config.inactive_node_ids().end());
   for (const auto& member : config.members().placements()) node_ids.emplace_back(member.node_id());
   if (const shard::Placement* placement = find_placement_(config.shard_id())) {
     node_ids.push_back(placement->members().leader().node_id);
   }
-  return std::make_shared<ShardChain>(config, std::move(node_ids), has_predecessor);
+  return std::make_shared<ShardChain>(config, std::move(node_ids), has_predecessor,
+                                      preceding_index);
 }
 
 void ShardArchiver::EndChain(ShardId shard_id, uint64_t dropped_at_index) {
@@ -295,10 +310,13 @@ std::shared_ptr<LogSegmentWriter> ShardArchiver::CreateSegment() {
 
 Task<Result<ShardArchiver::Increments>> ShardArchiver::WriteIncrements(
     std::shared_ptr<LogSegmentWriter> segment, Increments increments, uint64_t closed_index) {
-  auto write = [archive = GetArchive(), file = written_file_, segment,
-                increments = std::move(increments), closed_index]() mutable -> Result<Increments> {
+  auto write = [archive = GetArchive(), file = written_file_, segment, inventory = inventory_,
+                backup_id = settings_.backup_id(), increments = std::move(increments),
+                closed_index]() mutable -> Result<Increments> {
     if (file) RETURN_IF_ERROR(archive.CheckFileKept(*file));
+    const bool is_new = segment->is_empty();
     RETURN_IF_ERROR(segment->WriteRound(increments, closed_index));
+    if (is_new) RETURN_IF_ERROR(inventory->AddFile(backup_id, segment->file().path()));
     return std::move(increments);
   };
   co_return co_await RunArchiveJob(host_.loop(), std::move(write), log_status_);

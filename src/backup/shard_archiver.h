@@ -7,6 +7,7 @@
 
 #include "backup/clock_reporter.h"
 #include "backup/image_file.h"
+#include "backup/inventory.h"
 #include "backup/shard_chain.h"
 #include "io/task.h"
 
@@ -42,7 +43,8 @@ class ShardArchiver {
   void ApplySettings(const rpc::BackupSettings& settings);
   // Forgets all positions, so that they are searched in the archive.
   void ResetChains();
-  ChainPointer CreateChain(const rpc::ShardConfig& config, bool has_predecessor) const;
+  ChainPointer CreateChain(const rpc::ShardConfig& config, bool has_predecessor,
+                           uint64_t preceding_index) const;
   void EndChain(ShardId shard_id, uint64_t dropped_at_index);
   bool IsCurrent(const ChainPointer& chain) const;
   // Of the ended leaderships whose last entries the archive may lack.
@@ -79,6 +81,7 @@ class ShardArchiver {
   std::vector<ChainPointer> retired_chains_;
   std::multimap<ShardId, ShardIncrement> final_increments_;
 
+  std::shared_ptr<InventoryWriter> inventory_;  // Set while is_enabled().
   std::shared_ptr<LogSegmentWriter> segment_;
   std::optional<RecordWriter> written_file_;  // As of the last round of the current backup.
   bool needs_new_segment_ = true;

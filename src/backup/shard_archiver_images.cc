@@ -72,9 +72,11 @@ Task<Status> ShardArchiver::WriteImage(ChainPointer chain) {
   const ShardId shard_id = chain->position().shard_id();
   auto snapshot = find_placement_(shard_id)->store().CreateSnapshot();
   if (!snapshot) co_return Status();
-  CO_ASSIGN_OR_RETURN(const ImageHeader header, MakeImageHeader(shard_id, *snapshot));
+  CO_ASSIGN_OR_RETURN(ImageHeader header, MakeImageHeader(shard_id, *snapshot));
+  header.set_leader_epoch(chain->leader_epoch());
   const uint64_t base_index = std::max(metadata_index_, header.max_timestamp().metadata_index());
-  const BackupId backup_id = settings_.backup_id();
+  const rpc::BackupSettings settings = settings_;
+  const BackupId backup_id = settings.backup_id();
   const uint64_t generation = chain->generation();
   const auto writer = std::make_shared<ImageFileWriter>(GetArchive(), backup_id,
                                                         host_.cluster().own_node_id, header);
@@ -86,8 +88,12 @@ Task<Status> ShardArchiver::WriteImage(ChainPointer chain) {
     const Status status = co_await RunArchiveJob(host_.loop(), std::move(discard), image_status_);
     co_return is_finished.ok() ? status : is_finished.status();
   }
+  auto add = [inventory = inventory_, backup_id, path = writer->path()] {
+    return inventory->AddFile(backup_id, path);
+  };
+  CO_RETURN_IF_ERROR(co_await RunArchiveJob(host_.loop(), std::move(add), image_status_));
   image_status_ = {};
-  if (chain->generation() == generation) chain->NoteImage(backup_id, base_index);
+  if (chain->generation() == generation) chain->NoteImage(settings, base_index);
   co_return Status();
 }
 

@@ -38,10 +38,11 @@ bool IsStateSettled(shard::Placement& placement) {
 }  // namespace
 
 ShardChain::ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids,
-                       bool has_predecessor)
+                       bool has_predecessor, uint64_t preceding_index)
     : leader_epoch_(config.leader_epoch()),
       writer_node_ids_(std::move(writer_node_ids)),
-      has_predecessor_(has_predecessor) {
+      has_predecessor_(has_predecessor),
+      preceding_index_(preceding_index) {
   position_.set_shard_id(config.shard_id());
 }
 
@@ -108,10 +109,17 @@ void ShardChain::BeginClosure(shard::Placement& placement, shard::Placement* par
 bool ShardChain::RestartAfterGap(replication::Host& host, shard::Placement& placement) {
   const replication::ShardStore& store = placement.store();
   if (placement.leader() == nullptr) return false;
-  if (!is_log_unreadable_ && HasEntriesAfter(host, store, position_.lsn())) return false;
-  KINTSUGI_PROBE("backup.chain_broken");
-  LOG_WARNING("the log lacks entries that were not archived, so the shard needs a new image",
-              "shard_id", store.shard_id(), "archived_lsn", position_.lsn());
+  if (is_log_unreadable_ || !HasEntriesAfter(host, store, position_.lsn())) {
+    KINTSUGI_PROBE("backup.chain_broken");
+    LOG_WARNING("the log lacks entries that were not archived, so the shard needs a new image",
+                "shard_id", store.shard_id(), "archived_lsn", position_.lsn());
+  } else if (generation_ == 0 && position_.lsn() != 0 &&
+             position_.epoch() < placement.config().disputed_until_epoch()) {
+    LOG_WARNING("the placements have differed, so the shard needs an image of this one", "shard_id",
+                store.shard_id());
+  } else {
+    return false;
+  }
   Restart(store);
   return true;
 }
@@ -179,9 +187,9 @@ bool ShardChain::IsReadyForImage(shard::Placement& placement, BackupId backup_id
          placement.store().file_lsn() >= first_backup_lsn_;
 }
 
-void ShardChain::NoteImage(BackupId backup_id, uint64_t base_index) {
-  if (position_.backup_id() == 0) position_.set_base_index(base_index);
-  position_.set_backup_id(backup_id);
+void ShardChain::NoteImage(const rpc::BackupSettings& settings, uint64_t base_index) {
+  if (!HasIntactImage(settings)) position_.set_base_index(base_index);
+  position_.set_backup_id(settings.backup_id());
 }
 
 void ShardChain::Restart(const replication::ShardStore& store) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -21,10 +22,12 @@ namespace kintsugi::backup {
 class ShardChain {
  public:
   // `writer_node_ids` may have archived the shard before. With `has_predecessor`, one of them has.
+  // This worker did not lead the shard at `preceding_index`.
   ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids,
-             bool has_predecessor);
+             bool has_predecessor, uint64_t preceding_index);
 
   Epoch leader_epoch() const { return leader_epoch_; }
+  uint64_t preceding_index() const { return preceding_index_; }
   const std::vector<NodeId>& writer_node_ids() const { return writer_node_ids_; }
   bool has_position() const { return has_position_; }
   const ShardPosition& position() const { return position_; }
@@ -57,7 +60,8 @@ class ShardChain {
 
   // Step 1, unless an earlier closure is unfinished. `parent` is null except during a split.
   void BeginClosure(shard::Placement& placement, shard::Placement* parent, uint64_t metadata_index);
-  // Starts the chain anew and returns true if the log lacks the entries after the position.
+  // Starts the chain anew and returns true if the log lacks the entries after the position, or its
+  // image may be that of a placement with other rows.
   bool RestartAfterGap(replication::Host& host, shard::Placement& placement);
   ShardIncrement MakeIncrement(replication::Host& host, shard::Placement& placement,
                                BackupId backup_id);
@@ -69,7 +73,10 @@ class ShardChain {
   // Whether the file's last commit can be the image of `backup_id`. The entries after an image must
   // be in the same backup.
   bool IsReadyForImage(shard::Placement& placement, BackupId backup_id) const;
-  void NoteImage(BackupId backup_id, uint64_t base_index);
+  void NoteImage(const rpc::BackupSettings& settings, uint64_t base_index);
+  bool HasIntactImage(const rpc::BackupSettings& settings) const {
+    return position_.backup_id() >= std::max<BackupId>(settings.min_intact_backup_id(), 1);
+  }
 
  private:
   struct Closure {
@@ -86,6 +93,7 @@ class ShardChain {
   Epoch leader_epoch_;
   std::vector<NodeId> writer_node_ids_;
   const bool has_predecessor_;
+  const uint64_t preceding_index_;
   int search_count_ = 0;
   std::optional<Lsn> retired_lsn_;
   Epoch retired_epoch_ = 0;  // Of the entry at `retired_lsn_`.

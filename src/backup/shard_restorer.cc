@@ -27,6 +27,7 @@ ShardRestorer::ShardRestorer(replication::Host& host, FileSystem& file_system,
       find_placement_(std::move(find_placement)) {}
 
 void ShardRestorer::HandleConfig(const rpc::ShardConfig& config) {
+  if (config.is_rebuildable()) rebuildable_shard_ids_.insert(config.shard_id());
   if (!config.has_restore() ||
       rpc::DecodeMembers(config.members()).leader().node_id != host_.cluster().own_node_id) {
     return;
@@ -46,6 +47,16 @@ void ShardRestorer::FillMessage(rpc::WorkerMessage& message) {
     rpc::RestoredShard& restored = *message.add_restored_shards();
     restored.set_shard_id(shard_id);
     restored.set_epoch(epoch);
+  }
+  std::erase_if(rebuildable_shard_ids_, [this](ShardId shard_id) {
+    const shard::Placement* placement = find_placement_(shard_id);
+    return placement == nullptr || !placement->config().is_rebuildable();
+  });
+  for (const ShardId shard_id : rebuildable_shard_ids_) {
+    const shard::Leader* leader = find_placement_(shard_id)->leader();
+    if (leader != nullptr && leader->has_blocked_first_write()) {
+      message.add_written_shard_ids(shard_id);
+    }
   }
   if (!status_.ok()) message.mutable_backup_report()->set_restore_error(status_.error().message);
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "backup/shard_archiver.h"
 #include "backup/shard_builder.h"
@@ -17,7 +18,7 @@ class ShardRestorer {
 
   // Call it after the placement has taken `config`.
   void HandleConfig(const rpc::ShardConfig& config);
-  // Adds the restored shards and the last error.
+  // Adds the restored shards, those that await their first write, and the last error.
   void FillMessage(rpc::WorkerMessage& message);
 
  private:
@@ -47,6 +48,7 @@ class ShardRestorer {
   const PlacementFinder find_placement_;
   Epochs pending_epochs_;
   Epochs restored_epochs_;
+  std::set<ShardId> rebuildable_shard_ids_;
   Status status_;
   TaskScope tasks_;
 };

@@ -1,5 +1,7 @@
 #include "backup/verification.h"
 
+#include <map>
+
 #include "backup/image_file.h"
 #include "backup/metadata_history.h"
 
@@ -28,9 +30,14 @@ Result<uint64_t> VerifyFile(const Archive& archive, Section section, const std::
   return file->GetSize();
 }
 
-}  // namespace
+// Whether `status` may be due to retention, which can run during a verification.
+bool FollowsRemoval(const Archive& archive, BackupId backup_id, const Status& status) {
+  if (status.ok()) return false;
+  const Result<bool> is_removed = archive.IsRemoved(backup_id);
+  return is_removed.ok() && *is_removed;
+}
 
-Result<Verification> VerifyArchive(const Archive& archive, std::optional<int64_t> time_us) {
+Result<Verification> VerifyRestorePoint(const Archive& archive, std::optional<int64_t> time_us) {
   ASSIGN_OR_RETURN(const MetadataHistory history, MetadataHistory::Load(archive));
   ASSIGN_OR_RETURN(const RestorePoint point, history.FindRestorePoint(time_us));
   ShardGroups shards = point.ListShards();
@@ -38,17 +45,45 @@ Result<Verification> VerifyArchive(const Archive& archive, std::optional<int64_t
   result.clock_warning = point.clock_warning;
   result.has_unmeasured_clocks = point.has_unmeasured_clocks;
   RETURN_IF_ERROR(CheckRestorePlans(archive, std::move(shards), point.cut));
-  for (const MetadataHistory::Backup& backup : history.backups()) {
-    for (const Section section : {Section::kMetadata, Section::kLog, Section::kImages}) {
-      ASSIGN_OR_RETURN(const std::vector<std::string> paths, archive.ListFiles(backup.id, section));
-      for (const std::string& path : paths) {
-        ASSIGN_OR_RETURN(const uint64_t size_bytes, VerifyFile(archive, section, path));
-        result.size_bytes += size_bytes;
-      }
-      result.file_count += paths.size();
+  return result;
+}
+
+Status VerifyBackup(const Archive& archive, BackupId backup_id, Verification& result) {
+  for (const Section section : {Section::kMetadata, Section::kLog, Section::kImages}) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> paths, archive.ListFiles(backup_id, section));
+    for (const std::string& path : paths) {
+      ASSIGN_OR_RETURN(const uint64_t size_bytes, VerifyFile(archive, section, path));
+      result.size_bytes += size_bytes;
+      ++result.file_count;
     }
   }
-  return result;
+  return {};
+}
+
+}  // namespace
+
+Result<Verification> VerifyArchive(const Archive& archive, std::optional<int64_t> time_us) {
+  // The result of each backup, so that a repetition reads only those that are new.
+  std::map<BackupId, Verification> backups;
+  while (true) {
+    ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, archive.ListBackups());
+    Result<Verification> result = VerifyRestorePoint(archive, time_us);
+    for (auto id = backup_ids.begin(); id != backup_ids.end() && result.ok(); ++id) {
+      if (!backups.contains(*id)) {
+        Verification files;
+        if (const Status status = VerifyBackup(archive, *id, files); !status.ok()) {
+          result = status;
+          break;
+        }
+        backups[*id] = files;
+      }
+      result->file_count += backups[*id].file_count;
+      result->size_bytes += backups[*id].size_bytes;
+    }
+    if (backup_ids.empty() || !FollowsRemoval(archive, backup_ids.front(), result.status())) {
+      return result;
+    }
+  }
 }
 
 }  // namespace kintsugi::backup

@@ -1,6 +1,7 @@
 #include "cli/backup_commands.h"
 
 #include <algorithm>
+#include <chrono>
 
 #include "backup/metadata_history.h"
 #include "backup/verification.h"
@@ -43,8 +44,11 @@ Status ListBackups(const std::string& directory) {
 Status VerifyBackups(const std::string& directory, const std::string& time) {
   std::optional<int64_t> time_us;
   if (!time.empty()) {
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    const types::EvaluationContext context{
+        .transaction_timestamp = types::ConvertUnixToTimestamp(now / std::chrono::microseconds(1))};
     ASSIGN_OR_RETURN(const types::Value value,
-                     types::ParseText(types::oid::kTimestamptz, time, {}));
+                     types::ParseText(types::oid::kTimestamptz, time, context));
     time_us = backup::ConvertToUnixTime(value.integer());
   }
   ASSIGN_OR_RETURN(const auto archive, backup::Archive::Open(GetPosixFileSystem(), directory));

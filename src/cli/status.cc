@@ -27,7 +27,25 @@ struct Observation {
   bool is_expiry_paused = false;
   std::vector<RepairState> repairs;
   std::string failure_tolerance;
+  std::string backup_state;
 };
+
+// Returns a line, or nothing while backups are off.
+Result<std::string> DescribeBackup(SqlClient& client) {
+  ASSIGN_OR_RETURN(const Response status,
+                   client.Read("SELECT coalesce(restorable_until::text, ''), is_complete, "
+                               "pending_shard_count, coalesce(error, '') FROM "
+                               "kintsugi.get_backup_status() WHERE directory IS NOT NULL"));
+  if (status.row_count() == 0) return std::string();
+  std::string text = status.GetText(0, 0).empty()
+                         ? "Backup: NOT RESTORABLE"
+                         : fmt::format("Backup: restorable until {}", status.GetText(0, 0));
+  if (status.GetText(0, 1) != "t") {
+    text += fmt::format("; the latest backup lacks {} shards", status.GetInteger(0, 2));
+  }
+  if (!status.GetText(0, 3).empty()) text += fmt::format("; FAILING on {}", status.GetText(0, 3));
+  return text + "\n";
+}
 
 Result<Observation> Observe(SqlClient& client) {
   Observation observation;
@@ -53,6 +71,7 @@ Result<Observation> Observe(SqlClient& client) {
                   "AND shard_id NOT IN (SELECT shard_id FROM kintsugi.witnesses)"));
   observation.unwitnessed_shard_count = unwitnessed.GetInteger(0, 0);
   ASSIGN_OR_RETURN(observation.failure_tolerance, DescribeFailureTolerance(client));
+  ASSIGN_OR_RETURN(observation.backup_state, DescribeBackup(client));
   ASSIGN_OR_RETURN(observation.repairs, FetchRepairs(client));
   ASSIGN_OR_RETURN(
       const Response settings,
@@ -163,9 +182,9 @@ std::string FormatRedundancy(const Observation& observation) {
 
 std::string FormatStatus(const Observation& current, const Observation& previous) {
   return fmt::format(
-      "{}\nRedundancy: {}\n{}Data: {}\n{}{}{}", FormatNodes(current), FormatRedundancy(current),
+      "{}\nRedundancy: {}\n{}Data: {}\n{}{}{}{}", FormatNodes(current), FormatRedundancy(current),
       current.failure_tolerance,
-      FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)),
+      FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)), current.backup_state,
       current.are_repairs_paused ? "Repairs are PAUSED until kintsugi.resume_repairs()\n" : "",
       current.is_expiry_paused ? "Expiry is PAUSED until kintsugi.resume_expiry()\n" : "",
       FormatRepairs(current, previous));

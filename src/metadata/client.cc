@@ -117,6 +117,12 @@ void Client::ReportApplied() {
   PostReport();
 }
 
+void Client::ReportBackupError(uint64_t backup_id, const std::string& error) {
+  const std::lock_guard lock(shared_state_.mutex);
+  shared_state_.backup_report.set_backup_id(error.empty() ? 0 : backup_id);
+  shared_state_.backup_report.set_error(error);
+}
+
 void Client::ReportReachableWorkers(std::vector<NodeId> worker_ids,
                                     std::vector<NodeId> silent_ids) {
   SharedState::LoopState& state = shared_state_.loops[loop_index_];

@@ -151,6 +151,9 @@ class Client {
   // Tells the primary which workers have just answered, and which have not. Both must be ascending.
   void ReportReachableWorkers(std::vector<NodeId> worker_ids, std::vector<NodeId> silent_ids);
 
+  // Tells the primary why this coordinator cannot write that backup. An empty `error` ends that.
+  void ReportBackupError(uint64_t backup_id, const std::string& error);
+
   // Lets this coordinator, if it is restarting, go on without hearing from `node_id`.
   void WaiveCoordinator(NodeId node_id);
   // Undoes one call of WaiveCoordinator.

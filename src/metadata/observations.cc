@@ -24,6 +24,7 @@ void ApplyObservations(const ObservationUpdate& update, const State& state,
   for (const rpc::WorkerFaults& faults : update.faults()) {
     observations.faults.Edit(faults.node_id()) = faults;
   }
+  if (update.worker_time_us() != 0) observations.worker_time_us = update.worker_time_us();
 }
 
 ObservationUpdate ExportObservations(const Observations& observations) {

@@ -46,6 +46,7 @@ struct SharedState {
   // Changes::content_snapshots that the archiver has not taken. Later ones are dropped.
   static constexpr size_t kMaxContentSnapshotCount = 256;
   std::deque<SnapshotPtr> content_snapshots;
+  rpc::BackupReport backup_report;  // See AppliedReport.
   std::deque<LoopState> loops;
   std::atomic<bool> is_report_posted = false;
 };

@@ -159,6 +159,11 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard) const {
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
+bool Snapshot::NeedsRestore(const Shard& shard) const {
+  if (shard.IsRestoring()) return true;
+  return shard.is_rebuildable && (shard.IsDistrusted() || !FindNode(shard.leader().node_id)->is_up);
+}
+
 Members Snapshot::GetPlannedMembers(const Shard& shard) const {
   const Repair* repair = repairs.Find(shard.repair_id);
   if (repair == nullptr) return shard.members;

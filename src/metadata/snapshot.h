@@ -112,6 +112,7 @@ struct Shard {
   bool is_swap_requested = false;
   uint8_t placement_count = kMinPlacementCount;  // That of its group in the catalog.
   ServiceState state = ServiceState::kServing;
+  bool is_rebuildable = false;
   SplitRole split_role = SplitRole::kNone;
   ShardId split_parent_id = 0;  // Of a kChild.
   // From the start of a generation until the workers have reported who holds the newest log. It is
@@ -121,6 +122,7 @@ struct Shard {
   // before the generation.
   NodeId newest_copy_node_id = 0;
   Epoch last_kept_epoch = 0;
+  Epoch disputed_until_epoch = 0;
 };
 
 // A co-location group.
@@ -269,6 +271,8 @@ struct Observations {
   IdTable<FreeDisk> free_disk;
   IdTable<rpc::WorkerFaults, 32> faults;   // By node id.
   IdTable<rpc::BackupReport, 32> backups;  // By node id.
+  // The clocks of most running workers have reached this time. Updated only for expiry.
+  int64_t worker_time_us = 0;
 };
 
 // The cluster's metadata as of one Raft index. A published snapshot is immutable and thread-safe;
@@ -313,6 +317,9 @@ struct Snapshot {
   std::string DescribeUnavailability(const Shard& shard, const Member& placement) const;
   // Why no active placement of `shard` can serve, or "" if one can.
   std::string DescribeUnavailability(const Shard& shard) const;
+
+  // Whether a restore has yet to rebuild `shard`, or to do so again because its worker has failed.
+  bool NeedsRestore(const Shard& shard) const;
 
   // The placements that `shard` will have once its repair or move, if any, is done.
   Members GetPlannedMembers(const Shard& shard) const;

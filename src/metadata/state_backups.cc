@@ -34,7 +34,10 @@ Status StateMachine::ChangeBackupSettings(const rpc::BackupSettings& settings) {
                      state_.backup_settings.backup_id(), settings.backup_id());
   }
   const LogIndex min_base_index = state_.backup_settings.min_base_index();
+  const LogIndex min_intact_id = state_.backup_settings.min_intact_backup_id();
   state_.backup_settings = settings;
+  state_.backup_settings.set_min_intact_backup_id(
+      settings.min_intact_backup_id() > min_intact_id ? state_.index : min_intact_id);
   state_.backup_settings.set_min_base_index(min_base_index);
   state_.backup_settings.set_backup_id(state_.index);
   state_.backup_settings.set_started_at_us(wall_time_us_);
@@ -74,6 +77,10 @@ Status StateMachine::RestoreContent(const ClusterRestore& restore, const Cluster
   }
   state_.restore_order = restore.order();
   state_.is_expiry_paused |= restore.pauses_expiry();
+  // The ZonePublisher adopts this cluster's own files again if they are newer.
+  if (content.time_zones().has_current()) {
+    state_.time_zones = std::make_shared<const rpc::TimeZones>(content.time_zones());
+  }
   catalog::CatalogData data = content.catalog();
   // The cluster of the backup may still be using their slots.
   for (catalog::Subscription& subscription : *data.mutable_subscriptions()) {
@@ -126,6 +133,10 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
   const Shard* restored = state_.FindShard(restore.target().shard_id());
   const Witness witness =
       restored != nullptr && restore.keeps_witness() ? restored->members.witness() : Witness();
+  if (restore.requires_rebuildable() && (restored == nullptr || !restored->is_rebuildable)) {
+    return MakeError(sqlstate::kSerializationFailure, "shard {} may have later writes",
+                     restore.target().shard_id());
+  }
   if (restore.is_redirection()) {
     // The end of an order raises the epoch, so this fails then.
     RETURN_IF_ERROR(AcceptLoss(restore.target()));
@@ -134,10 +145,12 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
   }
   rpc::RestoreOrder order = restore.order();
   bool has_other_restore = false;
-  state_.shards.Visit([&](const Shard& shard) { has_other_restore |= shard.IsRestoring(); });
+  state_.shards.Visit([&](const Shard& shard) {
+    has_other_restore |= shard.IsRestoring() || shard.is_rebuildable;
+  });
   if (has_other_restore) {
     const rpc::RestoreOrder& other = state_.restore_order;
-    if (other.has_cut() || other.directory() != order.directory()) {
+    if (other.has_cut() != order.has_cut() || other.directory() != order.directory()) {
       return MakeError(sqlstate::kObjectInUse, "a restore from {} is in progress",
                        other.directory());
     }
@@ -147,6 +160,22 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
   state_.restore_order = std::move(order);
   OrderRestore(restore.target().shard_id(), restore.target().node_id(), witness);
   return {};
+}
+
+void StateMachine::CompleteRestore(const RestoreCompletion& completion) {
+  std::vector<ShardId> shard_ids(completion.shard_ids().begin(), completion.shard_ids().end());
+  if (shard_ids.empty()) {
+    bool is_restoring = false;
+    state_.shards.Visit([&](const Shard& shard) {
+      is_restoring |= state_.NeedsRestore(shard);
+      shard_ids.push_back(shard.id);
+    });
+    if (is_restoring) return;
+  }
+  for (const ShardId id : shard_ids) {
+    const Shard* shard = state_.FindShard(id);
+    if (shard != nullptr && shard->is_rebuildable) EditShard(id).is_rebuildable = false;
+  }
 }
 
 // The worker's report ends the order, through AcceptLoss().

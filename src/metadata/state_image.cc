@@ -81,6 +81,8 @@ void Encode(const Shard& shard, image::Shard& output) {
   if (shard.is_swap_requested) output.set_successor_node_id(shard.successor_node_id);
   output.set_is_distrusted(shard.IsDistrusted());
   output.set_is_restoring(shard.IsRestoring());
+  output.set_is_rebuildable(shard.is_rebuildable);
+  output.set_disputed_until_epoch(shard.disputed_until_epoch);
   output.set_is_diverged(shard.state == ServiceState::kDiverged);
   output.set_is_unconfirmed(shard.is_unconfirmed);
   output.set_newest_copy_node_id(shard.newest_copy_node_id);
@@ -121,9 +123,11 @@ Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) 
               .successor_node_id = input.successor_node_id(),
               .is_swap_requested = input.is_swap_requested(),
               .state = DecodeState(input),
+              .is_rebuildable = input.is_rebuildable(),
               .is_unconfirmed = input.is_unconfirmed(),
               .newest_copy_node_id = input.newest_copy_node_id(),
-              .last_kept_epoch = input.last_kept_epoch()};
+              .last_kept_epoch = input.last_kept_epoch(),
+              .disputed_until_epoch = input.disputed_until_epoch()};
   std::copy_n(input.former_node_ids().begin(),
               std::min<size_t>(input.former_node_ids_size(), shard.former_node_ids.size()),
               shard.former_node_ids.begin());

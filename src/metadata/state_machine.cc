@@ -193,6 +193,12 @@ Status StateMachine::Dispatch(const Command& command, CommandResult& result) {
       return RestoreCluster(command.cluster_restore());
     case Command::kShardRestore:
       return RestoreShard(command.shard_restore());
+    case Command::kRestoreCompletion:
+      CompleteRestore(command.restore_completion());
+      return {};
+    case Command::kPlacementVerdict:
+      RecordVerdict(command.placement_verdict());
+      return {};
     case Command::kBootstrap:
       return ApplyBootstrap(command.bootstrap());
     case Command::kPrimaryNodeId:

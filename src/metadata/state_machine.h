@@ -127,6 +127,7 @@ class StateMachine {
   Status RequestEviction(const PlacementReference& placement, CommandResult& result);
   Status RequestSwap(const PlacementReference& placement);
   Status AcceptLoss(const LossAcceptance& acceptance);
+  void RecordVerdict(const PlacementVerdict& verdict);
   Status ChangeMembership(const MembershipChange& change);
   // Raises the epoch, and abandons the shard's repair.
   void SetPlacements(ShardId id, Members members, const std::string& reason);
@@ -161,6 +162,7 @@ class StateMachine {
   Status RestoreContent(const ClusterRestore& restore, const ClusterContent& content);
   void RestoreGroup(const ClusterContent::Group& group, const GroupPlacement& placement);
   Status RestoreShard(const ShardRestore& restore);
+  void CompleteRestore(const RestoreCompletion& completion);
   void OrderRestore(ShardId shard_id, NodeId node_id, const Witness& witness = {});
 
   // state_splits.cc

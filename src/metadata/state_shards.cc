@@ -147,6 +147,7 @@ void StateMachine::SetPlacements(ShardId id, Members members, const std::string&
   SetMembers(shard, members);
   shard.evicted_node_id = 0;
   shard.is_swap_requested = false;
+  shard.is_rebuildable &= !members.HasFollower();
   if (shard.leader() != previous.leader()) shard.leader_epoch = shard.epoch;
   auto add_event = [&](NodeId node_id, std::string_view state) {
     changes_.placement_events.push_back({id, node_id, state, shard.epoch, reason});
@@ -368,7 +369,18 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
                 "an operator accepted the loss of data");
   EditShard(acceptance.shard_id()).state = ServiceState::kServing;
   EditShard(acceptance.shard_id()).is_unconfirmed = false;
+  EditShard(acceptance.shard_id()).is_rebuildable = acceptance.is_rebuildable();
   return {};
+}
+
+void StateMachine::RecordVerdict(const PlacementVerdict& verdict) {
+  const Shard* shard = state_.FindShard(verdict.shard_id());
+  if (shard == nullptr) return;
+  if (!verdict.is_consistent()) {
+    EditShard(shard->id).disputed_until_epoch = UINT64_MAX;
+  } else if (shard->epoch == verdict.epoch() && shard->disputed_until_epoch == UINT64_MAX) {
+    EditShard(shard->id).disputed_until_epoch = verdict.epoch();
+  }
 }
 
 Status StateMachine::ChangeMembership(const MembershipChange& change) {

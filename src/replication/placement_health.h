@@ -30,6 +30,10 @@ class PlacementHealth {
   // The entry that caused recovery_fault(), or zero if the file did.
   Lsn failed_lsn() const { return failed_lsn_; }
 
+  // Whether a verification has found other rows on another placement, and no later one has agreed.
+  bool is_disputed() const { return is_disputed_; }
+  void set_is_disputed(bool is_disputed) { is_disputed_ = is_disputed; }
+
   // Whether a repair must replace the file, instead of continuing from it.
   bool NeedsCopy() const {
     return is_damaged_ || (!fault_.ok() && !fault_.HasCode(sqlstate::kDiskFull));
@@ -53,6 +57,7 @@ class PlacementHealth {
   Status recovery_fault_;
   Lsn failed_lsn_ = 0;
   bool is_damaged_;
+  bool is_disputed_ = false;
   bool has_tried_log_repair_ = false;
 };
 

@@ -387,7 +387,8 @@ void ShardStore::ResetToCommonPrefix(const EpochHistory& history, Function<void(
 void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
                               Function<void(Status)> done) {
   ReplaceFile(
-      [image = std::move(image), quarantines = health_.is_damaged() || health_.HasDiverged()](
+      [image = std::move(image),
+       quarantines = health_.is_damaged() || health_.HasDiverged() || health_.is_disputed()](
           storage::ShardFile& file) mutable { return file.Install(std::move(image), quarantines); },
       [this, done = std::move(done)](const Status& status) mutable {
         if (status.ok()) health_.ClearDamage();
@@ -408,8 +409,8 @@ void ShardStore::ContinueErasure() {
   log_.set_checkpointed_lsn(0);
   log_.SetEnd(/*epoch=*/0, /*lsn=*/0, erasure_->reset_sequence);
   ReplaceFile(
-      [is_faulty = health_.NeedsCopy()](storage::ShardFile& file) {
-        return is_faulty ? file.Quarantine() : file.Delete();
+      [quarantines = health_.NeedsCopy() || health_.is_disputed()](storage::ShardFile& file) {
+        return quarantines ? file.Quarantine() : file.Delete();
       },
       [this, done = std::move(erasure_->done)](const Status& status) mutable {
         if (status.ok()) health_.ClearDamage();

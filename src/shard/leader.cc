@@ -65,6 +65,7 @@ void Leader::Configure(const rpc::ShardConfig& config) {
   writer_.set_epoch(context_.epoch);
   replicator_.Configure(config);
   is_blocked_by_repair_ = config.repair().blocks_writes();
+  is_rebuildable_ = config.is_rebuildable();
   queues_.RequestWake();
 }
 
@@ -355,6 +356,10 @@ Step Leader::Run(const RequestPointer& request) {
   if (request->HasStaleFencingToken(host_)) {
     KINTSUGI_PROBE("leader.stale_fencing_token");
     return responder_.RefuseStaleRequest(*request, rpc::STALE_FENCING_TOKEN);
+  }
+  if (is_rebuildable_ && (request->request.has_write() || request->request.has_build_index())) {
+    has_blocked_first_write_ = true;
+    return Step::kBlocked;
   }
   RaiseReferenceVersion(request->request);
   switch (request->request.operation_case()) {

@@ -51,6 +51,8 @@ class Leader {
   void CancelDrain();
   bool holds_transactions() const { return handover_.holds_transactions(); }
   // Whether a handover has ended the log.
+  // See rpc::WorkerMessage::written_shard_ids.
+  bool has_blocked_first_write() const { return has_blocked_first_write_; }
   bool is_log_final() const { return context_.is_log_final && !split_.is_stopped(); }
   bool IsLogCommitted() const;
   // Whether all logs are equal and final, so that a follower can take over as they are.
@@ -125,6 +127,8 @@ class Leader {
   bool needs_epoch_mark_ = false;
   bool has_cancellations_ = false;
   bool is_blocked_by_repair_ = false;
+  bool is_rebuildable_ = false;
+  bool has_blocked_first_write_ = false;
   bool is_throttled_ = false;
   Handover handover_;
   uint64_t last_snapshot_before_epoch_ = 0;  // A number of the SnapshotRegistry.

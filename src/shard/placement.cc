@@ -28,6 +28,10 @@ void Placement::Configure(const rpc::ShardConfig& config) {
   const bool is_divergence_resolved = protocol_.config().is_diverged() && !config.is_diverged();
   protocol_.Configure(config);
   was_active_ |= is_active();
+  // The empty configuration of a removed placement has no verdict.
+  if (config.epoch() != 0) {
+    store_.health().set_is_disputed(config.disputed_until_epoch() == UINT64_MAX);
+  }
   if (is_divergence_resolved && !is_active()) {
     // This keeps the file under another name when it is replaced.
     store_.ReportFault(MakeError(sqlstate::kDataCorrupted, "an operator chose another copy"));

@@ -266,6 +266,7 @@ void WorkerNode::SendHeartbeat() {
   control_.RepeatProposals();
   rpc::WorkerMessage& message = control_.GetMessage();
   message.set_free_disk_bytes(free_disk_bytes_.value());
+  message.set_wall_time_us(loop_.GetWallTimeUs());
   reservations_.FillMessage(message);
   if (is_confirming_shards_) placements_.FillInventory(*message.mutable_inventory());
   placements_.AddRepairReports(message);

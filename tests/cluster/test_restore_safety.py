@@ -1,12 +1,17 @@
 """A restore destroys nothing that its caller has not named."""
 
+import os
 import shutil
+import socket
+import struct
 
 import pytest
 from psycopg import errors
 
+from clock_faults import restart_with_fast_clock
 from harness import run_kintsugi, wait_until
-from test_backup import create_notes, dump_tables, restore_cluster, start_backup
+from test_backup import (add_notes, create_notes, dump_tables, restore_cluster, start_backup,
+                         wait_for_backup)
 
 SMALL = {"coordinators": 1, "workers": 2, "racks": 2}
 
@@ -29,7 +34,9 @@ def test_restore_that_can_neither_pin_nor_lock_needs_confirmation(start_cluster,
     target = start_cluster(**SMALL)
     with pytest.raises(errors.ObjectNotInPrerequisiteState, match="neither pin .* nor share"):
         restore_cluster(target, mount)
-    target.query("SELECT kintsugi.restore_cluster(%s, confirm => true)", [str(mount)])
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="confirm_retention => true"):
+        target.query("SELECT kintsugi.restore_cluster(%s, confirm => true)", [str(mount)])
+    target.query("SELECT kintsugi.restore_cluster(%s, confirm_retention => true)", [str(mount)])
     assert dump_tables(target) == expected
 
     # A cluster that is not running removes nothing.
@@ -37,6 +44,76 @@ def test_restore_that_can_neither_pin_nor_lock_needs_confirmation(start_cluster,
     target = start_cluster(**SMALL)
     restore_cluster(target, mount)
     assert dump_tables(target) == expected
+
+
+def test_confirmed_retention_does_not_confirm_wrong_clocks(start_cluster, tmp_path):
+    source, directory = start_cluster(**SMALL), tmp_path / "backups"
+    create_notes(source)
+    start_backup(source, directory)
+    restart_with_fast_clock(source, "worker-1", tmp_path)
+    add_notes(source, 1)
+    wait_for_backup(source)
+    target_time = wait_for_backup(source)
+    with pytest.raises(errors.InvalidParameterValue, match="clock was ahead"):
+        start_cluster(**SMALL).query(
+            "SELECT kintsugi.restore_cluster(%s, %s, confirm_retention => true)",
+            [str(directory), target_time])
+
+
+GUARDED_QUERY = ("SELECT kintsugi.restore_shard(shard_id, confirm => true) FROM kintsugi.shards "
+                 "WHERE NOT is_available")
+RESTORE_CALL = "PERFORM kintsugi.restore_shard(id, confirm => true)"
+SHARD_QUERY = "SELECT shard_id FROM kintsugi.shards WHERE NOT is_available"
+
+
+def execute_suspended_portal(connection, sql):
+    """Sends Execute with a row limit, which libpq cannot. Returns the server's messages."""
+    messages = [(b"P", b"\0" + sql.encode() + b"\0\0\0"), (b"B", bytes(8)),
+                (b"E", b"\0" + struct.pack("!i", 1)), (b"S", b"")]
+    with socket.socket(fileno=os.dup(connection.fileno())) as stream:
+        stream.settimeout(30)
+        stream.sendall(b"".join(kind + struct.pack("!i", len(body) + 4) + body
+                                for kind, body in messages))
+        response = b""
+        while response[-6:-1] != b"Z\0\0\0\5":
+            response += stream.recv(1 << 16)
+    return response
+
+
+def test_no_construct_lets_a_system_view_confirm_an_intact_shard(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4, racks=4, balance_leaders=False)
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    cluster.query("CREATE FUNCTION restore(id bigint) RETURNS void LANGUAGE plpgsql AS "
+                  f"$$ BEGIN {RESTORE_CALL}; END $$")
+    cluster.query("CREATE FUNCTION list_shards() RETURNS SETOF bigint LANGUAGE sql AS "
+                  f"$$ {SHARD_QUERY} $$")
+    start_backup(cluster, tmp_path)
+    names = [name for name, in cluster.query("SELECT node_name FROM kintsugi.placements")]
+    cluster.pause(*names)
+    cluster.kill(*names)
+    wait_until(lambda: len(cluster.query("SELECT FROM kintsugi.nodes WHERE NOT is_up")) == 2)
+    reason = "may still have all its writes"
+    for statements in [
+            [f"DECLARE shards CURSOR FOR {GUARDED_QUERY}", "SELECT 1", "FETCH 100 shards"],
+            [f"DECLARE shards CURSOR FOR {GUARDED_QUERY}", "MOVE 1 shards"],
+            [f"DECLARE shards CURSOR FOR SELECT restore(shard_id) FROM ({SHARD_QUERY}) s",
+             "FETCH 1 shards"],
+            ["DECLARE shards CURSOR FOR SELECT restore(id) FROM list_shards() id",
+             "FETCH 1 shards"],
+            ["SELECT restore(id) FROM list_shards() id"],
+            [f"DO $$ DECLARE id bigint; BEGIN FOR id IN {SHARD_QUERY} LOOP {RESTORE_CALL}; "
+             "END LOOP; END $$"]]:
+        with cluster.connect(autocommit=False) as connection:
+            with pytest.raises(errors.ObjectNotInPrerequisiteState, match=reason):
+                for sql in statements:
+                    connection.execute(sql)
+    with cluster.connect(sslmode="disable") as connection:
+        assert reason.encode() in execute_suspended_portal(connection, GUARDED_QUERY)
+    with cluster.connect(autocommit=False) as connection:
+        connection.execute(f"DECLARE shards CURSOR FOR {SHARD_QUERY}")
+        [(shard_id,)] = connection.execute("FETCH 1 shards")
+        connection.execute("SELECT kintsugi.restore_shard(%s, confirm => true)", [shard_id])
+    assert cluster.query("TABLE items") == [(1,)]
 
 
 def test_restored_cluster_expires_no_row_until_it_is_resumed(start_cluster, tmp_path):

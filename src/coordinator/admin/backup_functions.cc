@@ -117,6 +117,7 @@ Task<Result<RowBatch>> WaitForBackup(AdminCall call) {
                       co_await call.context.metadata().ProposeBarrier());
   const backup::BackupId backup_id = call.context.snapshot()->backup_settings.backup_id();
   const int64_t start_time_us = call.context.loop().GetMonotonicTimeUs();
+  call.context.backup_progress().RequestCheck(result.index());
   while (true) {
     const BackupStatus status(call.context);
     if (status.settings.directory().empty()) {
@@ -124,7 +125,7 @@ Task<Result<RowBatch>> WaitForBackup(AdminCall call) {
                           "no backup is running: call kintsugi.start_backup first");
     }
     if (status.archive.complete_backup_id >= backup_id &&
-        status.archive.restorable_index >= result.index()) {
+        std::min(status.archive.restorable_index, status.archive.checked_index) >= result.index()) {
       RowBatch batch;
       AppendRow({MakeTimestamp(status.archive.restorable_time_us)}, batch);
       co_return batch;

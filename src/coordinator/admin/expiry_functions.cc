@@ -1,5 +1,6 @@
 // The functions that pause and resume the expiry of rows.
 #include "coordinator/admin/support.h"
+#include "coordinator/expiry/expiry_service.h"
 
 namespace kintsugi::coordinator::admin {
 namespace {
@@ -11,6 +12,14 @@ Task<Result<RowBatch>> SetExpiryPaused(AdminCall call) {
   metadata::Command command;
   command.set_is_expiry_paused(IsPaused);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+  if (IsPaused) {
+    const int64_t timeout_us =
+        call.context.config().request_timeout_ms * kMicrosecondsPerMillisecond;
+    const std::vector<TableId> table_ids{kExpiryLockId};
+    const Result<metadata::LockHandle> lock = co_await call.context.metadata().AcquireLocks(
+        metadata::LOCK_EXCLUSIVE, table_ids, timeout_us);
+    CO_RETURN_IF_ERROR(lock.status());
+  }
   co_return MakeVoidResult();
 }
 

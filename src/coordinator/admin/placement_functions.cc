@@ -155,6 +155,18 @@ Task<Result<RowBatch>> RepairPlacement(AdminCall call) {
   co_return MakeVoidResult();
 }
 
+// `shard` is as of the start of the verification. A missing placement may be the one that differs.
+Task<Status> RecordVerdict(AdminCall& call, const Shard& shard, bool is_consistent) {
+  const bool is_disputed = shard.disputed_until_epoch == UINT64_MAX;
+  if (is_consistent && !(is_disputed && shard.HasAllPlacements())) co_return Status();
+  metadata::Command command;
+  metadata::PlacementVerdict& verdict = *command.mutable_placement_verdict();
+  verdict.set_shard_id(shard.id);
+  verdict.set_epoch(shard.epoch);
+  verdict.set_is_consistent(is_consistent);
+  co_return co_await CommitCommand(call, std::move(command));
+}
+
 Task<Result<RowBatch>> VerifyPlacements(AdminCall call) {
   std::vector<ShardId> shard_ids;
   const metadata::SnapshotPtr snapshot = call.context.snapshot();
@@ -171,6 +183,10 @@ Task<Result<RowBatch>> VerifyPlacements(AdminCall call) {
   CO_RETURN_IF_ERROR(co_await CallShards(call.context, std::move(shard_ids), std::move(request),
                                          std::move(on_response), call.cancellation));
   std::sort(verdicts.begin(), verdicts.end());
+  for (const auto& [id, is_consistent] : verdicts) {
+    const Shard* shard = snapshot->FindShard(id);
+    if (shard != nullptr) CO_RETURN_IF_ERROR(co_await RecordVerdict(call, *shard, is_consistent));
+  }
   // A shard whose placements differ has stopped, and cannot be read.
   if (std::ranges::all_of(verdicts, &std::pair<ShardId, bool>::second)) {
     CO_ASSIGN_OR_RETURN(const std::set<ShardId> wrong_ids,

@@ -37,7 +37,15 @@ const ShrinkableLimit<size_t> kRestorePartSizeBytes("backup.restore_part_size_by
 Task<Status> WaitUntilRestored(AdminCall& call) {
   while (true) {
     const backup::ShardProgress progress = backup::CombineReports(*call.context.snapshot());
-    if (progress.restoring_shard_count == 0) co_return co_await WaitUntilVisibleEverywhere(call);
+    if (progress.restoring_shard_count == 0) {
+      metadata::Command command;
+      command.mutable_restore_completion();
+      CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));
+      // A worker may have failed before that command.
+      if (backup::CombineReports(*call.context.snapshot()).restoring_shard_count == 0) {
+        co_return Status();
+      }
+    }
     if (!progress.restore_error.empty()) {
       co_return MakeError(sqlstate::kDataCorrupted, "the restore is failing on {}",
                           progress.restore_error);
@@ -135,9 +143,14 @@ Task<> ReleaseHold(EventLoop& loop, std::shared_ptr<backup::ArchiveHold> hold, i
   hold->Release();
 }
 
-// The error names everything that `confirm => true` would accept.
-Task<Status> CheckNeedsNoConfirmation(backup::ArchiveHold& hold, std::string clock_warning) {
-  CO_ASSIGN_OR_RETURN(const std::string risk, co_await hold.DescribeRetentionRisk());
+// Each risk has its own confirmation. The error names all that lack it.
+Task<Status> CheckConfirmations(backup::ArchiveHold& hold, std::string clock_warning,
+                                bool accepts_clocks, bool accepts_retention) {
+  if (accepts_clocks) clock_warning.clear();
+  std::string risk;
+  if (!accepts_retention) {
+    CO_ASSIGN_OR_RETURN(risk, co_await hold.DescribeRetentionRisk());
+  }
   if (!clock_warning.empty()) {
     co_return MakeError(sqlstate::kInvalidParameterValue, "{}{}{}", clock_warning,
                         risk.empty() ? "" : ". Also, ", risk);
@@ -181,9 +194,9 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
   metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
   const auto& incomplete_shard_ids = restore.order().cut().incomplete_shard_ids();
-  if (call.arguments[2].integer() == 0) {
-    CO_RETURN_IF_ERROR(co_await CheckNeedsNoConfirmation(*hold, prepared.clock_warning));
-  }
+  CO_RETURN_IF_ERROR(co_await CheckConfirmations(*hold, prepared.clock_warning,
+                                                 call.arguments[2].integer() != 0,
+                                                 call.arguments[4].integer() != 0));
   restore.set_pauses_expiry(HasExpiryRule(prepared.content.catalog()));
   const metadata::SnapshotPtr snapshot = call.context.snapshot();
   const metadata::PlacementPolicy policy(*snapshot, call.context.config());
@@ -218,9 +231,43 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   co_return batch;
 }
 
+// Blocking. Repeats the part of `order`, which has restored this cluster, that concerns `shard`.
+Result<PreparedRestore> PrepareRepeatedRestore(const backup::Archive& archive,
+                                               const rpc::RestoreOrder& order,
+                                               const metadata::Shard& shard) {
+  ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
+  const rpc::RestoreCut& cut = order.cut();
+  backup::RestorePoint point;
+  ASSIGN_OR_RETURN(point.content, history.ReadContentAt(cut.end_index() - 1));
+  const backup::ShardGroups shards = point.ListShards();
+  const auto archived = shards.find(shard.id);
+  if (archived == shards.end() || archived->second != shard.colocation_id) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "{} does not have shard {} at the point to which this cluster was restored",
+                     archive.directory(), shard.id);
+  }
+  ASSIGN_OR_RETURN(const auto plans, backup::PlanRestore(archive, {*archived}, &cut));
+  PreparedRestore prepared{
+      .time_us = history.GetTimeUs(std::min(plans.at(shard.id).closed_index, cut.end_index() - 1)),
+      .content = std::move(point.content)};
+  if (cut.max_commit_time_us() != 0) {
+    prepared.time_us = std::min(prepared.time_us, cut.max_commit_time_us());
+  }
+  prepared.content.clear_references();
+  rpc::RestoreOrder& repeated = *prepared.command.mutable_shard_restore()->mutable_order() = order;
+  repeated.set_directory(archive.directory());
+  return prepared;
+}
+
 // Blocking.
 Result<PreparedRestore> PrepareShardRestore(const backup::Archive& archive,
+                                            const rpc::RestoreOrder& last_order,
                                             const metadata::Shard& shard) {
+  const backup::Archive original(archive.file_system(), archive.directory(),
+                                 last_order.cluster_id());
+  if (last_order.has_cut() && original.CheckIdentity().ok()) {
+    return PrepareRepeatedRestore(original, last_order, shard);
+  }
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
   const Result<backup::RestorePlans> plans =
       backup::PlanRestore(archive, {{shard.id, shard.colocation_id}}, nullptr);
@@ -323,7 +370,9 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
   }
   const backup::Archive archive(call.context.file_system(), directory,
                                 call.context.snapshot()->cluster_id);
-  auto prepare = [archive, shard] { return PrepareShardRestore(archive, shard); };
+  auto prepare = [archive, last_order = call.context.snapshot()->restore_order, shard] {
+    return PrepareShardRestore(archive, last_order, shard);
+  };
   CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
   const std::string undecided_text = co_await DescribeUndecidedTransactions(call, shard.id);
   // A placement may have returned meanwhile.
@@ -374,7 +423,8 @@ void AddRestoreFunctions(std::vector<AdminFunction>& functions) {
                                       {{"directory", oid::kText},
                                        {"target_time", oid::kTimestamptz, "NULL"},
                                        {"confirm", oid::kBool, "false"},
-                                       {"confirm_shards", oid::kBool, "false"}},
+                                       {"confirm_shards", oid::kBool, "false"},
+                                       {"confirm_retention", oid::kBool, "false"}},
                                       oid::kTimestamptz, RestoreCluster));
   functions.push_back(DeclareFunction("restore_shard",
                                       {{"shard_id", oid::kInt8},

@@ -1,8 +1,11 @@
 #include "coordinator/expiry/expiry_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/log.h"
+#include "coordinator/execution/table_locks.h"
 #include "coordinator/session/session_directory.h"
 #include "io/future.h"
 #include "types/values/interval.h"
@@ -106,6 +109,11 @@ Task<bool> ExpiryService::IsRestoreRunning(const catalog::Expiry& expiry) {
 
 Task<> ExpiryService::ExpireTable(const catalog::Table& table, NodeId node_id) {
   if (co_await IsRestoreRunning(table.expiry())) co_return;
+  TableLocks& locks = context_.table_locks();
+  const sql::TableAccess access{.table_id = kExpiryLockId};
+  TableLocks::Holder holder;
+  if (!locks.TryAcquire({&access, 1}, holder, /*own_job_id=*/0, /*uses_snapshot=*/false)) co_return;
+  const absl::Cleanup release = [&] { locks.Release(holder, /*retained_count=*/0); };
   const metadata::Group* group = context_.snapshot()->FindGroup(table.colocation_id());
   if (group == nullptr) co_return;
   for (const ShardId shard_id : group->shard_map.ListShardIds()) {

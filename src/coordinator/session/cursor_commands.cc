@@ -1,5 +1,7 @@
 #include "coordinator/session/cursor_commands.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "coordinator/session/deferred_calls.h"
@@ -51,6 +53,7 @@ Task<Result<std::shared_ptr<PendingRows>>> SpoolPlan(SessionContext& session,
     session.executor.ReleaseSavepoint(savepoint_index);
   }
   CO_RETURN_IF_ERROR(status);
+  rows->has_read_system_relation = session.host.has_read_system_relation();
   CO_RETURN_IF_ERROR(co_await RetainRows(session, *rows));
   co_return rows;
 }
@@ -77,6 +80,7 @@ Task<Result<std::shared_ptr<PendingRows>>> SpoolQuery(SessionContext& session,
   if (const std::optional<sql::Plan> reads = std::exchange(calls.plan.reads, std::nullopt)) {
     CO_ASSIGN_OR_RETURN(calls.input,
                         co_await SpoolPlan(session, statement, *reads, parameters, is_lazy));
+    rows->has_read_system_relation = calls.input->has_read_system_relation;
   }
   CO_RETURN_IF_ERROR(session.memory->CheckLimits());
   co_return rows;
@@ -111,6 +115,8 @@ Task<Result<uint64_t>> FetchRows(SessionContext& session, const Portal& portal,
   const std::shared_ptr<PendingRows> rows = portal.pending_rows;
   const Timer timeout = session.StartPreparationTimeout();
   Cancellation& cancellation = session.preparation_cancellation;
+  session.host.set_has_system_input(rows->has_read_system_relation);
+  const absl::Cleanup end_input = [&session] { session.host.set_has_system_input(false); };
   uint64_t row_count = 0;
   while (rows->calls != nullptr && row_count < max_row_count) {
     CO_RETURN_IF_ERROR(cancellation.reason());

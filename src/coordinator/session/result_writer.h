@@ -54,6 +54,7 @@ struct PendingRows {
   // If set, `spool` is empty, and the rows are computed when they are fetched.
   std::shared_ptr<DeferredCalls> calls;
   std::unique_ptr<LockedRowTracker> locked_rows;  // Set if the query has FOR UPDATE.
+  bool has_read_system_relation = false;
   SessionMemory::Charge charge;
 };
 

@@ -31,7 +31,13 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   bool HasReadCatalog() const override { return has_read_catalog_; }
   void ClearCatalogRead() override {
     has_read_catalog_.store(false, std::memory_order_relaxed);
-    has_read_system_relation_ = false;
+    has_read_system_relation_ = has_system_input_;
+  }
+  bool has_read_system_relation() const { return has_read_system_relation_; }
+  // While it is set, the statements continue one that has read a system relation.
+  void set_has_system_input(bool has_system_input) {
+    has_system_input_ = has_system_input;
+    has_read_system_relation_ |= has_system_input;
   }
   bool RunsWithoutLease(const sql::Plan& plan) const override;
   std::shared_ptr<void> ShareAdvisoryLocks() override;
@@ -67,6 +73,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   SessionContext& session_;
   std::atomic<bool> has_read_catalog_ = false;  // Call() may run on a background thread.
   bool has_read_system_relation_ = false;       // In the current statement.
+  bool has_system_input_ = false;
   uint64_t irreversible_effect_count_ = 0;
   uint64_t work_unit_count_ = 0;
   Function<void(size_t, uint64_t)> step_observer_;

@@ -18,16 +18,33 @@ int64_t MeasureClockLeadUs(const PrimaryContext& context, int64_t commit_time_us
   return RoundClockDifferenceUs(commit_time_us - context.loop.GetWallTimeUs());
 }
 
+void AddChangedReport(const State& state, rpc::BackupReport report,
+                      ObservationUpdate& observations) {
+  rpc::BackupReport empty_report;
+  empty_report.set_node_id(report.node_id());
+  const rpc::BackupReport* known = state.observations.backups.Find(report.node_id());
+  if ((known != nullptr ? *known : empty_report).SerializeAsString() !=
+      report.SerializeAsString()) {
+    *observations.add_backups() = std::move(report);
+  }
+}
+
+bool ShouldRedirect(const PrimaryContext& context, const Shard& shard) {
+  if (!context.state().NeedsRestore(shard)) return false;
+  const Node& node = *context.state().FindNode(shard.leader().node_id);
+  if (node.is_up) return !shard.IsRestoring();
+  return context.GetTimeUs() - context.GetHeardTimeUs(node.id) >= kRestoreRedirectionDelayUs;
+}
+
 }  // namespace
 
-void HandleCoordinatorCommitTime(const PrimaryContext& context, NodeId node_id,
-                                 int64_t commit_time_us, ObservationUpdate& observations) {
-  const rpc::BackupReport* known = context.state().observations.backups.Find(node_id);
-  const int64_t lead_us = MeasureClockLeadUs(context, commit_time_us);
-  if (node_id == 0 || lead_us == (known != nullptr ? known->clock_lead_us() : 0)) return;
-  rpc::BackupReport& report = *observations.add_backups();
+void HandleCoordinatorReport(const PrimaryContext& context, NodeId node_id,
+                             const AppliedReport& applied, ObservationUpdate& observations) {
+  if (node_id == 0) return;
+  rpc::BackupReport report = applied.backup_report();
   report.set_node_id(node_id);
-  report.set_clock_lead_us(lead_us);
+  report.set_clock_lead_us(MeasureClockLeadUs(context, applied.commit_time_us()));
+  AddChangedReport(context.state(), std::move(report), observations);
 }
 
 void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::WorkerMessage& message,
@@ -41,6 +58,12 @@ void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::Wor
     acceptance.set_shard_id(restored.shard_id());
     acceptance.set_expected_epoch(restored.epoch());
     acceptance.set_node_id(node_id);
+    acceptance.set_is_rebuildable(state.restore_order.has_cut());
+    context.Propose(std::move(command));
+  }
+  if (!message.written_shard_ids().empty()) {
+    Command command;
+    *command.mutable_restore_completion()->mutable_shard_ids() = message.written_shard_ids();
     context.Propose(std::move(command));
   }
   const rpc::BackupReport* known = state.observations.backups.Find(node_id);
@@ -50,39 +73,36 @@ void HandleBackupReports(PrimaryContext& context, NodeId node_id, const rpc::Wor
   report.set_clock_lead_us(MeasureClockLeadUs(context, report.commit_time_us()));
   report.clear_commit_time_us();
   report.set_clock_lag_us(RoundClockDifferenceUs(report.clock_lag_us()));
-  if (known == nullptr || known->SerializeAsString() != report.SerializeAsString()) {
-    *observations.add_backups() = std::move(report);
-  }
+  AddChangedReport(state, std::move(report), observations);
 }
 
 void RedirectRestores(PrimaryContext& context) {
   const State& state = context.state();
   if (state.restore_order.directory().empty()) return;
+  std::vector<Command> commands;
   size_t target_index = 0;
-  state.nodes.Visit([&](const Node& node) {
-    if (node.role != NodeRole::kWorker || node.is_up ||
-        context.GetTimeUs() - context.GetHeardTimeUs(node.id) < kRestoreRedirectionDelayUs) {
-      return;
-    }
-    for (const ShardId shard_id : context.index.GetShardIds(node.id)) {
-      const Shard& shard = *state.FindShard(shard_id);
-      if (!shard.IsRestoring() || shard.leader().node_id != node.id) continue;
-      const PlacementPolicy& policy = context.GetPolicy();
-      for (size_t count = 0; count < policy.worker_ids().size(); ++count) {
-        const NodeId target_id = policy.worker_ids()[target_index++ % policy.worker_ids().size()];
-        if (!policy.CanReceive(state, target_id, state.GetShardSize(shard_id))) continue;
-        Command command;
-        command.mutable_shard_restore()->set_is_redirection(true);
-        command.mutable_shard_restore()->set_keeps_witness(true);
-        LossAcceptance& target = *command.mutable_shard_restore()->mutable_target();
-        target.set_shard_id(shard_id);
-        target.set_expected_epoch(shard.epoch);
-        target.set_node_id(target_id);
-        context.Propose(std::move(command));
-        break;
-      }
+  bool has_rebuildable_shard = false;
+  bool is_restoring = false;
+  state.shards.Visit([&](const Shard& shard) {
+    has_rebuildable_shard |= shard.is_rebuildable;
+    is_restoring |= state.NeedsRestore(shard);
+    if (!ShouldRedirect(context, shard)) return;
+    const PlacementPolicy& policy = context.GetPolicy();
+    for (size_t count = 0; count < policy.worker_ids().size(); ++count) {
+      const NodeId target_id = policy.worker_ids()[target_index++ % policy.worker_ids().size()];
+      if (!policy.CanReceive(state, target_id, state.GetShardSize(shard.id))) continue;
+      ShardRestore& restore = *commands.emplace_back().mutable_shard_restore();
+      restore.set_is_redirection(true);
+      restore.set_keeps_witness(true);
+      restore.set_requires_rebuildable(!shard.IsRestoring());
+      restore.mutable_target()->set_shard_id(shard.id);
+      restore.mutable_target()->set_expected_epoch(shard.epoch);
+      restore.mutable_target()->set_node_id(target_id);
+      break;
     }
   });
+  if (has_rebuildable_shard && !is_restoring) commands.emplace_back().mutable_restore_completion();
+  for (Command& command : commands) context.Propose(std::move(command));
 }
 
 }  // namespace kintsugi::metadata

@@ -252,6 +252,7 @@ void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& mess
     if (report.phase() <= rpc::CUTOVER) *new_observations_.add_repairs() = report;
   }
   HandleBackupReports(context_, node_id, message, new_observations_);
+  if (message.wall_time_us() != 0) worker_clocks_.RecordTime(node_id, message.wall_time_us());
   if (message.has_faults()) {
     rpc::WorkerFaults faults = message.faults();
     progress_.HandleFaults(node_id, faults);
@@ -283,7 +284,7 @@ void Primary::HandleWorkerMessage(NodeId node_id, const rpc::WorkerMessage& mess
 
 void Primary::HandleAppliedReport(NodeId from, const AppliedReport& report) {
   progress_.HandleAppliedReport(from, report);
-  HandleCoordinatorCommitTime(context_, from, report.commit_time_us(), new_observations_);
+  HandleCoordinatorReport(context_, from, report, new_observations_);
   AppliedReport& known = applied_reports_[from];
   if (known.session_id() == report.session_id() && known.applied_index() > report.applied_index()) {
     return;
@@ -350,6 +351,8 @@ void Primary::BroadcastState() {
     next_gauge_time_us_ =
         context_.GetTimeUs() + kGaugeIntervalUsPerShard * std::ssize(snapshot_->shards);
   }
+  new_observations_.set_worker_time_us(
+      worker_clocks_.TakeUpdateUs(context_.state(), context_.GetTimeUs()));
   if (new_observations_.ByteSizeLong() == 0) return;
   are_gauges_stale_ |= !new_observations_.faults().empty();
   CoordinatorMessage message;

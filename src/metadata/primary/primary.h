@@ -13,6 +13,7 @@
 #include "metadata/primary/repair_planner.h"
 #include "metadata/primary/repair_scheduler.h"
 #include "metadata/primary/shard_confirmer.h"
+#include "metadata/primary/worker_clocks.h"
 #include "metadata/primary/worker_directory.h"
 #include "metadata/primary/zone_publisher.h"
 
@@ -99,6 +100,7 @@ class Primary {
   std::map<NodeId, AppliedReport> applied_reports_;
   AppliedReport cluster_report_;
   ObservationUpdate new_observations_;
+  WorkerClocks worker_clocks_;
   std::map<SessionId, LogIndex> expiring_sessions_;  // With the renewal that was outlived.
   int64_t first_worker_at_us_ = 0;
   int64_t next_transfer_time_us_ = 0;

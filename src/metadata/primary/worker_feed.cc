@@ -30,6 +30,8 @@ std::string SerializeShardConfig(const Snapshot& snapshot, const Shard& shard) {
   config.set_is_diverged(shard.state == ServiceState::kDiverged);
   if (shard.split_role != SplitRole::kNone) AddSplitFields(snapshot, shard, config);
   if (shard.IsRestoring()) *config.mutable_restore() = snapshot.restore_order;
+  config.set_is_rebuildable(shard.is_rebuildable);
+  config.set_disputed_until_epoch(shard.disputed_until_epoch);
   for (NodeId id : ListCopyHolders(snapshot, &shard)) {
     if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);
     if (shard.MayTakeOver(id)) config.add_takeover_node_ids(id);

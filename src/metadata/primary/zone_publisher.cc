@@ -28,7 +28,7 @@ void ZonePublisher::Tick() {
   }
   if (now_us < next_check_at_us_) return;
   next_check_at_us_ = INT64_MAX;
-  auto check = std::make_shared<Check>(Check{checked_stamp_});
+  auto check = std::make_shared<Check>(Check{checked_stamp_, GetTimeZonesId(*time_zones)});
   context_.loop.RunInBackground(
       Lane::kGeneral, [check, time_zones] { check->status = CheckFiles(*time_zones, *check); },
       lifetime_.Guard([this, check] { FinishCheck(*check); }));
@@ -36,7 +36,9 @@ void ZonePublisher::Tick() {
 
 Status ZonePublisher::CheckFiles(const rpc::TimeZones& time_zones, Check& check) {
   ASSIGN_OR_RETURN(const uint64_t stamp, types::ComputeZoneFilesStamp());
-  if (std::exchange(check.stamp, stamp) == stamp) return {};
+  // A restore replaces the cluster's rules, so unchanged files may have become the newer ones.
+  const uint64_t combined_stamp = stamp + check.time_zones_id;
+  if (std::exchange(check.stamp, combined_stamp) == combined_stamp) return {};
   ASSIGN_OR_RETURN(types::ZoneFiles files, types::ReadZoneFiles());
   check.adopted = AdoptZoneFiles(time_zones, std::move(files), types::ReadZoneRelease());
   return {};
@@ -49,7 +51,7 @@ void ZonePublisher::FinishCheck(Check& check) {
     return;
   }
   checked_stamp_ = check.stamp;
-  if (!check.adopted) return;
+  if (!check.adopted || check.time_zones_id != GetTimeZonesId(*context_.state().time_zones)) return;
   LOG_INFO("adopting this machine's tzdata", "release", check.adopted->release());
   Propose(*std::move(check.adopted));
 }

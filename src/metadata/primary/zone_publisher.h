@@ -16,6 +16,7 @@ class ZonePublisher {
  private:
   struct Check {
     std::optional<uint64_t> stamp;  // See types::ComputeZoneFilesStamp.
+    uint64_t time_zones_id = 0;     // Of the rules that the files were compared with.
     std::optional<rpc::TimeZones> adopted;
     Status status;
   };

@@ -1,0 +1,15 @@
+# D76: after placements had differed, the backup kept the rejected one, and a copy could overwrite the right one
+
+**Found by** a model that followed the runbook "Placements differ". A restore returned the rejected rows, or failed with `XX001`. In the other case, the right file was gone.
+
+**Cause.** Nothing recorded what `verify_placements()` had found. So a new leader continued the chain of its predecessor's image, and a copy replaced a file without keeping it.
+
+**Fix.** The verdict is in the metadata (`disputed_until_epoch`) until all placements agree. Meanwhile each leader starts its chain anew, and replaced or removed files are quarantined.
+A handover logs no entry, so two placements can have images of the same entry: the later leader's counts.
+
+**Rejected by reasoning.** A new image whenever a placement is marked as damaged would open a gap in the backup for every ordinary disk fault.
+
+**Cost.** Until the next agreeing verification, each change of leader costs an image, and the time of that image cannot be restored. A difference that no verification has seen is not protected.
+The right rows of a quarantined file must be written again by hand.
+
+**Tests.** `test_disputed_placements.py`.
