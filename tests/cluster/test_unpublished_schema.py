@@ -1,5 +1,7 @@
 """Changes beside a transaction's private catalog, or beside a commit that is not published yet."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -151,3 +153,28 @@ def test_cascade_survives_the_drop_of_the_first_column(start_cluster):
         application.execute("COMMIT")
         assert (deletion.result(20), change.result(20)) == ("DELETE 1", "ALTER TABLE")
         assert deleter.execute("TABLE parcels") == [(2,)]
+
+
+def test_concurrent_migrations_stage_only_their_own_tables(start_cluster):
+    """They draw the same ids at first. A foreign staged table would lose its constraints."""
+    cluster = start_cluster(workers=2, racks=2)
+
+    def get_final_sqlstate(connection, sql):
+        while (sqlstate := get_sqlstate(connection, sql)) in ("40001", "40P01"):
+            pass
+        return sqlstate
+
+    def run_migrations(session_index):
+        with cluster.connect(session_index % 3) as connection:
+            for round_index in range(12):
+                parent, child = (f"{name}_{session_index}_{round_index}" for name in "pc")
+                migration = (f"CREATE TABLE {parent} (id int PRIMARY KEY);"
+                             f"CREATE TABLE {child} (id int CHECK (id > 0) REFERENCES {parent});"
+                             f"INSERT INTO {parent} VALUES (1)")
+                assert [get_final_sqlstate(connection, sql) for sql in (
+                    migration, f"INSERT INTO {child} VALUES (2)", f"INSERT INTO {child} VALUES (0)",
+                    f"SELECT create_distributed_table('{parent}', 'id')",
+                    f"INSERT INTO {parent} VALUES (1)")] == [None, "23503", "23514", None, "23505"]
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(run_migrations, range(4)))

@@ -43,6 +43,10 @@ Task<Status> TableStager::StageTables(std::set<TableId> table_ids,
                                       std::set<TableId> written_table_ids) {
   while (true) {
     CO_RETURN_IF_ERROR(metadata_.Rebase());
+    // A rebase may have given a new table another id, and the caller then compiles again. The old
+    // id may now be that of another transaction's staged table.
+    std::erase_if(table_ids,
+                  [this](TableId id) { return metadata_.GetCatalog()->FindTable(id) == nullptr; });
     const catalog::CatalogPtr stored_catalog =
         sql::ddl::GetStoredCatalog(metadata_.GetPublishedCatalog());
     const std::set<TableId> connected_ids =
