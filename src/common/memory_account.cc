@@ -12,10 +12,8 @@ constexpr int64_t kReservationUnitBytes = 1 << 20;
 constexpr size_t kChargeUnitBytes = 256 << 10;
 // A statement above this share of the node's limit must leave as much for the others.
 constexpr int64_t kLargeStatementDivisor = 8;
-// A small allocation throws only in a scope that has grown by kMinThrowingGrowthBytes, which spares
-// the lazy initialization of tables that are not exception-safe.
+// See MemoryLimits::min_throwing_growth_bytes for smaller ones.
 constexpr size_t kMinThrowingAllocationBytes = 256 << 10;
-constexpr int64_t kMinThrowingGrowthBytes = 4 << 20;
 constexpr int64_t kOutsideScope = INT64_MAX;
 constexpr int64_t kNeverThrow = kOutsideScope - 1;
 
@@ -175,9 +173,10 @@ int64_t MetadataMemoryCharge::GetTotalBytes() { return total_metadata_bytes; }
 
 ThrowingAllocationScope::ThrowingAllocationScope(bool may_throw)
     : outer_threshold_bytes_(thread_state.throw_threshold_bytes) {
-  thread_state.throw_threshold_bytes = may_throw && thread_state.account != nullptr
-                                           ? thread_state.GetNetBytes() + kMinThrowingGrowthBytes
-                                           : kNeverThrow;
+  thread_state.throw_threshold_bytes =
+      may_throw && thread_state.account != nullptr
+          ? thread_state.GetNetBytes() + process_limits.min_throwing_growth_bytes
+          : kNeverThrow;
 }
 
 ThrowingAllocationScope::~ThrowingAllocationScope() {
@@ -201,6 +200,29 @@ void CheckAllocation(size_t size_bytes) {
   const ThrowingAllocationScope scope(/*may_throw=*/false);
   if (state.account->Admit(size_bytes) || std::uncaught_exceptions() != 0) return;
   throw MemoryLimitError(state.account->failure());
+}
+
+void CheckFailedAllocation(size_t size_bytes) {
+  if (ThrowingAllocationScope::MayThrow())
+    throw MemoryLimitError(ReportFailedAllocation(size_bytes));
+}
+
+Status ReportFailedAllocation(size_t size_bytes) {
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  Status failure = MakeError(sqlstate::kOutOfMemory,
+                             "out of memory: the node cannot allocate {} bytes", size_bytes);
+  if (thread_state.account != nullptr) thread_state.account->Fail(failure);
+  return failure;
+}
+
+Status ReserveCapacity(std::string& buffer, size_t capacity) {
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  try {
+    buffer.reserve(capacity);
+    return {};
+  } catch (const std::bad_alloc&) {
+    return ReportFailedAllocation(capacity);
+  }
 }
 
 Status AdmitMemory(size_t size_bytes) {

@@ -23,6 +23,9 @@ struct MemoryLimits {
   AllocationCounters (*get_counters)() = nullptr;
   // For fault injection. If it returns true, a request for `size_bytes` exceeds the limit.
   bool (*should_refuse)(size_t size_bytes) = nullptr;
+  // A small allocation throws only in a scope that has grown by this much, which spares the lazy
+  // initialization of tables that are not exception-safe. Fault injection lowers it.
+  int64_t min_throwing_growth_bytes = 4 << 20;
   // Implements CheckProcessMemory, which always succeeds if this is null.
   Status (*check_process_memory)(int64_t growth_bytes) = nullptr;
 };
@@ -65,6 +68,8 @@ class MemoryAccount {
   bool Admit(size_t size_bytes = 0);
   // For an account that is never attached: sets its usage, and returns whether that is allowed.
   bool SetUsage(int64_t size_bytes);
+  // For an allocation that the process could not make.
+  void Fail(Status failure) { failure_ = std::move(failure); }
   // 53200 with the name of the limit, after either has returned false.
   const Status& failure() const { return failure_; }
 
@@ -161,6 +166,12 @@ class ThrowingAllocationScope {
 
 // For operator new.
 void CheckAllocation(size_t size_bytes);
+// For operator new, after a real failure. Throws MemoryLimitError where that is allowed.
+void CheckFailedAllocation(size_t size_bytes);
+// Returns 53200 for a real failure, with which the current account, if any, fails too.
+Status ReportFailedAllocation(size_t size_bytes);
+// Like reserve(), but a real failure is reported.
+Status ReserveCapacity(std::string& buffer, size_t capacity);
 // Returns the failure of the current account, if any, unless it admits `size_bytes`.
 Status AdmitMemory(size_t size_bytes);
 

@@ -1,12 +1,15 @@
 #include "cli/node/memory_limits.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <charconv>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 
@@ -26,7 +29,12 @@ extern "C" {
 void* __real__Znwm(size_t size_bytes);
 void* __wrap__Znwm(size_t size_bytes) {
   kintsugi::CheckAllocation(size_bytes);
-  return __real__Znwm(size_bytes);
+  try {
+    return __real__Znwm(size_bytes);
+  } catch (const std::bad_alloc&) {
+    kintsugi::CheckFailedAllocation(size_bytes);
+    throw;
+  }
 }
 }
 // NOLINTEND(readability-identifier-naming,bugprone-reserved-identifier)
@@ -46,6 +54,7 @@ constexpr uint64_t kMaxHeadroomBytes = 512 << 20;
 // Set once, before other threads start.
 constinit int statm_descriptor = -1;
 constinit uint64_t resident_limit_bytes = UINT64_MAX;
+constinit std::atomic<int64_t>* refusal_countdown = nullptr;
 
 constinit thread_local uint64_t sanitizer_allocated_bytes = 0;
 constinit thread_local uint64_t sanitizer_freed_bytes = 0;
@@ -172,6 +181,21 @@ Status CheckProcessHeadroom(int64_t growth_bytes) {
   return {};
 }
 
+// Process tests set KINTSUGI_REFUSAL_COUNTDOWN_FILE to a file with a 64-bit integer. Each request
+// for memory that could be refused decrements it, and the one that reaches zero is refused.
+void ArmRefusalsFromEnvironment(MemoryLimits& limits) {
+  const char* path = std::getenv("KINTSUGI_REFUSAL_COUNTDOWN_FILE");
+  if (path == nullptr) return;
+  const int descriptor = open(path, O_RDWR | O_CLOEXEC);
+  void* mapping = mmap(nullptr, sizeof(int64_t), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  KINTSUGI_CHECK(mapping != MAP_FAILED);
+  close(descriptor);
+  refusal_countdown = static_cast<std::atomic<int64_t>*>(mapping);
+  limits.should_refuse = [](size_t /*size_bytes*/) { return --*refusal_countdown == 0; };
+  limits.min_throwing_growth_bytes = INT32_MIN;
+  LOG_WARNING("fault injection is armed", "refusal_countdown_file", path);
+}
+
 }  // namespace
 
 int64_t ComputeDefaultCacheBytes(int worker_count) {
@@ -188,10 +212,12 @@ void EnforceMemoryLimits(NodeConfig& config) {
                                  : ComputeUsableMemoryBytes() / kDefaultMemoryDivisor;
   LOG_INFO("statement memory is limited", "max_statement_memory_bytes",
            config.max_statement_memory_bytes, "max_node_memory_bytes", node_bytes);
-  SetMemoryLimits({.statement_bytes = config.max_statement_memory_bytes,
-                   .node_bytes = node_bytes,
-                   .get_counters = GetThreadCounters,
-                   .check_process_memory = CheckProcessHeadroom});
+  MemoryLimits limits{.statement_bytes = config.max_statement_memory_bytes,
+                      .node_bytes = node_bytes,
+                      .get_counters = GetThreadCounters,
+                      .check_process_memory = CheckProcessHeadroom};
+  ArmRefusalsFromEnvironment(limits);
+  SetMemoryLimits(limits);
 }
 
 }  // namespace kintsugi::cli

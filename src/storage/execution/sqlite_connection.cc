@@ -187,6 +187,8 @@ Result<std::unique_ptr<SqliteConnection>> SqliteConnection::Open(std::shared_ptr
 
 Status SqliteConnection::Configure() {
   vfs_.set_page_read_observer([this] { return HandlePageRead(); });
+  vfs_.set_page_write_observer(
+      [this] { return current_run_ == nullptr || current_run_->AdmitWrittenBytes(kPageSize); });
   sqlite3* opened_handle = nullptr;
   int code = vfs_.OpenConnection(&opened_handle);
   handle_.reset(opened_handle);
@@ -416,16 +418,16 @@ Status SqliteConnection::TranslateError(int code, ExecuteOutcome* outcome) {
       code == SQLITE_MISUSE ? "not a single SQL statement" : sqlite3_errmsg(handle());
   Status function_error = std::exchange(context_.error, Status());
   Status fault = vfs_.TakeFault();
-  if (const std::string_view fault_code = FindFaultCode(code); fault.ok() && !fault_code.empty()) {
-    fault = MakeError(fault_code, "SQLite error {}: {}", code, message);
-  }
-  // A limit reaches SQLite as a failed allocation, or as a failed write of a temporary file.
+  const std::string_view fault_code = FindFaultCode(code);
+  // A limit reaches SQLite as a failed allocation or file operation, but never as damage.
   if (const StatementLimits* limits = StatementLimits::GetCurrent();
-      limits != nullptr && !limits->failure().ok() &&
-      (fault.ok() || fault.HasCode(sqlstate::kOutOfMemory) ||
-       &fault.error() == &limits->failure().error())) {
+      limits != nullptr && !limits->failure().ok() && fault.ok() &&
+      fault_code != sqlstate::kDataCorrupted) {
     *outcome = limits->GetFailureOutcome();
     return limits->failure();
+  }
+  if (fault.ok() && !fault_code.empty()) {
+    fault = MakeError(fault_code, "SQLite error {}: {}", code, message);
   }
   if (!fault.ok()) {
     *outcome = ExecuteOutcome::kStorageFault;

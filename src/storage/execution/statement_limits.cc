@@ -27,13 +27,26 @@ constexpr int64_t kMinChargedInputBytes = 2 << 20;
 constinit thread_local StatementLimits* current_limits = nullptr;
 constinit sqlite3_mem_methods system_allocator{};
 
+bool MayRefuseAllocation(int size_bytes) {
+  return current_limits != nullptr &&
+         (size_bytes >= kMinRefusedAllocationBytes || current_limits->is_compiling());
+}
+
 bool AdmitAllocation(int size_bytes, void* old_block) {
-  if (current_limits == nullptr) return true;
-  if (size_bytes < kMinRefusedAllocationBytes && !current_limits->is_compiling()) return true;
   // SQLite 3.40 calls no progress handler while it compiles.
   if (current_limits->is_compiling() && !current_limits->CheckCompilation()) return false;
   const int old_size_bytes = old_block == nullptr ? 0 : system_allocator.xSize(old_block);
   return AdmitMemory(std::max(size_bytes - old_size_bytes, 0)).ok();
+}
+
+// `old_block` may be null.
+void* Allocate(void* old_block, int size_bytes) {
+  const bool may_refuse = MayRefuseAllocation(size_bytes);
+  if (may_refuse && !AdmitAllocation(size_bytes, old_block)) return nullptr;
+  void* block = old_block == nullptr ? system_allocator.xMalloc(size_bytes)
+                                     : system_allocator.xRealloc(old_block, size_bytes);
+  if (block == nullptr && may_refuse) std::ignore = ReportFailedAllocation(size_bytes);
+  return block;
 }
 
 }  // namespace
@@ -41,13 +54,8 @@ bool AdmitAllocation(int size_bytes, void* old_block) {
 void InstallLimitedAllocator() {
   if (sqlite3_config(SQLITE_CONFIG_GETMALLOC, &system_allocator) != SQLITE_OK) return;
   sqlite3_mem_methods allocator = system_allocator;
-  allocator.xMalloc = [](int size_bytes) {
-    return AdmitAllocation(size_bytes, nullptr) ? system_allocator.xMalloc(size_bytes) : nullptr;
-  };
-  allocator.xRealloc = [](void* block, int size_bytes) {
-    return AdmitAllocation(size_bytes, block) ? system_allocator.xRealloc(block, size_bytes)
-                                              : nullptr;
-  };
+  allocator.xMalloc = [](int size_bytes) { return Allocate(nullptr, size_bytes); };
+  allocator.xRealloc = Allocate;
   sqlite3_config(SQLITE_CONFIG_MALLOC, &allocator);
 }
 
@@ -114,6 +122,10 @@ bool StatementLimits::CheckProgress() {
          (failure_.ok() && memory_.Admit() && CheckDisk(/*is_complete=*/false));
 }
 
+bool StatementLimits::CheckDiskProgress() {
+  return current_limits != this || CheckDisk(/*is_complete=*/false);
+}
+
 bool StatementLimits::CheckCompletion() {
   return !is_enforced_ || (failure().ok() && CheckDisk(/*is_complete=*/true));
 }
@@ -128,9 +140,7 @@ bool StatementLimits::ReserveLargeResult(std::string& rows, size_t size_bytes) {
   }
   if (needed_bytes <= rows.capacity()) return true;
   const size_t capacity = std::max(needed_bytes, 2 * rows.capacity());
-  if (!memory_.Admit(capacity - rows.capacity())) return false;
-  rows.reserve(capacity);
-  return true;
+  return memory_.Admit(capacity - rows.capacity()) && ReserveCapacity(rows, capacity).ok();
 }
 
 bool StatementLimits::CheckDisk(bool is_complete) {

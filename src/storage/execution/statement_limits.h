@@ -56,6 +56,7 @@ class StatementLimits {
   bool BeginWrite();
   bool CheckCompilation();
   bool CheckProgress();
+  bool CheckDiskProgress();
   bool CheckCompletion();
   // Makes room in `rows` for a value of `size_bytes`.
   bool ReserveResult(std::string& rows, size_t size_bytes) {

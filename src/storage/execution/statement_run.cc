@@ -29,6 +29,9 @@ constexpr int64_t kMaxExcessWriteWork = 300'000;
 // A statement that reads more pages is a scan, whose further pages are not worth caching.
 constexpr int64_t kMaxCachedPageReadCount = 64;
 
+// Large values fill a disk in far fewer than kInstructionsPerCheck instructions.
+constexpr uint64_t kWrittenBytesPerDiskCheck = 1 << 20;
+
 constexpr uint64_t kMaxDeferredBytes = 256 << 20;
 constexpr uint64_t kDeferredStatementOverheadBytes = 128;
 
@@ -180,10 +183,13 @@ void StatementRun::Deactivate() {
       connection_.written_row_bytes = 0;
       CheckControlStatus(connection_.RunControlStatement("BEGIN"));
     }
-  } else if (has_savepoint_ &&
-             CheckControlStatus(connection_.RunControlStatement("ROLLBACK TO w"))) {
-    CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
-    result_->has_reset_schema = std::exchange(connection_.has_created_triggers, false);
+  } else if (has_savepoint_) {
+    const Status undo = connection_.RunControlStatement("ROLLBACK TO w");
+    // Closing the connection undoes the write without needing space.
+    if (!undo.HasCode(sqlstate::kDiskFull) && CheckControlStatus(undo)) {
+      CheckControlStatus(connection_.RunControlStatement("RELEASE w"));
+      result_->has_reset_schema = std::exchange(connection_.has_created_triggers, false);
+    }
   }
   // Closing is all that is left to do with such a connection, and that discards the transaction.
   if (!connection_.permanent_fault().ok()) result_->is_transaction_rolled_back = true;
@@ -459,12 +465,24 @@ ReadMode StatementRun::HandlePageRead() {
   return ++page_read_count_ > kMaxCachedPageReadCount ? ReadMode::kScan : ReadMode::kCached;
 }
 
+bool StatementRun::AdmitWrittenBytes(uint64_t size_bytes) {
+  if ((unchecked_written_bytes_ += size_bytes) < kWrittenBytesPerDiskCheck) return true;
+  unchecked_written_bytes_ = 0;
+  if (change_resolver_) limits_.set_resolved_bytes(change_resolver_->GetTailBytes());
+  // After a failure, SQLite writes only to undo the statement.
+  return !limits_.failure().ok() || limits_.CheckDiskProgress();
+}
+
 void StatementRun::HandleRowChange(RowChange& change) {
   if (!row_hook_status_.ok() || missing_page_number_ != 0 || is_writing_postings_) return;
+  if (!limits_.failure().ok()) return;
   // A coordinator's database is neither logged nor compared.
   if (connection_.vfs().writer() == nullptr && !write_set_.has_consumers()) return;
   row_hook_status_ = write_set_.AddChange(change);
   meter_.Charge(kWorkPerRow);
+  if (!AdmitWrittenBytes(change.size_bytes) && connection_.open_cursor_count == 0) {
+    sqlite3_interrupt(connection_.handle());
+  }
   // The hook cannot stop the statement, so EndWrite fails it.
   if (row_hook_status_.ok() && connection_.vfs().has_missing_page()) {
     const PageNumber page_number = connection_.vfs().TakeMissingPageNumber();

@@ -47,6 +47,8 @@ class StatementRun {
   // For callbacks that can fail the statement, which unlike an interrupt keeps the transaction.
   bool MustStop() const { return meter_.state() != WorkMeter::State::kRunning; }
   ReadMode HandlePageRead();
+  // Returns false if these bytes of pages or rows are the first that the disk has no room for.
+  bool AdmitWrittenBytes(uint64_t size_bytes);
   void HandleRowChange(RowChange& change);
   LockCollector* lock_collector() const { return options_.lock_collector; }
   bool ignores_triggers() const { return ignores_triggers_; }
@@ -123,6 +125,7 @@ class StatementRun {
   Status row_hook_status_;
   PageNumber missing_page_number_ = 0;
   int64_t page_read_count_ = 0;
+  uint64_t unchecked_written_bytes_ = 0;
   bool ignores_triggers_;
   WriteSet write_set_;
   std::optional<ChangeResolver> change_resolver_;

@@ -59,10 +59,8 @@ Result<PageHandle> TemporaryFile::StoreBuffer() {
   StatementLimits* limits = is_limited_ ? StatementLimits::GetCurrent() : nullptr;
   if (limits == nullptr) return pool_->Store(buffer_.get(), /*is_bulk=*/true);
   if (charged_bytes_ == 0) account_ = limits->GetTemporarySpace();
-  const Status status = UpdateAccount();
-  Result<PageHandle> page = status.ok() ? pool_->StoreTemporary(buffer_.get()) : status;
-  if (!page.ok()) limits->Fail(page.status());
-  return page;
+  RETURN_IF_ERROR(UpdateAccount());
+  return pool_->StoreTemporary(buffer_.get());
 }
 
 Result<char*> TemporaryFile::LoadBlock(uint64_t index, bool is_for_writing) {

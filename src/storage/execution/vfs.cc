@@ -26,7 +26,16 @@ struct OpenFile {
   sqlite3_file base;
   Vfs* vfs;
   VolatileFile* content;
+  bool is_sort_or_table;  // Only one statement depends on it.
 };
+
+// Aggregates call the VFS from inside a scope in which allocations throw. Neither the page pool nor
+// a destructor is exception-safe.
+template <auto kCallback, typename... Arguments>
+int CallWithoutThrowing(Arguments... arguments) {
+  const ThrowingAllocationScope scope(/*may_throw=*/false);
+  return kCallback(arguments...);
+}
 
 OpenFile& GetOpenFile(sqlite3_file* file) { return *reinterpret_cast<OpenFile*>(file); }
 
@@ -44,7 +53,18 @@ void ConfigureSqlite() {
 struct VfsCallbacks {
   static int ReportStatus(OpenFile& file, Status status) {
     if (status.ok()) return SQLITE_OK;
+    StatementLimits* limits = StatementLimits::GetCurrent();
+    if (limits != nullptr && (file.is_sort_or_table || status.HasCode(sqlstate::kDiskFull))) {
+      limits->Fail(status);
+      return ReportRefusal(file);
+    }
     file.vfs->fault_ = std::move(status);
+    return SQLITE_IOERR;
+  }
+
+  // Requires that the StatementLimits have failed.
+  static int ReportRefusal(OpenFile& file) {
+    file.vfs->has_refused_write_ |= !file.is_sort_or_table;
     return SQLITE_IOERR;
   }
 
@@ -112,6 +132,7 @@ struct VfsCallbacks {
       return ReportStatus(file, file.content->Write(offset, bytes));
     }
     KINTSUGI_CHECK(bytes.size() == kPageSize && offset % kPageSize == 0);
+    if (!file.vfs->page_write_observer_()) return ReportRefusal(file);
     return ReportStatus(file, file.vfs->writer_->WritePage(offset / kPageSize + 1, bytes.data()));
   }
 
@@ -138,14 +159,12 @@ struct VfsCallbacks {
     return SQLITE_OK;
   }
 
-  static VolatileFile* CreateContent(const Vfs& vfs, int open_flags) {
+  static VolatileFile* CreateContent(const Vfs& vfs, int open_flags, bool is_sort_or_table) {
     if ((open_flags & SQLITE_OPEN_MAIN_DB) != 0 && vfs.has_shard()) return nullptr;
     if ((open_flags & SQLITE_OPEN_MAIN_JOURNAL) != 0 && vfs.writer_ != nullptr) {
       return new RollbackJournal(*vfs.writer_);
     }
     const bool is_journal = (open_flags & SQLITE_OPEN_SUBJOURNAL) != 0;
-    const bool is_sort_or_table =
-        (open_flags & (SQLITE_OPEN_TEMP_JOURNAL | SQLITE_OPEN_TRANSIENT_DB)) != 0;
     return new TemporaryFile(vfs.pool_.get(),
                              is_journal ? kUnpooledJournalBytes : kUnpooledTemporaryFileBytes,
                              /*is_limited=*/is_sort_or_table);
@@ -155,10 +174,10 @@ struct VfsCallbacks {
                   int* output_flags) {
     static constexpr sqlite3_io_methods kMethods = {
         .iVersion = 1,
-        .xClose = Close,
-        .xRead = Read,
-        .xWrite = Write,
-        .xTruncate = Truncate,
+        .xClose = CallWithoutThrowing<Close>,
+        .xRead = CallWithoutThrowing<Read>,
+        .xWrite = CallWithoutThrowing<Write>,
+        .xTruncate = CallWithoutThrowing<Truncate>,
         .xSync = [](sqlite3_file*, int) { return SQLITE_OK; },
         .xFileSize =
             [](sqlite3_file* file, sqlite3_int64* size_bytes) {
@@ -179,7 +198,8 @@ struct VfsCallbacks {
     OpenFile& file = GetOpenFile(handle);
     file.base.pMethods = &kMethods;
     file.vfs = static_cast<Vfs*>(base->pAppData);
-    file.content = CreateContent(*file.vfs, flags);
+    file.is_sort_or_table = (flags & (SQLITE_OPEN_TEMP_JOURNAL | SQLITE_OPEN_TRANSIENT_DB)) != 0;
+    file.content = CreateContent(*file.vfs, flags, file.is_sort_or_table);
     if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) file.vfs->journal_ = file.content;
     if ((flags & SQLITE_OPEN_SUBJOURNAL) != 0) file.vfs->statement_journal_ = file.content;
     if (output_flags != nullptr) *output_flags = flags;
@@ -198,7 +218,7 @@ Vfs::Vfs(std::shared_ptr<PagePool> pool, std::shared_ptr<PageSource> source, Pag
           .mxPathname = 32,
           .zName = name_.c_str(),
           .pAppData = this,
-          .xOpen = VfsCallbacks::Open,
+          .xOpen = CallWithoutThrowing<VfsCallbacks::Open>,
           .xDelete = [](sqlite3_vfs*, const char*, int) { return SQLITE_OK; },
           .xAccess =
               [](sqlite3_vfs*, const char*, int, int* exists) {
@@ -225,8 +245,10 @@ void Vfs::DiscardJournal() {
 }
 
 bool Vfs::HasSkippedRollback() const {
-  return journal_ != nullptr && writer_ != nullptr &&
-         static_cast<const RollbackJournal*>(journal_)->has_skipped_rollback();
+  if (writer_ == nullptr) return false;
+  return has_refused_write_ ||
+         (journal_ != nullptr &&
+          static_cast<const RollbackJournal*>(journal_)->has_skipped_rollback());
 }
 
 int Vfs::OpenConnection(sqlite3** connection) {

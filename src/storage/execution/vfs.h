@@ -14,6 +14,9 @@ namespace kintsugi::storage {
 
 // The SQLite VFS of one connection. The database file is a PageSource, and all other files are
 // VolatileFiles: durability and isolation are the PageStore's job, so locks and syncs do nothing.
+//
+// No file operation throws. One that fails either is the current statement's own failure, which
+// goes to its StatementLimits, or is a fault of the storage.
 class Vfs {
  public:
   // `writer` is `source`, or null for a read-only connection. Both are null for a connection to a
@@ -25,7 +28,7 @@ class Vfs {
   // Returns SQLite's result code. Close the connection, even after a failure, before this object.
   int OpenConnection(sqlite3** connection);
 
-  // Returns the cause of the last failed file operation, once.
+  // Returns the last fault, once.
   Status TakeFault() { return std::exchange(fault_, Status()); }
   // The page for which a read with ReadMode::kOnlyCached failed, or zero.
   PageNumber TakeMissingPageNumber() { return std::exchange(missing_page_number_, 0); }
@@ -40,7 +43,8 @@ class Vfs {
   void DropSavepointPages();
   // Keeps closing the connection from reading old pages, only to restore them in a dropped writer.
   void DiscardJournal();
-  // See RollbackJournal.
+  // Whether SQLite could not restore the shard's pages: it was refused a write, or the
+  // RollbackJournal has skipped a rollback. The connection must then be closed.
   bool HasSkippedRollback() const;
   bool has_shard() const { return source_ != nullptr; }
   PagePool* pool() const { return pool_.get(); }
@@ -52,6 +56,11 @@ class Vfs {
   // Runs for each database page that misses SQLite's cache, and chooses how to read it.
   void set_page_read_observer(std::function<ReadMode()> observer) {
     page_read_observer_ = std::move(observer);
+  }
+  // Runs before each write of a database page. If it returns false, the StatementLimits have just
+  // failed, and so does the write.
+  void set_page_write_observer(std::function<bool()> observer) {
+    page_write_observer_ = std::move(observer);
   }
 
  private:
@@ -65,7 +74,9 @@ class Vfs {
   VolatileFile* journal_ = nullptr;
   VolatileFile* statement_journal_ = nullptr;
   std::function<ReadMode()> page_read_observer_;
+  std::function<bool()> page_write_observer_;
   Status fault_;
+  bool has_refused_write_ = false;
   PageNumber missing_page_number_ = 0;
   bool tolerates_lost_pages_ = false;
   bool tolerates_damage_ = false;

@@ -193,9 +193,8 @@ void ReturnResult(sqlite3_context* call) {
 void FinishAggregation(sqlite3_context* call) {
   const std::unique_ptr<Aggregation> aggregation(FindAggregation(call));
   auto* context = static_cast<EvaluationContext*>(sqlite3_user_data(call));
-  const Status earlier_error = context->error;
-  ReturnResult(call);
-  if (!earlier_error.ok()) context->error = earlier_error;
+  if (context->error.ok()) return ReturnResult(call);
+  sqlite3_result_error(call, "the statement has failed", -1);
 }
 
 }  // namespace
