@@ -89,8 +89,18 @@ void ShardConnection::RunReloadJob(Function<Status(storage::ShardFile&)> change,
 }
 
 void ShardConnection::StartOpen(Lsn expected_lsn, Function<void(Status)> done) {
-  RunJob([expected_lsn](Core& core) { return core.Reopen(expected_lsn); },
-         [this, done = std::move(done)](const Status& status) mutable {
+  const bool was_resumed = std::exchange(was_resumed_, false);
+  if (!was_resumed && !directory_->descriptor_shortage().memory_waiters.empty()) {
+    return WaitForMemory(/*keeps_position=*/false);
+  }
+  const auto is_reserved = std::make_shared<bool>();
+  auto open = [expected_lsn, is_reserved, directory = directory_](Core& core) {
+    *is_reserved = directory->ReserveOpenShard();
+    return *is_reserved ? core.Reopen(expected_lsn) : Status();
+  };
+  RunJob(std::move(open),
+         [this, is_reserved, was_resumed, done = std::move(done)](const Status& status) mutable {
+           if (!*is_reserved) return WaitForMemory(/*keeps_position=*/was_resumed);
            if (PostponeOpen(status)) return;
            if (status.ok()) {
              is_open_ = true;
@@ -98,6 +108,16 @@ void ShardConnection::StartOpen(Lsn expected_lsn, Function<void(Status)> done) {
            }
            done(status);
          });
+}
+
+void ShardConnection::WaitForMemory(bool keeps_position) {
+  is_open_postponed_ = true;
+  auto& waiters = directory_->descriptor_shortage().memory_waiters;
+  waiters.emplace(keeps_position ? waiters.begin() : waiters.end(), lifetime_.Guard([this] {
+    is_open_postponed_ = false;
+    was_resumed_ = true;
+    host_.SchedulePoll(shard_id_);
+  }));
 }
 
 bool ShardConnection::TryClose(bool has_uncommitted_entries) {
@@ -130,7 +150,8 @@ bool ShardConnection::PostponeOpen(const Status& status) {
 }
 
 bool ShardConnection::IsShortOfDescriptors() const {
-  return host_.GetRunningTimeUs() < directory_->descriptor_shortage().end_time_us;
+  const auto& shortage = directory_->descriptor_shortage();
+  return host_.GetRunningTimeUs() < shortage.end_time_us || !shortage.memory_waiters.empty();
 }
 
 bool ShardConnection::TakeOpenTimeout() {

@@ -72,7 +72,7 @@ class ShardConnection {
   void RunReloadJob(Function<Status(storage::ShardFile&)> change, Function<void(Status)> done);
 
   bool is_open() const { return is_open_; }
-  // Runs Core::Reopen. A shortage of descriptors skips `done`.
+  // Runs Core::Reopen. A shortage of descriptors or memory skips `done`.
   void StartOpen(Lsn expected_lsn, Function<void(Status)> done);
   // Call it before a job that runs Core::Reload.
   void MarkClosed() { is_open_ = false; }
@@ -87,12 +87,16 @@ class ShardConnection {
   // polled again after a delay.
   bool PostponeOpen(const Status& status);
   bool is_open_postponed() const { return is_open_postponed_; }
-  // Whether some shard of the worker has just failed to open its file for lack of a descriptor.
+  // Whether some shard of the worker has just failed to open its file for lack of a descriptor, or
+  // waits for memory.
   bool IsShortOfDescriptors() const;
   // Returns true once for every few seconds in which this shard and all that wait have failed.
   bool TakeOpenTimeout();
 
  private:
+  // Postpones the opening until the worker has closed another shard.
+  void WaitForMemory(bool keeps_position);
+
   Host& host_;
   const std::shared_ptr<storage::ShardDirectory> directory_;
   const ShardId shard_id_;
@@ -107,6 +111,7 @@ class ShardConnection {
   int open_retry_count_ = 0;
   uint64_t seen_successful_retry_count_ = 0;
   bool is_open_postponed_ = false;
+  bool was_resumed_ = false;  // Its wait for memory has ended, so it passes the other waiters.
   Function<void(Status)> postponed_reload_done_;
   Timer open_timer_{host_.loop()};
   Lifetime lifetime_;

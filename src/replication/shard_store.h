@@ -145,6 +145,8 @@ class ShardStore {
   // Closes the connection unless it is in use, or was used since the last call. Otherwise its
   // commit is no longer deferred.
   bool TryClose();
+  // Makes the commit due that must precede that.
+  void ShortenCommitInterval() { commit_interval_us_ = kMicrosecondsPerMillisecond; }
 
   // These discard the log, and what the file has not committed. They require !is_busy(). All but
   // Erase() keep the log if they fail.

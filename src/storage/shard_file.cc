@@ -88,9 +88,30 @@ ShardDirectory::ShardDirectory(FileSystem* file_system, std::string path, const 
                                        options.disk_limits)),
       cache_budget_(std::make_unique<CacheBudget>(options.cache_bytes)),
       snapshot_cache_budget_(std::make_shared<CacheBudget>(
-          std::max(options.cache_bytes / 2, kMaxSnapshotCacheBytes), kMaxSnapshotCacheBytes)) {}
+          std::max(options.cache_bytes / 2, kMaxSnapshotCacheBytes), kMaxSnapshotCacheBytes)),
+      max_open_shard_count_(options.max_open_shard_count) {}
 
 ShardDirectory::~ShardDirectory() = default;
+
+size_t ShardDirectory::GetExcessShardBytes(int64_t open_shard_count) const {
+  // A connection with a small schema, and a few pages.
+  constexpr int64_t kOpenShardBytes = 256 << 10;
+  return std::max<int64_t>(open_shard_count - max_open_shard_count_, 0) * kOpenShardBytes;
+}
+
+bool ShardDirectory::ReserveOpenShard() {
+  // Statements keep the rest of the node's limit.
+  constexpr int64_t kNodeMemoryDivisor = 4;
+  const std::lock_guard lock(mutex_);
+  const size_t size_bytes = GetExcessShardBytes(open_shard_count_ + 1);
+  return std::cmp_less_equal(size_bytes, GetNodeMemoryLimitBytes() / kNodeMemoryDivisor) &&
+         excess_shard_charge_.Resize(size_bytes).ok();
+}
+
+void ShardDirectory::ReleaseOpenShard() {
+  const std::lock_guard lock(mutex_);
+  std::ignore = excess_shard_charge_.Resize(GetExcessShardBytes(--open_shard_count_));
+}
 
 Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_system,
                                                              std::string path,
@@ -239,7 +260,7 @@ Status ShardFile::OpenConnection(const std::shared_ptr<PageStore>& store) {
 
 void ShardFile::Close() {
   if (!is_open()) return;
-  --directory_->open_shard_count_;
+  directory_->ReleaseOpenShard();
   directory_->cache_budget_->RemoveConnection(&database_->connection());
   database_.reset();
   const std::lock_guard lock(mutex_);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -10,6 +11,7 @@
 
 #include "common/function.h"
 #include "common/ids.h"
+#include "common/memory_account.h"
 #include "common/status.h"
 #include "storage/execution/database.h"
 #include "storage/image_writer.h"
@@ -34,13 +36,18 @@ class ShardDirectory {
     // spills to disk.
     uint64_t pool_bytes = 128 << 20;
     DiskLimits disk_limits;
+    // Further open shards count toward the node's memory: see ReserveOpenShard().
+    int64_t max_open_shard_count = INT32_MAX;
   };
 
-  // The shards' attempts to open their files while the process has no free descriptor.
+  // The shards' attempts to open their files while the process has no free descriptor, or no memory
+  // for another open shard.
   struct DescriptorShortage {
     // Until this running time, idle transactions give up their connections.
     int64_t end_time_us = 0;
     uint64_t successful_retry_count = 0;
+    // Each resumes a shard that ReserveOpenShard() has refused, or that came after such a one.
+    std::deque<Callback> memory_waiters;
   };
 
   // Blocking. Creates the directory if needed, and deletes temporary files.
@@ -64,6 +71,9 @@ class ShardDirectory {
 
   const std::shared_ptr<PagePool>& pool() const { return pool_; }
   int64_t GetOpenShardCount() const { return open_shard_count_; }
+  // Call it before a shard is opened for use. Returns false if the node has no memory for another
+  // shard beyond max_open_shard_count.
+  bool ReserveOpenShard();
   // For the event loop only.
   DescriptorShortage& descriptor_shortage() { return descriptor_shortage_; }
   // Checkpoint sooner when the first nears the second.
@@ -75,6 +85,8 @@ class ShardDirectory {
 
   Status AdoptPartialImage(ShardId shard_id, const std::string& name);
   void SetChecksumFileIncomplete(ShardId shard_id, bool is_incomplete);
+  size_t GetExcessShardBytes(int64_t open_shard_count) const;
+  void ReleaseOpenShard();
 
   FileSystem* const file_system_;
   const std::string path_;
@@ -86,8 +98,10 @@ class ShardDirectory {
   std::set<ShardId> damaged_shard_ids_;
   std::atomic<uint64_t> image_count_ = 0;
   std::atomic<int64_t> open_shard_count_ = 0;
+  const int64_t max_open_shard_count_;
   DescriptorShortage descriptor_shortage_;
-  mutable std::mutex mutex_;  // Guards the next field.
+  mutable std::mutex mutex_;  // Guards the next fields.
+  NodeMemoryCharge excess_shard_charge_;
   std::set<ShardId> incomplete_checksum_shard_ids_;
 };
 

@@ -15,6 +15,9 @@ const ShrinkableLimit<size_t> kMaxPollsPerFlush("placement_table.max_polls_per_f
 constexpr int64_t kMaxPollingTimeUs = 2 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxPollingWork = 200'000;
 constexpr size_t kMaxCloseAttemptCount = 16;
+// While shards wait for memory to open their files.
+constexpr size_t kMaxUrgentCloseAttemptCount = 64;
+constexpr size_t kResumedOpensPerTick = 8;
 constexpr double kRateWeight = 0.5;
 // The primary moves no leadership away from a worker with a shorter delay.
 constexpr uint32_t kMinShardReportDelayUs = 500;
@@ -426,8 +429,15 @@ bool PlacementTable::ContinueRemoval(ShardId shard_id, Slot& slot) {
 
 // The clock algorithm: a file that was used since the last attempt gets another round.
 void PlacementTable::CloseUnusedFiles() {
-  const auto limit = static_cast<size_t>(host_.config().max_open_shard_count);
-  for (size_t count = 0; open_shard_ids_.size() > limit && count < kMaxCloseAttemptCount; ++count) {
+  auto& waiters = directory_->descriptor_shortage().memory_waiters;
+  const bool has_waiters = !waiters.empty();
+  const int64_t now_us = host_.GetRunningTimeUs();
+  // Memory also becomes free in other ways, and a resumed shard may no longer need its file.
+  size_t resumed_count =
+      std::exchange(last_close_time_us_, now_us) != now_us ? kResumedOpensPerTick : 0;
+  const size_t limit = has_waiters ? 0 : host_.config().max_open_shard_count;
+  const size_t max_count = has_waiters ? kMaxUrgentCloseAttemptCount : kMaxCloseAttemptCount;
+  for (size_t count = 0; open_shard_ids_.size() > limit && count < max_count; ++count) {
     const ShardId shard_id = open_shard_ids_.front();
     open_shard_ids_.pop_front();
     Slot* slot = FindSlot(shard_id);
@@ -435,9 +445,19 @@ void PlacementTable::CloseUnusedFiles() {
     const shard::Leader* leader = slot->placement.leader();
     if ((leader == nullptr || !leader->UsesConnection()) && slot->placement.store().TryClose()) {
       slot->is_listed_as_open = false;
-    } else {
-      open_shard_ids_.push_back(shard_id);
+      ++resumed_count;
+      continue;
     }
+    open_shard_ids_.push_back(shard_id);
+    if (has_waiters && std::exchange(slot->last_release_time_us, now_us) != now_us) {
+      // The poll evicts an idle transaction, and commits the file.
+      slot->placement.store().ShortenCommitInterval();
+      SchedulePoll(shard_id);
+    }
+  }
+  for (; resumed_count > 0 && !waiters.empty(); --resumed_count) {
+    waiters.front()();
+    waiters.pop_front();
   }
 }
 

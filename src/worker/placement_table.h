@@ -102,6 +102,7 @@ class PlacementTable {
     bool is_tick_scheduled = false;
     bool is_deferred = false;
     bool is_listed_as_open = false;
+    int64_t last_release_time_us = 0;  // When it was last polled so that its file can close.
     bool is_removed = false;
     bool is_erased = false;
     bool is_failing_over = false;
@@ -158,6 +159,7 @@ class PlacementTable {
   DecayingPeak peak_sync_wait_;
   std::deque<std::pair<uint64_t, ShardId>> position_waiters_;  // By ascending position.
   std::deque<ShardId> open_shard_ids_;
+  int64_t last_close_time_us_ = 0;
   std::set<ShardId> resized_shard_ids_;
   std::set<ShardId> source_shard_ids_;
   std::set<ShardId> splitter_shard_ids_;

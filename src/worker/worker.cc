@@ -43,6 +43,7 @@ Status Worker::Start() {
   credentials.adopts_cluster_of_clients = false;
   storage::ShardDirectory::Options options = DivideCache(config_.cache_size_bytes);
   options.disk_limits = storage::DiskLimits::FromConfig(config_);
+  options.max_open_shard_count = config_.max_open_shard_count;
   ASSIGN_OR_RETURN(auto directory, storage::ShardDirectory::Open(
                                        &file_system_, config_.data_directory + "/shards", options));
   directory->pool()->DeferFileRemoval();
