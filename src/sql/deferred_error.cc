@@ -6,7 +6,7 @@ namespace kintsugi::sql {
 
 bool DefersError(const Step& step, const Status& status) {
   // The classes of errors that evaluating an expression raises.
-  constexpr std::string_view kClasses[] = {"0A", "21", "22", "3F", "42"};
+  constexpr std::string_view kClasses[] = {"0A", "21", "22", "23", "3F", "42", "54000"};
   return step.defers_error && std::ranges::any_of(kClasses, [&](std::string_view error_class) {
            return status.error().sqlstate.starts_with(error_class);
          });

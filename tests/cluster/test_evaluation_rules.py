@@ -79,3 +79,16 @@ def test_child_that_is_inserted_before_its_parent_is_replayed(start_cluster, tab
     assert cluster.query("SELECT * FROM charges ORDER BY amount") == [(1, 50, 50, "open"),
                                                                       (1, 70, 70, "open")]
     assert cluster.list_placement_faults() == []
+
+
+@pytest.mark.parametrize("table_kind", "pcr")
+def test_copy_draws_defaults_for_the_rows_that_it_skips(module_cluster, table_kind):
+    with module_cluster.connect() as connection:
+        connection.execute("CREATE TABLE copied (k int, id serial)")
+        distribute_table(connection, "copied", table_kind, "k")
+        for condition in ["k % 2 = 0", "false", "id = 10"]:
+            with connection.cursor().copy(f"COPY copied (k) FROM STDIN WHERE {condition}") as copy:
+                copy.write("1\n2\n3\n4\n")
+        rows = connection.execute("SELECT * FROM copied ORDER BY id").fetchall()
+        connection.execute("DROP TABLE copied")
+    assert rows == [(2, 2), (4, 4), (2, 10)]

@@ -24,7 +24,7 @@ SCHEMA_QUERIES = [
     """SELECT conname, contype, condeferred FROM pg_constraint c
        JOIN pg_namespace n ON n.oid = connamespace WHERE nspname = 'public'""",
     # Text has only the C collation, so the pattern operator classes are the default ones.
-    """SELECT regexp_replace(indexdef, ' [a-z]+_pattern_ops', '') FROM pg_indexes
+    """SELECT indexdef FROM pg_indexes
        WHERE schemaname = 'public'""",
 ]
 

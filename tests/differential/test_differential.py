@@ -18,7 +18,7 @@ MAX_REFUSED_SHARE = 0.15
     pytest.param(suite, seed, marks=[pytest.mark.sanitizers] if seed < sanitized_count else [])
     for suite, seed_count, sanitized_count in [
         ("general", 40, 5), ("evaluation", 12, 2), ("features", 6, 3), ("splits", 8, 0),
-        ("grouping", 3, 1), ("merge", 3, 1)]
+        ("grouping", 3, 1), ("merge", 3, 1), ("skipping", 8, 1)]
     for seed in range(seed_count)])
 def test_outcomes_equal_those_of_postgres(urls, suite, seed):
     report = run_seed(seed, *urls, suite)

@@ -13,6 +13,7 @@ from nested_workload import generate_nested_workload
 from object_workload import generate_object_workload
 from queries import QueryGenerator
 from search_workload import generate_inverted_index_workload, generate_text_search_workload
+from skipped_row_workload import generate_skipped_row_workload
 from statement import Statement
 from tables import TABLE_KINDS, Table, create_index, distribute_table, generate_key_constraints
 
@@ -315,5 +316,6 @@ SUITES = {
     "general": [generate_call_workload, generate_edge_value_workload, generate_relational_workload,
                 generate_index_workload, generate_constraint_workload, generate_relational_workload,
                 generate_index_workload],
+    "skipping": [generate_skipped_row_workload],
     "splits": [add_splits(generate_index_workload), add_splits(generate_constraint_workload)],
 }

@@ -173,9 +173,10 @@ void ReadIndexes(const SystemContext& context, RowBuilder& rows) {
       for (const catalog::IndexKey* key : catalog::GetDeclaredKeys(index)) {
         columns.push_back(key->column_id());
         const auto token_key = sql::FindTokenKey(table, index, static_cast<int>(classes.size()));
-        classes.push_back(index.is_inverted() && token_key
-                              ? GetOperatorClass(token_key->kind)
-                              : GetOperatorClass(sql::GetIndexKeyType(table, *key)));
+        classes.push_back(
+            index.is_inverted() && token_key
+                ? GetOperatorClass(token_key->kind)
+                : GetOperatorClass(sql::GetIndexKeyType(table, *key), key->operator_class()));
         options.push_back((key->is_descending() ? 1 : 0) | (key->is_nulls_first() ? 2 : 0));
         if (key->column_id() != 0) continue;
         expressions.append(expressions.empty() ? "" : ", ").append(key->expression().source());

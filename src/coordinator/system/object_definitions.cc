@@ -150,7 +150,9 @@ std::string FormatIndex(const SystemContext& context, const catalog::Table& tabl
   std::vector<std::string> keys;
   for (const catalog::IndexKey* key : catalog::GetDeclaredKeys(index)) {
     std::string& text = keys.emplace_back(FormatIndexKey(context, table, *key, is_pretty));
-    if (key->operator_class() == "jsonb_path_ops") text.append(" jsonb_path_ops");
+    if (key->operator_class() == "jsonb_path_ops" ||
+        key->operator_class().ends_with("_pattern_ops"))
+      text += " " + key->operator_class();
     if (key->operator_class() == "gin_trgm_ops")
       text += " " +
               FormatExpression(

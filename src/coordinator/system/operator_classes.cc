@@ -41,6 +41,9 @@ constexpr OperatorClass kOperatorClasses[] = {{10000, "array_ops", oid::kAnyArra
                                               {10075, "tsvector_ops", oid::kTsvector},
                                               {10065, "uuid_ops", oid::kUuid}};
 
+constexpr OperatorClass kPatternClasses[] = {{4217, "text_pattern_ops", oid::kText},
+                                             {4218, "varchar_pattern_ops", oid::kText}};
+
 // Indexed by TokenKind.
 constexpr OperatorClass kInvertedClasses[] = {
     {13300, "btree_gin_ops", oid::kAnyElement}, {10064, "array_ops", oid::kAnyArray},
@@ -49,7 +52,10 @@ constexpr OperatorClass kInvertedClasses[] = {
 
 }  // namespace
 
-types::Oid GetOperatorClass(types::Oid type) {
+types::Oid GetOperatorClass(types::Oid type, std::string_view name) {
+  for (const OperatorClass& entry : kPatternClasses) {
+    if (entry.name == name) return entry.id;
+  }
   const auto* match = std::ranges::find(kOperatorClasses, type, &OperatorClass::input_type);
   if (match != std::end(kOperatorClasses)) return match->id;
   const types::TypeInfo& info = types::GetTypeInfo(type);
@@ -67,6 +73,8 @@ types::Oid GetOperatorClass(types::TokenKind kind) {
 void ReadOperatorClasses(const SystemContext& /*context*/, RowBuilder& rows) {
   for (const OperatorClass& entry : kOperatorClasses)
     rows.Add({entry.id, kBtreeOid, entry.name, entry.input_type, true});
+  for (const OperatorClass& entry : kPatternClasses)
+    rows.Add({entry.id, kBtreeOid, entry.name, entry.input_type, false});
   for (const OperatorClass& entry : kInvertedClasses)
     rows.Add({entry.id, kGinOid, entry.name, entry.input_type,
               entry.name != "jsonb_path_ops" && entry.name != "gin_trgm_ops"});

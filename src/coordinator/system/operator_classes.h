@@ -9,8 +9,8 @@ namespace kintsugi::coordinator {
 inline constexpr types::Oid kBtreeOid = 403;
 inline constexpr types::Oid kGinOid = 2742;
 
-// Requires a type that can be indexed.
-types::Oid GetOperatorClass(types::Oid type);
+// Requires a type that can be indexed. `name` is empty for its default class.
+types::Oid GetOperatorClass(types::Oid type, std::string_view name = "");
 
 // The rows of pg_opclass.
 types::Oid GetOperatorClass(types::TokenKind kind);

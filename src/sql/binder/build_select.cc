@@ -13,6 +13,23 @@ namespace oid = types::oid;
 
 namespace {
 
+// Appends to `values` the sort keys, and then the targets that are among all of those.
+std::vector<ExpressionPtr*> ListKeyValues(std::vector<ExpressionPtr*> values,
+                                          std::vector<OrderKey>* order_keys,
+                                          std::vector<NamedValue>* targets) {
+  for (OrderKey& key : *order_keys) values.push_back(&key.expression);
+  for (NamedValue& target : *targets) {
+    const auto is_target = [&](const ExpressionPtr* value) { return *value == target.value; };
+    if (std::ranges::any_of(values, is_target)) values.push_back(&target.value);
+  }
+  return values;
+}
+
+// A correlated subquery above the LIMIT could not run on the shard of its row.
+bool IsVolatileWithoutSubquery(const Expression& value) {
+  return IsVolatile(value) && !ContainsSubquery(value);
+}
+
 // With ORDER BY, PostgreSQL applies DISTINCT ON before the set-returning and volatile calls of the
 // select list, unless a key reads one. Returns the values to compute for that, or none.
 std::vector<ExpressionPtr*> ListEarlyDistinctValues(const Scope& scope, ExpressionList* keys,
@@ -23,15 +40,12 @@ std::vector<ExpressionPtr*> ListEarlyDistinctValues(const Scope& scope, Expressi
   for (const StepCall& call : scope.step_calls) calls.insert(call.variable);
   if (calls.empty() || keys->empty() || order_keys->empty()) return {};
   std::vector<ExpressionPtr*> values;
-  for (OrderKey& key : *order_keys) values.push_back(&key.expression);
   for (ExpressionPtr& key : *keys) values.push_back(&key);
-  for (const ExpressionPtr* value : values) {
-    if (Intersects(GetFreeVariables(**value), calls)) return {};
-  }
-  for (NamedValue& target : *targets) {
-    const auto is_target = [&](const ExpressionPtr* value) { return *value == target.value; };
-    if (std::ranges::any_of(values, is_target)) values.push_back(&target.value);
-  }
+  values = ListKeyValues(std::move(values), order_keys, targets);
+  const auto reads_call = [&](const ExpressionPtr* value) {
+    return Intersects(GetFreeVariables(**value), calls);
+  };
+  if (std::ranges::any_of(values, reads_call)) values.clear();
   return values;
 }
 
@@ -257,6 +271,18 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
   if (has_extra_draw && (clauses->limit != nullptr || clauses->offset != nullptr)) {
     return MakeUnsupportedError("nextval beside a set-returning function, with LIMIT or OFFSET,");
   }
+  // PostgreSQL sorts before it evaluates the set-returning and volatile calls that no key reads.
+  const bool sorts_first = clauses->limit != nullptr && !clauses->order_keys.empty() &&
+                           !clauses->is_distinct && clauses->distinct_on_keys.empty();
+  const auto reads_set_call = [&](const ExpressionPtr& key) {
+    return ReadsAny(*key, scope.set_calls);
+  };
+  if (sorts_first && !scope.set_calls.empty() && scope.step_calls.empty() &&
+      std::ranges::none_of(keys, reads_set_call)) {
+    MaterializeValues(ListKeyValues({}, &clauses->order_keys, &clauses->targets), &relation);
+    // It keeps a join of FROM apart from that with the calls.
+    relation = MakeRelation({.kind = Kind::kCompute, .children = {relation}});
+  }
   const RelationPtr set_input = relation;
   ExpressionPtr is_result_row;
   relation = ApplySetCalls(relation, scope.set_calls, has_extra_draw ? &is_result_row : nullptr);
@@ -298,10 +324,14 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
     const bool follows_step =
         !deferred_values.empty() &&
         (ReadsSystemState(*target.value) || (order.uses_sequence && !order.precedes_call) ||
-         (changes_setting && !ContainsSubquery(*target.value))) &&
-        std::none_of(clauses->order_keys.begin(), clauses->order_keys.end(),
-                     [&](const OrderKey& key) { return key.expression == target.value; });
-    const bool is_deferred = defers_steps && (needs_step(target.value) || follows_step);
+         (changes_setting && !ContainsSubquery(*target.value)));
+    const bool follows_sort = sorts_first && scope.step_calls.empty() &&
+                              IsVolatileWithoutSubquery(*target.value) &&
+                              !ContainsRelation(*relation, &Relation::is_locked);
+    const bool is_key =
+        std::ranges::count(clauses->order_keys, target.value, &OrderKey::expression) > 0;
+    const bool is_deferred =
+        defers_steps && (needs_step(target.value) || ((follows_step || follows_sort) && !is_key));
     // A subquery runs before or after all calls for all rows.
     const bool runs_last = is_deferred || !defers_steps;
     if ((order.precedes_call && runs_last) || (order.follows_call && !(runs_last && has_one_row)))
@@ -343,10 +373,8 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
                              .offset = offset,
                              .keeps_offset_rows = defers_offset});
   }
-  if (has_deferred_steps) {
-    apply_calls();
-    MaterializeValues(deferred_values, &relation);
-  }
+  if (has_deferred_steps) apply_calls();
+  if (!deferred_values.empty()) MaterializeValues(deferred_values, &relation);
   if (defers_offset) {
     relation = MakeRelation({.kind = Kind::kOrder,
                              .children = {relation},

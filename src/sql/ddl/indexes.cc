@@ -91,6 +91,8 @@ Result<catalog::IndexKey> MakeIndexKey(Editor& editor, const catalog::Table& tab
              (!operator_class.empty() && operator_class != "text_pattern_ops" &&
               operator_class != "varchar_pattern_ops")) {
     return MakeUnsupportedError(fmt::format("operator class \"{}\"", operator_class));
+  } else {
+    key.set_operator_class(operator_class);
   }
   key.set_is_descending(element.ordering() == pg_query::SORTBY_DESC);
   key.set_is_nulls_first(
@@ -114,6 +116,18 @@ Result<catalog::IndexKey> MakeIndexKey(Editor& editor, const catalog::Table& tab
   if (!is_inverted) RETURN_IF_ERROR(CheckIndexable(column->type_oid()));
   key.set_column_id(column->id());
   return key;
+}
+
+bool FitsOperatorClass(const Editor& editor, const catalog::Table& table,
+                       const catalog::Index& index, int key_index) {
+  if (index.is_inverted()) {
+    const std::optional<types::TokenKey> key = FindTokenKey(table, index, key_index);
+    return key && (key->GetExtensionName().empty() ||
+                   editor.GetNames().FindExtension(key->GetExtensionName()) != nullptr);
+  }
+  if (index.keys(key_index).operator_class().empty()) return true;
+  const types::Oid type = GetIndexKeyType(table, index.keys(key_index));
+  return type == types::oid::kText || type == types::oid::kVarchar || type == types::oid::kCitext;
 }
 
 Status CheckIndexStatement(Editor& editor, const pg_query::IndexStmt& statement) {
@@ -289,11 +303,8 @@ Status CreateIndex(Editor& editor, const ParsedStatement& parsed) {
 
 Status CheckOperatorClasses(const Editor& editor, const catalog::Table& table,
                             const catalog::Index& index) {
-  for (int i = 0; index.is_inverted() && i < index.keys_size(); ++i) {
-    const std::optional<types::TokenKey> key = FindTokenKey(table, index, i);
-    if (key && (key->GetExtensionName().empty() ||
-                editor.GetNames().FindExtension(key->GetExtensionName()) != nullptr))
-      continue;
+  for (int i = 0; i < index.keys_size(); ++i) {
+    if (FitsOperatorClass(editor, table, index, i)) continue;
     const std::string type_name = types::FormatType(GetIndexKeyType(table, index.keys(i)));
     if (const std::string& name = index.keys(i).operator_class(); !name.empty()) {
       return MakeError(sqlstate::kDatatypeMismatch,

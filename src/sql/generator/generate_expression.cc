@@ -35,6 +35,17 @@ bool CanFail(const ExpressionPtr& expression) {
   });
 }
 
+// Returns the AND or OR of `operands` as a value. It evaluates each at most once, and none after
+// the first that decides the result.
+std::string RenderLazyValue(std::span<const std::string> operands, bool is_and) {
+  if (operands.size() == 1) return operands[0];
+  const size_t first_count = (operands.size() + 1) / 2;
+  return fmt::format("CASE {0} WHEN {2} THEN {2} WHEN {3} THEN {1} ELSE (NULL {4} {1}) END",
+                     RenderLazyValue(operands.first(first_count), is_and),
+                     RenderLazyValue(operands.subspan(first_count), is_and), is_and ? 0 : 1,
+                     is_and ? 1 : 0, is_and ? "AND" : "OR");
+}
+
 bool IsChainLink(const Expression& expression) {
   return expression.kind == Kind::kCall && expression.arguments.size() == 2 &&
          expression.call.function->is_operator && expression.call.function->comparison.empty();
@@ -258,20 +269,24 @@ std::string SqlGenerator::RenderLogical(const ExpressionPtr& expression, Usage u
   const ExpressionList& arguments = expression->arguments;
   std::vector<std::string> operands;
   // For a value SQLite evaluates every operand, but `x <> 0 AND 1 / x > 0` must not fail.
-  const bool needs_jump = usage == Usage::kValue && !IsVolatile(*expression) &&
-                          std::any_of(arguments.begin() + 1, arguments.end(), CanFail);
+  const bool is_lazy =
+      usage == Usage::kValue && std::any_of(arguments.begin() + 1, arguments.end(), CanFail);
+  // That form evaluates the operands twice.
+  const bool needs_jump = is_lazy && !IsVolatile(*expression);
   for (const ExpressionPtr& argument : arguments) {
     operands.push_back(Render(argument, needs_jump ? Usage::kJump : usage));
     // SQLite's parser turns `0 AND x` into 0, which is a column's position in ORDER BY.
     if (operands.back() == "0") operands.back() = "(+0)";
   }
   const bool is_and = expression->kind == Kind::kAnd;
-  std::string sql = fmt::format("({})", JoinOperands(std::move(operands), is_and ? "AND" : "OR"));
-  if (!needs_jump) return sql;
-  if (sql.size() > kMaxRepeatedConditionBytes) {
+  std::string sql = fmt::format("({})", JoinOperands(operands, is_and ? "AND" : "OR"));
+  if (!is_lazy) return sql;
+  // RenderLazyValue repeats an operand at most as often as there are operands.
+  if (sql.size() * (needs_jump ? 1 : operands.size()) > kMaxRepeatedConditionBytes) {
     Fail(MakeError(sqlstate::kStatementTooComplex, "boolean expression is too large"));
     return "NULL";
   }
+  if (!needs_jump) return RenderLazyValue(operands, is_and);
   return fmt::format("CASE WHEN {0} THEN 1 WHEN NOT {0} THEN 0 END", sql);
 }
 

@@ -36,6 +36,32 @@ bool MaySortManyRows(const Relation& order) {
          is_repeatable(order.offset);
 }
 
+// Returns a copy of `rows` that has the order of `order` because the input of its set-returning
+// calls has it, or null if it has no such calls or the keys depend on them.
+RelationPtr SortSetCallInput(const Relation& rows, const Relation& order) {
+  const bool has_set_calls =
+      rows.kind == Relation::Kind::kInnerJoin && rows.conditions.empty() &&
+      std::all_of(rows.children.begin() + 1, rows.children.end(),
+                  [](const RelationPtr& child) { return child->is_inner_loop; });
+  if (!has_set_calls && rows.kind != Relation::Kind::kCompute) return nullptr;
+  RelationPtr input = rows.children[0];
+  const auto is_input_key = [&](const OrderKey& key) {
+    return input->used_variables.contains(key.expression->id);
+  };
+  if (!std::ranges::all_of(order.order_keys, is_input_key)) return nullptr;
+  // The OFFSET keeps SQLite from dropping the sort of a subquery.
+  input = has_set_calls ? MakeRelation({.kind = Relation::Kind::kOrder,
+                                        .children = {input},
+                                        .order_keys = order.order_keys,
+                                        .offset = MakeInteger(types::oid::kInt8, 0),
+                                        .used_variables = input->used_variables})
+                        : SortSetCallInput(*input, order);
+  if (input == nullptr) return nullptr;
+  RelationPtr copy = MakeRelation(rows);
+  copy->children[0] = std::move(input);
+  return copy;
+}
+
 }  // namespace
 
 std::string SqlGenerator::RenderRowCount(const ExpressionPtr& count, bool is_limit) {
@@ -54,6 +80,15 @@ std::string SqlGenerator::RenderRowCount(const ExpressionPtr& count, bool is_lim
 
 SqlGenerator::Block SqlGenerator::BuildOrder(const Relation& order) {
   const Relation& child = *order.children[0];
+  // As in PostgreSQL, the calls then end with the last row of the LIMIT.
+  if (const RelationPtr sorted = order.limit != nullptr && !order.order_keys.empty()
+                                     ? SortSetCallInput(child, order)
+                                     : nullptr) {
+    Relation first_rows = order;
+    first_rows.children = {sorted};
+    first_rows.order_keys.clear();
+    return BuildOrder(first_rows);
+  }
   Block block = Build(child);
   const bool sorts_by_expression =
       std::any_of(order.order_keys.begin(), order.order_keys.end(), [&](const OrderKey& key) {

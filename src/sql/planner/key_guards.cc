@@ -99,6 +99,17 @@ class GuardFinder {
   bool is_unguarded_ = false;
 };
 
+ExpressionPtr MakeIf(const ExpressionPtr& guard, const ExpressionPtr& value) {
+  return MakeExpression(Kind::kCase, value->type, {guard, value, MakeNull(value->type)});
+}
+
+ExpressionPtr GuardOneTimeValues(const ExpressionPtr& value, const ExpressionPtr& guard) {
+  if (value->arguments.empty()) return value;
+  if (IsOneTimeCondition(*value)) return MakeIf(guard, value);
+  return MapArguments(
+      value, [&](const ExpressionPtr& argument) { return GuardOneTimeValues(argument, guard); });
+}
+
 }  // namespace
 
 bool IsOneTimeCondition(const Expression& condition) {
@@ -106,6 +117,18 @@ bool IsOneTimeCondition(const Expression& condition) {
     return node.kind == Kind::kVariable || node.relation != nullptr ||
            GetNodeVolatility(node) == types::Volatility::kVolatile;
   });
+}
+
+void GuardJoinConditions(Relation* join) {
+  ExpressionList conjuncts;
+  for (const ExpressionPtr& condition : join->conditions) AppendConjuncts(condition, &conjuncts);
+  ExpressionList guards = conjuncts;
+  std::erase_if(guards, [](const ExpressionPtr& item) { return !IsOneTimeCondition(*item); });
+  if (guards.empty() || MakeAnd(guards)->weight > kMaxGuardWeight) return;
+  for (ExpressionPtr& conjunct : conjuncts) {
+    if (!IsOneTimeCondition(*conjunct)) conjunct = GuardOneTimeValues(conjunct, MakeAnd(guards));
+  }
+  join->conditions = std::move(conjuncts);
 }
 
 ExpressionPtr MakeGuardedKey(const Relation& relation, const ShardKey& key,
@@ -117,8 +140,7 @@ ExpressionPtr MakeGuardedKey(const Relation& relation, const ShardKey& key,
     return value;
   }
   const ExpressionPtr guard = GuardFinder(key, context).FindGuard(relation);
-  if (guard == nullptr) return value;
-  return MakeExpression(Kind::kCase, value->type, {guard, value, MakeNull(value->type)});
+  return guard == nullptr ? value : MakeIf(guard, value);
 }
 
 }  // namespace kintsugi::sql

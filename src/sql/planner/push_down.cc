@@ -2,6 +2,7 @@
 
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/implied_equalities.h"
+#include "sql/planner/key_guards.h"
 #include "sql/planner/normalize.h"
 
 namespace kintsugi::sql {
@@ -154,6 +155,7 @@ class ConditionPusher {
                                            std::vector<ExpressionList>* pushed) {
     std::vector<VariableSet> variables;
     for (const RelationPtr& child : join->children) variables.push_back(GetOutputVariables(*child));
+    if (join->kind != Kind::kInnerJoin) GuardJoinConditions(join);
     ExpressionList own = SplitConjuncts(std::exchange(join->conditions, {}));
     ExpressionList remaining;
     for (const ExpressionPtr& condition : conditions) {

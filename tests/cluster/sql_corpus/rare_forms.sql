@@ -123,3 +123,12 @@ MERGE INTO t USING (VALUES (1), (3)) s (n) ON id = n WHEN MATCHED AND n = 1 THEN
 MERGE INTO t USING (VALUES (1), (9)) s (n) ON id = n WHEN MATCHED THEN UPDATE SET id = 5, parent_id = 3 WHEN NOT MATCHED THEN INSERT VALUES (1, 4) -- fails
 MERGE INTO t USING (VALUES (1), (9)) s (n) ON id = n WHEN MATCHED THEN UPDATE SET id = 5 WHEN NOT MATCHED THEN INSERT VALUES (1, 1)
 SELECT * FROM t
+
+-- an index keeps its pattern operator class
+CREATE TABLE t (k int, a varchar(9), b text)
+CREATE INDEX t_like ON t (a varchar_pattern_ops DESC, k, lower(b) text_pattern_ops)
+CREATE INDEX ON t (k text_pattern_ops) -- fails
+ALTER TABLE t ALTER a TYPE text
+ALTER TABLE t ALTER a TYPE int USING 1 -- fails
+SELECT pg_get_indexdef('t_like'::regclass)
+SELECT n, opcname, opcdefault FROM pg_index, generate_series(0, 2) n, pg_opclass c WHERE indexrelid = 't_like'::regclass AND c.oid = indclass[n]

@@ -34,6 +34,19 @@ SELECT (SELECT 100 / n FROM (SELECT n FROM t u WHERE u.k <= t.k + 1 ORDER BY n D
 UPDATE t SET n = s.code::int FROM (SELECT * FROM t ORDER BY n DESC LIMIT 1) s WHERE s.k = t.k
 INSERT INTO t SELECT 100 / n + 10, n FROM (SELECT * FROM t ORDER BY n DESC LIMIT 2) s
 
+-- a select list ends with the last row of a sorted LIMIT
+CREATE TABLE t (k int, n int, items jsonb)
+INSERT INTO t VALUES (1, 0, '7'), (1, 2, '[3, 1, 2]'), (1, 3, '[]'), (1, 4, '[5]'), (2, 5, '[9, 8]')
+SELECT n, jsonb_array_elements(items) FROM t WHERE k = 1 ORDER BY n DESC LIMIT 3 -- ordered
+SELECT -n, jsonb_array_elements(items), generate_series(1, 2) FROM t WHERE k = 1 ORDER BY 1 LIMIT 3 OFFSET 2 -- ordered
+SELECT n, generate_series(1, 10000000000) FROM t ORDER BY n DESC LIMIT 2 -- ordered
+SELECT t.n, jsonb_array_elements(t.items) FROM t JOIN t u USING (k, n) WHERE n > 0 ORDER BY n DESC LIMIT 5 -- ordered
+SELECT n, generate_series(1, generate_series(1, n)) FROM t ORDER BY n LIMIT 6 -- ordered
+SELECT n, generate_series(1, n) s FROM t ORDER BY s DESC, n LIMIT 3 -- ordered
+SELECT n, generate_series(1, 2) FROM t ORDER BY n DESC FETCH FIRST 1 ROW WITH TIES
+SELECT n, 60 / n + floor(random()) FROM t ORDER BY n DESC LIMIT 2 OFFSET 1 -- ordered
+SELECT n, n > 0 AND 60 / n > random(), n = 0 OR nullif(n, 2) < 0 OR 60 / n < random() OR n = 3 FROM t
+
 -- a key is not evaluated if a one-time condition skips it
 CREATE TABLE t (k int PRIMARY KEY, label text)
 CREATE TABLE u (k int PRIMARY KEY, serial_number int)
