@@ -1,4 +1,4 @@
-# Four rare statements differ from PostgreSQL (one is open)
+# Four rare statements differed from PostgreSQL (one form is open)
 
 The [combined test](../combined-feature-test.md#finds) found the first three, and [generated statements](../grouping-sets-and-merge.md) the last.
 
@@ -10,4 +10,8 @@ The [combined test](../combined-feature-test.md#finds) found the first three, an
 | `ts_rank('ab:1', 'e \| a:* \| a \| c \| g \| d \| f \| h')` | 0.008684673 | 0 |
 
 The three silent ones now get `0A000`, as `test_refused_differences.py` checks. PostgreSQL's answers would need aggregates of an outer query, a refresh that keeps the old rows
-until its query has ended, and the order of one unstable sort. The `MERGE` is open, and `test_a_rare_statement_has_the_outcome_of_postgres` has it.
+until its query has ended, and the order of one unstable sort.
+
+The `MERGE` checked the key after its deletions. It now postpones a `NO ACTION` check to the end if a later clause may add the key, as writes in `WITH` do. That costs a search
+of the child table for the deleted keys. A `DEFERRABLE` key that is not deferred still gives `23503`, because the postponed check cannot tell the two modes apart: see `test_open_evaluation_issues.py`.
+By reading, the postponed check of a table's key to itself looked at the wrong columns after a deletion, which could commit orphans. The two `MERGE` scripts of `sql_corpus/rare_forms.sql` test both.

@@ -22,3 +22,6 @@ took over 8 s. A window over the union of both sides now pairs them, which needs
 `tests/cluster/sql_corpus/evaluation_rules.sql`, which `test_evaluation_rules.py` runs.
 
 The second fix has the script "RETURNING keeps the order of the input if DO UPDATE skips rows".
+
+**Through `WITH`.** A model suspected that `WITH w AS (INSERT ... RETURNING ...) SELECT * FROM w` lost the order, and it did: only the statement's own write restored it.
+A `WITH` query now does too, unless each reader sorts or aggregates its rows, or they come unsorted from shards. The script is "RETURNING keeps the order of the input through WITH" of `skipped_rows.sql`.

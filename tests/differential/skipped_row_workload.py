@@ -145,7 +145,7 @@ class SkippedRowGenerator:
         stable_value = value.replace(VOLATILE_ZERO, "0")
         return self._random.choice([
             f"SELECT sum({value}) FILTER (WHERE s.n <> 0) FROM {table} s",
-            f"SELECT s.g, count(DISTINCT {value}) FILTER (WHERE s.n <> 0) FROM {table} s GROUP BY 1",
+            f"SELECT s.g, count(DISTINCT {value}) FILTER (WHERE n <> 0) FROM {table} s GROUP BY 1",
             f"SELECT s.k, sum({stable_value}) FILTER (WHERE s.n <> 0) OVER () FROM {table} s",
             f"SELECT first_value({stable_value}) OVER (ORDER BY s.n DESC) FROM {table} s",
             f"SELECT k FROM (SELECT s.k, {stable_value} FROM {table} s) q",
@@ -193,7 +193,7 @@ class SkippedRowGenerator:
             f"INSERT INTO {table} (k, g) SELECT 100 + row_number() OVER (ORDER BY s.k, s.n), "
             f"{value} FROM {source} RETURNING k, g",
             f"UPDATE {table} s SET g = {value} WHERE s.n <> 0 RETURNING k, g",
-            f"UPDATE {table} s SET g = {value} WHERE s.n IN (SELECT n FROM {source}) RETURNING k, g",
+            f"UPDATE {table} s SET g = {value} WHERE s.n IN (SELECT n FROM {source}) RETURNING g",
             f"UPDATE {table} s SET g = {value} FROM {self._choose_table()} u WHERE u.k = s.n "
             "RETURNING s.k, s.g",
             f"DELETE FROM {table} s WHERE s.n <> 0 RETURNING k, {value}",
