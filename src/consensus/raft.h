@@ -155,6 +155,7 @@ class Raft {
   const PeerId& conflicting_leader_id() const { return conflicting_leader_id_; }
   // This log's, or the one that recovery has heard of.
   const Configuration& GetNewestConfiguration() const;
+  bool IsDeclaredLost(const PeerId& id) const { return GetWaiverGeneration(id) != 0; }
   // The members that recovery still waits for.
   std::vector<PeerId> ListAwaitedPeers() const;
   // The members that this one must be able to reach, apart from its learners.

@@ -278,6 +278,12 @@ void RaftMember::StartGenerationIfOutdated() {
     return;
   }
   for (const LossDeclaration& declaration : declarations_.entries()) {
+    // Ending the wait for a worker that does not vote accepts no loss that another one proves.
+    const Node* node = state.FindNode(declaration.node_name());
+    if (node != nullptr && node->role == NodeRole::kWorker &&
+        FindMember(log_->raft().configuration(), node->name) == nullptr) {
+      continue;
+    }
     if (declaration.generation() > GetKnownGeneration() &&
         declarations_.IsValid(config_.name, declaration)) {
       return log_->RequestGeneration(declaration.generation());

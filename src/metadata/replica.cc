@@ -110,6 +110,7 @@ void Replica::Tick(bool is_heartbeat_due) {
   has_seen_live_session_ |= session_->session_id() != 0;
   health_->Tick(is_heartbeat_due);
   for (Command& renewal : std::exchange(batched_renewals_, {})) log_->Append(std::move(renewal));
+  if (primary_ != nullptr && has_seen_live_session_) primary_->registrar().NoteLiveSession();
   if (primary_ != nullptr) primary_->Tick();
   if (is_heartbeat_due) {
     ReportApplied(/*is_forced=*/true);
@@ -126,7 +127,7 @@ void Replica::Tick(bool is_heartbeat_due) {
   loop_.metrics().set_ready(!is_recovering &&
                             loop_.GetMonotonicTimeUs() < session_->lease_expiry_us());
   // A deployment may start its workers, or run init, only once the coordinators are healthy.
-  member_->set_awaits_first_worker(MayHaveOldDisks() && primary_->AwaitsFirstWorker() &&
+  member_->set_awaits_first_worker(MayHaveOldDisks() && primary_->registrar().AwaitsWorkers() &&
                                    primary_->MayOpenSessions() && !snapshot_->IsOutdated());
   const char* awaited_step = nullptr;
   if (member_->IsAwaitingInit()) {
@@ -184,7 +185,7 @@ NodeId Replica::FindCoordinatorId(const std::string& name) const {
 
 bool Replica::MayHaveOldDisks() const {
   return !has_seen_live_session_ && primary_ != nullptr &&
-         (primary_->AwaitsFirstWorker() || !primary_->GetAwaitedWorkerNames().empty());
+         (primary_->registrar().AwaitsWorkers() || !primary_->registrar().awaited_names().empty());
 }
 
 void Replica::AppendForwardedCommands(const std::string& from, CommandBatch& batch) {
@@ -405,6 +406,7 @@ void Replica::UpdatePrimary(const Changes& changes, std::span<const ShardChange>
       [this](NodeId to, const CoordinatorMessage& message) {
         SendTo(std::string(log_->state().GetNodeName(to)), message);
       });
+  if (has_seen_live_session_) primary_->registrar().NoteLiveSession();
   BuildShardIndex();
   primary_->Start(snapshot_, *std::exchange(shard_index_, std::nullopt), admin_password_);
 }
@@ -421,12 +423,20 @@ std::string Replica::DescribeUnavailability() const {
         "lost_coordinator = \"{}\"",
         snapshot_->loss_recovery.later_node_name(), member_->FormatLossSetting(config_.name));
   }
-  if (MayHaveOldDisks() && !primary_->AwaitsFirstWorker()) {
-    const std::string& name = *primary_->GetAwaitedWorkerNames().begin();
+  if (MayHaveOldDisks() && !primary_->registrar().AwaitsWorkers()) {
+    const std::string& name = *primary_->registrar().awaited_names().begin();
     return fmt::format(
         "it has restarted, and {} may know of later metadata; start that worker, or if it is gone "
         "for good, restart this coordinator with lost_coordinator = \"{}\"",
         name, member_->FormatLossSetting(name));
+  }
+  if (MayHaveOldDisks() && primary_->registrar().has_checked_member()) {
+    const std::vector<std::string> names = primary_->registrar().ListMissingWorkers();
+    return fmt::format(
+        "all coordinators have restarted, and too few workers have confirmed that their metadata "
+        "is current; start {} more, or if these are gone for good, restart this coordinator with "
+        "lost_coordinator = \"{}\"",
+        names.size(), member_->FormatLossSetting(fmt::format("{}", fmt::join(names, ","))));
   }
   if (MayHaveOldDisks()) {
     return "all coordinators have restarted, and no worker has confirmed that their metadata is "

@@ -1,6 +1,7 @@
 """All voters start with old or empty disks, and no operator has declared a loss."""
 
 import contextlib
+import re
 import shutil
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import pytest
 
 from harness import wait_until
 from metadata_loss import create_table, get_log_path, roll_back_logs, try_query, wait_for_refusal
+from open_bugs import expect_fixed, mark_open_bug
 
 
 def kill_worker(cluster, name):
@@ -178,6 +180,51 @@ def test_restarted_coordinators_serve_nothing_before_a_worker_connects(start_clu
     assert "no worker has confirmed" in "".join(errors)
     cluster.start_node("worker-1")
     assert wait_until(lambda: try_query(cluster, "SELECT count(*) FROM kinds")) == [(0,)]
+
+
+@pytest.mark.parametrize("has_old_disks", [False, True])
+def test_one_worker_of_three_does_not_confirm_restarted_coordinators(start_cluster, has_old_disks):
+    cluster = start_cluster(workers=3)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    names = cluster.get_node_names("coordinator")
+    with roll_back_logs(cluster, *(names if has_old_disks else []),
+                        stopped_names=cluster.get_node_names()):
+        cluster.kill("worker-1")
+        cluster.query("INSERT INTO kinds VALUES (1)")
+        cluster.query("CREATE TABLE items (id int); INSERT INTO items SELECT id FROM kinds")
+    cluster.start_node(*names, "worker-1", request_timeout_ms=2000)
+
+    def fetch_refusals():
+        errors = []
+        for name in names:
+            with pytest.raises(psycopg.OperationalError) as error:
+                cluster.query("TABLE kinds", coordinator=name)
+            errors.append(str(error.value))
+        return "".join(errors)
+
+    match = wait_until(lambda: re.search('lost_coordinator = "(worker-[23])"', fetch_refusals()))
+    cluster.kill("coordinator-1")
+    if has_old_disks:
+        cluster.start_node("worker-2" if match[1] == "worker-3" else "worker-3")
+    cluster.start_node("coordinator-1", lost_coordinator=match[1], request_timeout_ms=2000)
+    if has_old_disks:
+        wait_for_refusal(cluster)
+        assert fetch_refusals().count("its metadata is older than") == len(names)
+    else:
+        assert wait_until(lambda: try_query(cluster, "TABLE kinds")) == [(1,)]
+
+
+@mark_open_bug("old-voters-serve-beside-one-worker", is_strict=True)
+def test_one_worker_of_two_does_not_confirm_old_disks(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+    names = cluster.get_node_names("coordinator")
+    with roll_back_logs(cluster, *names, stopped_names=["worker-2"]):
+        cluster.kill("worker-1")
+        cluster.query("INSERT INTO kinds VALUES (1)")
+    cluster.start_node(*names, "worker-1", request_timeout_ms=5000)
+    outcomes = (try_query(cluster, "TABLE kinds") for _ in range(6))
+    expect_fixed([] not in outcomes, "the old metadata is served")
 
 
 def test_a_declaration_that_was_not_needed_accepts_no_later_old_disk(start_cluster):

@@ -63,10 +63,7 @@ class Primary {
   bool MayOpenSessions() {
     return context_.state().time_zones->has_current() && workers_.registrar().HasCheckedHistory();
   }
-  bool AwaitsFirstWorker() { return workers_.registrar().AwaitsFirstWorker(); }
-  const std::set<std::string>& GetAwaitedWorkerNames() {
-    return workers_.registrar().awaited_names();
-  }
+  WorkerRegistrar& registrar() { return workers_.registrar(); }
   consensus::Term term() const { return term_; }
 
  private:

@@ -215,7 +215,10 @@ void WorkerDirectory::HandleMessage(NodeId id, rpc::WorkerMessage& message) {
 
 void WorkerDirectory::Tick() {
   const int64_t now_us = context_.GetTimeUs();
-  if (now_us - std::exchange(ticked_at_us_, now_us) > kStallThresholdUs) resumed_at_us_ = now_us;
+  if (now_us - std::exchange(ticked_at_us_, now_us) > kStallThresholdUs ||
+      registrar_.AwaitsWorkers()) {
+    resumed_at_us_ = now_us;
+  }
   const bool stores_positions = now_us - positions_stored_at_us_ >= kPositionIntervalUs;
   if (stores_positions) positions_stored_at_us_ = now_us;
   for (auto& [id, worker] : workers_) {

@@ -2,6 +2,9 @@
 
 #include <sqlite3.h>
 
+#include <algorithm>
+#include <array>
+
 #include "common/log.h"
 #include "common/probe.h"
 #include "metadata/history.h"
@@ -47,6 +50,7 @@ WorkerRegistrar::WorkerRegistrar(PrimaryContext& context, PositionSource get_pos
       get_position_(std::move(get_position)),
       on_registered_(std::move(on_registered)),
       last_id_(context.loop.GetRandom() >> 1) {
+  UpdateIsHistoryConfirmed();
   if (consensus::ListMembers(context.log.raft().configuration()).size() > 1 ||
       context.state().loss_recovery.is_confirming_shards()) {
     return;
@@ -145,19 +149,34 @@ bool WorkerRegistrar::CheckHistory(Candidate& candidate) {
   if (context_.state().IsOutdated() || IsReportNew(context_.state(), report)) return false;
   awaited_names_.erase(report.node_name());
   has_checked_member_ |= context_.state().FindNode(report.node_name()) != nullptr;
-  if (context_.GetTimeUs() - context_.started_at_us < kHistoryCheckTimeoutUs) {
-    checked_names_.insert(report.node_name());
-  }
-  return true;
+  if (checked_names_.insert(report.node_name()).second) UpdateIsHistoryConfirmed();
+  return is_history_confirmed_;
 }
 
-bool WorkerRegistrar::AwaitsFirstWorker() const {
-  if (has_checked_member_ || context_.state().loss_recovery.is_confirming_shards()) return false;
-  bool has_worker = false;
+std::vector<std::string> WorkerRegistrar::ListMissingWorkers() const {
+  std::vector<const Node*> unchecked;
+  std::array<int, 2> shortfalls = {};  // Of all workers and of those that are up, in halves.
   context_.state().nodes.Visit([&](const Node& node) {
-    has_worker |= node.role == NodeRole::kWorker && !node.IsForgotten();
+    if (node.role != NodeRole::kWorker || node.IsForgotten()) return;
+    const bool is_checked =
+        checked_names_.contains(node.name) || context_.log.raft().IsDeclaredLost(node.name);
+    if (!is_checked) unchecked.push_back(&node);
+    shortfalls[0] += is_checked ? -1 : 1;
+    if (node.is_up) shortfalls[1] += is_checked ? -1 : 1;
   });
-  return has_worker;
+  std::stable_partition(unchecked.begin(), unchecked.end(),
+                        [](const Node* node) { return node->is_up; });
+  unchecked.resize((std::max({shortfalls[0], shortfalls[1], 0}) + 1) / 2);
+  std::vector<std::string> names;
+  names.reserve(unchecked.size());
+  for (const Node* node : unchecked) names.push_back(node->name);
+  return names;
+}
+
+void WorkerRegistrar::UpdateIsHistoryConfirmed() {
+  is_history_confirmed_ = is_history_confirmed_ ||
+                          context_.state().loss_recovery.is_confirming_shards() ||
+                          ListMissingWorkers().empty();
 }
 
 bool WorkerRegistrar::HasCheckedHistory() const {
@@ -226,6 +245,7 @@ void WorkerRegistrar::OnApplied() {
 }
 
 void WorkerRegistrar::Tick() {
+  UpdateIsHistoryConfirmed();
   std::erase_if(candidates_, [&](const auto& entry) {
     return context_.GetTimeUs() - entry.second.accepted_at_us > kRegistrationTimeoutUs;
   });

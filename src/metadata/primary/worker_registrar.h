@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "metadata/primary/context.h"
 #include "rpc/channel.h"
@@ -34,8 +35,15 @@ class WorkerRegistrar {
   void RedirectCandidates();
   // Whether every worker has had the time to show that the state lacks committed entries.
   bool HasCheckedHistory() const;
-  // Whether the state has workers, none has shown its position, and no loss has just been declared.
-  bool AwaitsFirstWorker() const;
+  // A live session proves that some coordinator has not restarted since the state was current.
+  void NoteLiveSession() { is_history_confirmed_ = true; }
+  // Without one, half of all workers, and half of those that are listed as up, must show their
+  // positions. So an entry that most of either have stored is not missed, and one of two racks may
+  // be down. No worker registers or is marked as down before.
+  bool AwaitsWorkers() const { return !is_history_confirmed_; }
+  bool has_checked_member() const { return has_checked_member_; }
+  // The fewest further workers that would end that wait.
+  std::vector<std::string> ListMissingWorkers() const;
   // No peer confirms a sole voter's disk, so it awaits each worker that the disk lists as up.
   const std::set<std::string>& awaited_names() const { return awaited_names_; }
   // Keeps waiting workers connected, and closes connections that take too long.
@@ -53,8 +61,9 @@ class WorkerRegistrar {
 
   void HandleMessage(uint64_t id, rpc::WorkerMessage& message);
   void Advance(uint64_t id);
-  // Returns false while the state is outdated, or has to record what the worker's position proves.
+  // Returns false while the state is or may be outdated, or has to record what the position proves.
   bool CheckHistory(Candidate& candidate);
+  void UpdateIsHistoryConfirmed();
   // Keeps the worker from trying another coordinator.
   void SendKeepAlive(Candidate& candidate);
   // Returns "" if the worker may register or reconnect.
@@ -67,6 +76,7 @@ class WorkerRegistrar {
   std::set<std::string> checked_names_;  // Of the workers that have passed CheckHistory().
   std::set<std::string> awaited_names_;
   bool has_checked_member_ = false;
+  bool is_history_confirmed_ = false;
   uint64_t last_id_;
   Lifetime lifetime_;
 };
