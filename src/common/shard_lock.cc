@@ -8,13 +8,14 @@ namespace lock_mode {
 namespace {
 
 // Each requested mode, and the held modes that it waits for.
-constexpr std::array<std::pair<LockModes, LockModes>, 11> kConflicts = {{
+constexpr std::array<std::pair<LockModes, LockModes>, 12> kConflicts = {{
     {kKeyShare, kUpdate},
     {kShare, kNoKeyUpdate | kUpdate},
     {kNoKeyUpdate, kShare | kNoKeyUpdate | kUpdate},
     {kUpdate, kKeyShare | kShare | kNoKeyUpdate | kUpdate},
     {kWrite, kWrite | kRead},
-    {kRemove, kDereference},
+    {kRemove, kDereference | kDeferredReference},
+    {kDeferredReference, kRemove},
     {kAccess, kExclusive},
     {kExclusive, kAccess | kExclusive | kRead},
     {kRead, kWrite | kExclusive},

@@ -26,6 +26,9 @@ inline constexpr LockModes kAwaitWrite = 1 << 9;
 inline constexpr LockModes kAwaitRemove = 1 << 10;
 // On any resource: the holder has read all rows there, or found that there is none.
 inline constexpr LockModes kRead = 1 << 11;
+// On a value that a deferred foreign key references. It only keeps the value from being removed,
+// and the holder adds kKeyShare when the constraint is due.
+inline constexpr LockModes kDeferredReference = 1 << 12;
 
 }  // namespace lock_mode
 

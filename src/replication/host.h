@@ -70,6 +70,8 @@ class ClientTransport {
   virtual void SendDeadlockProbe(const rpc::DeadlockProbe& probe) = 0;
   virtual void SendDeadlockVictim(const rpc::TransactionId& victim) = 0;
   virtual void SendBlockerReport(ConnectionId connection_id, rpc::BlockerReport report) = 0;
+  // Whether the client's keep-alives may be queued behind large requests or responses.
+  virtual bool HasBacklog(ConnectionId connection_id) const = 0;
 };
 
 // The metadata that a worker has received from the primary.

@@ -16,6 +16,8 @@ constexpr int64_t kIdleHolderTimeoutUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kYieldDurationUs = 20 * kMicrosecondsPerMillisecond;
 // For a request that a reservation has failed to serve, whose blockers may last longer each time.
 constexpr int64_t kMinRepeatedReservationUs = 5 * kMicrosecondsPerSecond;
+// After this, NOWAIT assumes that a running write of its table and key has locked its row.
+constexpr int64_t kRunningWriteTimeoutUs = kMicrosecondsPerSecond;
 constexpr int64_t kProbeIntervalUs = 20 * kMicrosecondsPerMillisecond;
 constexpr uint32_t kMaxHopCount = 128;
 
@@ -25,6 +27,19 @@ bool CanDeadlock(const PendingRequest& request) {
   constexpr uint32_t kMaxAttemptTimeoutMs = 100;
   const uint32_t timeout_ms = request.request.write().lock_timeout_ms();
   return timeout_ms == 0 || timeout_ms > kMaxAttemptTimeoutMs;
+}
+
+// NOWAIT and expiry have the shortest timeout.
+bool FailsIfLocked(const PendingRequest& request) {
+  return request.request.write().lock_timeout_ms() == 1;
+}
+
+bool MayLockSameRows(const PendingRequest& request, const PendingRequest& other) {
+  storage::LockMap other_locks;
+  for (const ShardLock lock : other.ListTableLocks()) other_locks[lock.tag] |= lock.modes;
+  return std::ranges::any_of(request.ListTableLocks(), [&](ShardLock lock) {
+    return storage::HasConflict(other_locks, lock);
+  });
 }
 
 bool HasTimedOut(const PendingRequest& request, int64_t waited_us) {
@@ -119,26 +134,19 @@ void LockWaits::PassOtherTables(const PendingRequest& request, const Transaction
 
 void LockWaits::AbortIdleBlockers(const PendingRequest& request,
                                   std::vector<Transaction*>& blockers) {
-  // NOWAIT and expiry have the shortest timeout.
-  const bool may_wait =
-      request.request.write().lock_timeout_ms() != 1 && !request.request.write().is_lock_attempt();
+  const bool may_wait = !FailsIfLocked(request) && !request.request.write().is_lock_attempt();
   std::erase_if(blockers, [&](Transaction* blocker) {
     // A conflict of row or table locks is the application's. Any other may stall unrelated
     // transactions.
     const bool aborts_idle_client =
         may_wait && (!blocker->is_idle || request.request.write().aborts_idle_blockers()) &&
         (!request.LocksRows() || blocker->has_exclusive_locks);
-    int64_t last_time_us = blocker->last_active_time_us;
-    if (!aborts_idle_client)
-      last_time_us = std::max(last_time_us, blocker->last_idle_notice_time_us);
-    if (blocker->is_prepared || host_.GetRunningTimeUs() - last_time_us < kIdleHolderTimeoutUs) {
+    if (!aborts_idle_client || blocker->is_prepared ||
+        host_.GetRunningTimeUs() - blocker->last_active_time_us < kIdleHolderTimeoutUs) {
       return false;
     }
     KINTSUGI_PROBE("transaction.idle_holder_aborted");
-    transactions_.Abort(*blocker,
-                        aborts_idle_client
-                            ? "it was idle for 5 s while another request waited for its locks"
-                            : "its coordinator was silent for 5 s");
+    transactions_.Abort(*blocker, "it was idle for 5 s while another request waited for its locks");
     return true;
   });
 }
@@ -187,6 +195,7 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
   if (queue.empty()) return false;
   const absl::flat_hash_set<uint64_t> running_keys(running.key_hashes().begin(),
                                                    running.key_hashes().end());
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   const auto has_conflict = [&](PendingRequest& request) {
     const auto transaction = transactions_.Find(request.request.transaction());
     std::vector<Transaction*> blockers =
@@ -196,11 +205,15 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
     // The table lacks the locks of a write outside a transaction, and the rows that one may yet
     // lock.
     if (running.request.has_transaction() && !running.lock_collector) return false;
+    // Only its execution tells whether it needs one of those rows.
+    if (FailsIfLocked(request) && request.LocksRows() && running.LocksRows()) {
+      return MayLockSameRows(request, running) &&
+             request.MeasureWaitUs(now_us) >= kRunningWriteTimeoutUs;
+    }
     return running_keys.empty() || request.key_hashes().empty() ||
            std::ranges::any_of(request.key_hashes(),
                                [&](uint64_t key_hash) { return running_keys.contains(key_hash); });
   };
-  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   bool has_expired_wait = false;
   for (const RequestPointer& request : queue) {
     if (!request->request.has_write() || request->is_cancelled) continue;

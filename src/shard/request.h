@@ -20,7 +20,9 @@ struct PendingRequest {
   }
 
   // See rpc::Write::lock_rules_version.
-  bool LocksRows() const { return request.write().lock_rules_version() != 0; }
+  bool LocksRows() const {
+    return request.write().lock_rules_version() != 0 || request.write().locks_deferred_references();
+  }
   // For a request whose rules have turned out to be incomplete.
   void RequireExclusiveLocks() {
     request.mutable_write()->clear_lock_rules_version();

@@ -82,6 +82,9 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
 std::optional<Step> ShardExecutor::AdmitWrite(PendingRequest& request, Transaction* transaction) {
   const rpc::Request& message = request.request;
   if (store_.state().HasUnsafePreparedTransaction()) return Step::kBlocked;
+  if (message.write().locks_deferred_references() && transaction != nullptr) {
+    return LockDeferredReferences(request, *transaction);
+  }
   if (request.LocksRows() && message.write().lock_rules_version() != message.schema_version()) {
     KINTSUGI_PROBE("row_locks.stale_rules");
     request.RequireExclusiveLocks();
@@ -106,6 +109,17 @@ std::optional<Step> ShardExecutor::AdmitWrite(PendingRequest& request, Transacti
   }
   return snapshot_resolver_.ResolveWrite(
       request, needs_row_locks && transaction != nullptr && message.write().compares_outcomes());
+}
+
+Step ShardExecutor::LockDeferredReferences(PendingRequest& request, Transaction& transaction) {
+  if (!request.is_waiting_for_locks)
+    request.locks = SelectDeferredReferences(transactions_.ListLocks(transaction));
+  if (!request.locks.empty()) {
+    request.locks_several_rows = true;
+    if (const auto step = participant_.AwaitLocks(request, &transaction)) return *step;
+    transactions_.AddLocks(transaction, request.locks);
+  }
+  return FinishStatement(request, &transaction, {});
 }
 
 bool ShardExecutor::MustYieldToResident(const Transaction* transaction) const {
@@ -260,7 +274,8 @@ std::optional<Step> ShardExecutor::CheckLaterWrites(PendingRequest& request,
       (write.is_serializable() || !result.status.HasCode(sqlstate::kUniqueViolation))) {
     const LogicalTime timestamp = request.GetSnapshotTimestamp();
     if (history_.MayConflictWithLaterWrites(timestamp, request.locks) ||
-        history_.MayConflictWithLaterWrites(timestamp, SelectDuplicateReads(request.locks))) {
+        history_.MayConflictWithLaterWrites(timestamp, SelectDuplicateReads(request.locks)) ||
+        history_.MayConflictWithLaterWrites(timestamp, SelectDeferredReferences(request.locks))) {
       return responder_.Fail(request, MakeConcurrentUpdateError());
     }
   }
@@ -285,7 +300,7 @@ std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction
   if (collector->is_complete()) {
     request.locks = MakeKeyLocks(request.key_hashes(), request.GetKeyLockMode());
     collector->AppendLocks(&request.locks);
-    request.locks_several_rows = collector->has_several_rows();
+    request.locks_several_rows = collector->HasSeveralRows();
     request.has_collected_locks = true;
   }
   if (!request.takes_collected_locks) return std::nullopt;
@@ -371,6 +386,9 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     *response.add_deferred_checks() = std::move(check);
   }
   for (const rpc::KeyEvent& event : result.key_events) *response.add_key_events() = event;
+  if (transaction != nullptr && request.takes_collected_locks && request.has_collected_locks) {
+    response.set_has_deferred_locks(transactions_.HasDeferredLocks(*transaction, request.locks));
+  }
   if (!result.captured_rows.empty()) response.set_captured_rows(std::move(result.captured_rows));
   if (message.has_snapshot() && result.effect_digest == 0) {
     response.set_has_later_changes(snapshot_resolver_.MayHaveLaterWrites(request));
@@ -384,7 +402,8 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
         {std::move(*response.mutable_rows()), response.row_count(), response.changed_row_count()});
   }
   responder_.MakeAnswerFinal(request, response);
-  const bool is_unproven = needs_proof && !is_proven_by_commit;
+  const bool is_unproven =
+      needs_proof && !is_proven_by_commit && !message.write().locks_deferred_references();
   response.set_needs_confirmation(is_unproven && reader_.IsConfirmedBySender(request));
   const bool needs_leader_proof = is_unproven && !response.needs_confirmation();
   replicator_.Respond(request.connection_id, std::move(response),

@@ -25,6 +25,7 @@ class ShardExecutor {
  private:
   // Returns a Step unless the WRITE may execute.
   std::optional<Step> AdmitWrite(PendingRequest& request, Transaction* transaction);
+  Step LockDeferredReferences(PendingRequest& request, Transaction& transaction);
   bool MustYieldToResident(const Transaction* transaction) const;
   Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);
   Step FinishStatement(PendingRequest& request, Transaction* transaction,

@@ -24,6 +24,7 @@ constexpr size_t kMaxFurtherValueCount = 32;
 constexpr uint32_t kPreciseLockTimeoutMs = 50;
 // A transaction that is busy on other shards sends a keep-alive only each second.
 constexpr int64_t kMinIdleTimeoutMs = 2000;
+constexpr int64_t kKeepAliveTimeoutUs = 5 * kMicrosecondsPerSecond;
 // A batch may have both an IDLE keep-alive and the request that followed it.
 constexpr int64_t kMinIdleDurationUs = 300 * kMicrosecondsPerMillisecond;
 
@@ -522,13 +523,21 @@ void TransactionParticipant::AbortIdleTransactions() {
   const int64_t timeout_us =
       std::max(host_.config().idle_transaction_timeout_ms, kMinIdleTimeoutMs) *
       kMicrosecondsPerMillisecond;
+  const int64_t now_us = host_.GetRunningTimeUs();
+  std::vector<std::pair<std::shared_ptr<Transaction>, std::string_view>> aborts;
   for (const auto& [key, transaction] : transactions_.transactions()) {
-    const int64_t idle_us = host_.GetRunningTimeUs() - transaction->last_active_time_us;
-    if (!transaction->is_prepared && idle_us >= timeout_us && !queues_.running()) {
-      return AbortTransaction(*std::shared_ptr(transaction),
-                              "it was idle for idle_transaction_timeout_ms");
+    if (transaction->is_prepared) continue;
+    const int64_t idle_us = now_us - transaction->last_active_time_us;
+    if (idle_us >= kMicrosecondsPerSecond && host_.clients().HasBacklog(transaction->connection_id))
+      transaction->last_idle_notice_time_us = now_us;
+    if (std::min(idle_us, now_us - transaction->last_idle_notice_time_us) >= kKeepAliveTimeoutUs) {
+      KINTSUGI_PROBE("transaction.keep_alive_timeout");
+      aborts.emplace_back(transaction, "its coordinator was silent for 5 s");
+    } else if (idle_us >= timeout_us && !queues_.running()) {
+      aborts.emplace_back(transaction, "it was idle for idle_transaction_timeout_ms");
     }
   }
+  for (const auto& [transaction, cause] : aborts) AbortTransaction(*transaction, cause);
 }
 
 bool TransactionParticipant::ExpireStalledLockWaits() {

@@ -66,6 +66,7 @@ class TransactionParticipant {
   void HandleProbe(const rpc::DeadlockProbe& probe);
   // Aborts the connection's unprepared transactions.
   void DropConnection(ConnectionId connection_id);
+  // Aborts the unprepared transactions whose client is idle or whose coordinator is silent.
   void AbortIdleTransactions();
   // See LockWaits::ExpireWaitsBehind().
   bool ExpireStalledLockWaits();

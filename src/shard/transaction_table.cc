@@ -44,6 +44,17 @@ std::vector<ShardLock> SelectDuplicateReads(std::vector<ShardLock> locks) {
   return locks;
 }
 
+std::vector<ShardLock> SelectDeferredReferences(std::vector<ShardLock> locks) {
+  using namespace lock_mode;  // NOLINT(google-build-using-namespace)
+  for (ShardLock& lock : locks) {
+    lock.modes =
+        ((lock.modes & kDeferredReference) != 0 ? kKeyShare : 0) |
+        ((lock.modes & GetIntention(kDeferredReference)) != 0 ? GetIntention(kKeyShare) : 0);
+  }
+  std::erase_if(locks, [](ShardLock lock) { return lock.modes == 0; });
+  return locks;
+}
+
 void Transaction::NoteWrittenTable(const rpc::Statement& statement) {
   if (statement.sql().empty()) return;
   const rpc::TransactionState& state = statement.transaction_state();
@@ -185,6 +196,17 @@ bool TransactionTable::OverlapsOwnWrites(const Transaction& transaction,
     const LockModes ignored_modes =
         (holder->modes & kWrite) != 0 ? 0 : kShare | kNoKeyUpdate | kUpdate;
     return (holder->modes & ~ignored_modes & GetConflictingModes(lock.modes)) != 0;
+  });
+}
+
+bool TransactionTable::HasDeferredLocks(const Transaction& transaction,
+                                        std::span<const ShardLock> locks) const {
+  using namespace lock_mode;  // NOLINT(google-build-using-namespace)
+  return std::ranges::any_of(locks, [&](ShardLock lock) {
+    if ((lock.modes & kDeferredReference) == 0) return false;
+    const LockModes held_modes =
+        std::ranges::find(holders_.at(lock.tag), &transaction, &Holder::transaction)->modes;
+    return (held_modes & (kKeyShare | kShare | kNoKeyUpdate | kUpdate | kWrite)) == 0;
   });
 }
 

@@ -93,6 +93,8 @@ bool IsYounger(const rpc::TransactionId& left, const rpc::TransactionId& right);
 std::vector<ShardLock> SelectWriteLocks(std::vector<ShardLock> locks, bool has_untracked_writes);
 // Returns kRead for those of `locks` that stand for a duplicate which a write may have found.
 std::vector<ShardLock> SelectDuplicateReads(std::vector<ShardLock> locks);
+// Returns kKeyShare for those of `locks` that have kDeferredReference.
+std::vector<ShardLock> SelectDeferredReferences(std::vector<ShardLock> locks);
 
 // The open and prepared transactions of a shard, and their locks. Requests run one at a time, so
 // one outside a transaction needs no lock, only the absence of blockers.
@@ -124,6 +126,8 @@ class TransactionTable {
   void ShareKeys(Transaction& transaction);
   // Whether a statement of `transaction` that needs `locks` may depend on its earlier writes.
   bool OverlapsOwnWrites(const Transaction& transaction, std::span<const ShardLock> locks) const;
+  // Whether `locks`, which `transaction` has, defer a lock on a row that others could still lock.
+  bool HasDeferredLocks(const Transaction& transaction, std::span<const ShardLock> locks) const;
   std::vector<ShardLock> ListLocks(const Transaction& transaction) const;
   storage::LockMap CopyForeignLocks(const Transaction* requester) const;
 

@@ -186,8 +186,10 @@ Result<Plan> MakeDeletionPlan(const catalog::Catalog& catalog, const catalog::Ta
   RETURN_IF_ERROR(HideWriteOrder(catalog, statement, &context));  // Finds the cascades.
   Plan plan{.command = Command::kDelete, .tables = {{.table_id = table.id()}}, .counted_step = 0};
   RETURN_IF_ERROR(AddIndexMaintenance(*statement.write, catalog, &plan));
-  if (plan.index_maintenance.empty()) return plan;
-  Step& step = plan.steps.emplace_back(MakePartitionedWrite(table, "", {}));
+  Step& step = plan.steps.emplace_back(
+      plan.index_maintenance.empty()
+          ? Step{.colocation_id = table.colocation_id(), .written_table_id = table.id()}
+          : MakePartitionedWrite(table, "", {}));
   for (const catalog::Table* child : statement.write->write->cascade_targets) {
     step.cascade_table_ids.push_back(child->id());
     if (child != &table) plan.tables.push_back({.table_id = child->id()});

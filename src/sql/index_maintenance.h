@@ -34,7 +34,7 @@ struct IndexMaintenance {
 Status AddIndexMaintenance(const Relation& write, const catalog::Catalog& catalog, Plan* plan);
 
 // Returns a plan for a DELETE of `table`, whose one step lacks its SQL, input and key column. It
-// has no step if the DELETE changes no entry.
+// also lacks its route if the DELETE changes no entry.
 Result<Plan> MakeDeletionPlan(const catalog::Catalog& catalog, const catalog::Table& table);
 
 // Entries follow the plan's last step, so no user's code may run between a write and that.

@@ -72,6 +72,10 @@ Rules::UniqueKey DescribeUniqueKey(const catalog::Table& table, const catalog::I
 std::optional<Rules::ForeignKey> DescribeForeignKey(const ddl::ForeignKey& key) {
   Rules::ForeignKey description;
   description.set_parent_table_id(key.parent.id());
+  if (key.constraint.is_deferrable()) {
+    description.set_deferrable_constraint_id(key.constraint.id());
+    description.set_is_initially_deferred(key.constraint.is_initially_deferred());
+  }
   for (size_t index = 0; index < key.column_count(); ++index) {
     const catalog::Column& child = *catalog::FindColumn(key.child, key.child_column_ids()[index]);
     const catalog::Column& parent =

@@ -13,6 +13,9 @@ constexpr size_t kMaxBatchRowBytes = 1 << 20;
 constexpr size_t kMaxPendingOutputBytes = 32 << 20;
 constexpr int64_t kClientCheckIntervalMs = 500;
 constexpr int kMaxSilentCheckCount = 10;
+// After a slow frame or a batch of this size, more may be queued at the client for that long.
+constexpr size_t kMinBacklogBatchBytes = 256 << 10;
+constexpr int64_t kBacklogDurationUs = kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -35,7 +38,7 @@ void DataService::Accept(std::unique_ptr<rpc::Channel> channel) {
        .on_close = [this, id](const Status& /*reason*/) { Close(id); },
        .on_drained = [&client] { SendDelayedBatches(client); },
        // The client's ping is behind its large request, so the worker answers unasked.
-       .on_slow_frame = [this, id] { FindClientForOutput(id); }});
+       .on_slow_frame = [this, id] { RecordBacklog(*FindClientForOutput(id)); }});
 }
 
 void DataService::Flush() {
@@ -73,6 +76,16 @@ void DataService::SendBlockerReport(replication::ConnectionId connection_id,
   if (client != nullptr) *client->batch.add_blocker_reports() = std::move(report);
 }
 
+bool DataService::HasBacklog(replication::ConnectionId connection_id) const {
+  const auto found = clients_.find(connection_id);
+  return found != clients_.end() && (found->second.is_reading_paused ||
+                                     host_.GetRunningTimeUs() < found->second.backlog_end_time_us);
+}
+
+void DataService::RecordBacklog(Client& client) const {
+  client.backlog_end_time_us = host_.GetRunningTimeUs() + kBacklogDurationUs;
+}
+
 void DataService::HandleBatch(replication::ConnectionId connection_id, std::string_view message) {
   if (!rpc::ParseMessage(message, received_batch_) || !AdoptConnection(connection_id)) {
     return Close(connection_id);
@@ -80,6 +93,7 @@ void DataService::HandleBatch(replication::ConnectionId connection_id, std::stri
   request_count_.Add(received_batch_.requests_size());
   Client& client = clients_.at(connection_id);
   client.unanswered_request_count += received_batch_.requests_size();
+  if (message.size() >= kMinBacklogBatchBytes) RecordBacklog(client);
   const int64_t send_interval_us =
       std::min<int64_t>(received_batch_.send_interval_us(), 2 * host_.config().batch_interval_us);
   client.channel->SetSendInterval(send_interval_us, PacingRole::kResponder);
@@ -223,14 +237,15 @@ void DataService::CheckClients() {
     const size_t output_bytes = client.channel->GetPendingOutputSize() + client.delayed_bytes;
     // Reading may be paused while a client takes a large result.
     const bool has_read = output_bytes < std::exchange(client.pending_output_bytes, output_bytes);
+    const bool is_awaited = client.unanswered_request_count > 0 || client.is_reading_paused;
     if (std::exchange(client.last_receive_time_us, receive_time_us) != receive_time_us ||
         has_read) {
       client.silent_check_count = 0;
-    } else if (client.unanswered_request_count > 0 || client.silent_check_count > 0) {
+    } else if (is_awaited || client.silent_check_count > 0) {
       if (++client.silent_check_count == 1) FindClientForOutput(id)->batch.set_is_ping(true);
       if (client.silent_check_count == kMaxSilentCheckCount) silent_ids.push_back(id);
     }
-    if (client.unanswered_request_count > 0 || client.silent_check_count > 0) ScheduleClientCheck();
+    if (is_awaited || client.silent_check_count > 0) ScheduleClientCheck();
   }
   for (const replication::ConnectionId id : silent_ids) {
     KINTSUGI_PROBE("worker.silent_client_closed");
@@ -247,6 +262,7 @@ void DataService::SendDelayedBatches(Client& client) {
     client.channel->SendSerialized(client.delayed_batches.front(), {});
     client.delayed_bytes -= client.delayed_batches.front().size();
   }
+  client.is_reading_paused = false;
   client.channel->ResumeReading();
 }
 
@@ -271,6 +287,8 @@ void DataService::SendBatch(Client& client) {
   client.batch_row_bytes = 0;
   if (client.channel->GetPendingOutputSize() > kMaxPendingOutputBytes) {
     client.channel->PauseReading();
+    client.is_reading_paused = true;
+    ScheduleClientCheck();
   }
 }
 

@@ -29,6 +29,7 @@ class DataService : public replication::ClientTransport {
   void SendDeadlockVictim(const rpc::TransactionId& victim) override;
   void SendBlockerReport(replication::ConnectionId connection_id,
                          rpc::BlockerReport report) override;
+  bool HasBacklog(replication::ConnectionId connection_id) const override;
   int64_t GetRequestCount() const { return request_count_.value(); }
 
  private:
@@ -48,6 +49,8 @@ class DataService : public replication::ClientTransport {
     int silent_check_count = 0;
     int64_t last_receive_time_us = 0;
     size_t pending_output_bytes = 0;
+    int64_t backlog_end_time_us = 0;  // In Host::GetRunningTimeUs().
+    bool is_reading_paused = false;
   };
   struct Origin {
     uint64_t connection_sequence = 0;
@@ -64,6 +67,7 @@ class DataService : public replication::ClientTransport {
   Client* FindClientForOutput(replication::ConnectionId connection_id);
   void SendBatch(Client& client);
   static void SendDelayedBatches(Client& client);
+  void RecordBacklog(Client& client) const;
   void ScheduleClientCheck();
   void CheckClients();
 

@@ -41,6 +41,22 @@ Task<Status> CheckShard(SessionState& session, ShardId shard_id,
   co_return Status();
 }
 
+Task<Status> LockDeferredReferences(SessionState& session, ShardId shard_id) {
+  rpc::Request request;
+  request.set_shard_id(shard_id);
+  request.mutable_write()->set_locks_deferred_references(true);
+  request.mutable_write()->set_lock_timeout_ms(session.GetLockTimeoutMs());
+  ShardCall call(session.context.shard_client());
+  call.request() = std::move(request);
+  CO_RETURN_IF_ERROR(session.shard_transaction->AttachWrite(call.request()));
+  call.Start({.cancellation = &session.statement.cancellation(),
+              .lock_timeout_ms = session.settings.lock_timeout_ms,
+              .process_id = session.host.GetProcessId()});
+  const Status status = co_await call.Wait();
+  session.shard_transaction->RecordWrite(call);
+  co_return status;
+}
+
 }  // namespace
 
 std::shared_ptr<const rpc::TransactionState> ChangeConstraintModes(
@@ -74,6 +90,10 @@ Task<Status> CheckDeferredConstraints(SessionState& session,
     CO_RETURN_IF_ERROR(co_await reference_checks);
   }
   if (session.shard_transaction == nullptr) co_return Status();
+  // One shard after another, because a write that is abandoned would end the transaction.
+  for (const ShardId shard_id : session.shard_transaction->ListShardsWithDeferredLocks()) {
+    CO_RETURN_IF_ERROR(co_await LockDeferredReferences(session, shard_id));
+  }
   const catalog::CatalogPtr private_catalog = session.schema_transaction.GetPrivateCatalog();
   std::map<ShardId, std::vector<rpc::DeferredCheck>> checks;
   std::vector<ShardId> shard_ids;

@@ -480,6 +480,8 @@ void Executor::Rollback() {
   implementation_->control.EndTransaction();
 }
 
+Task<> Executor::WaitForRollback() { return implementation_->control.WaitForAbort(); }
+
 size_t Executor::CreateSavepoint() { return implementation_->control.CreateSavepoint(); }
 
 void Executor::ReleaseSavepoint(size_t index) { implementation_->control.ReleaseSavepoint(index); }

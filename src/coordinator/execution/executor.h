@@ -127,6 +127,8 @@ class Executor {
   Task<Status> SetConstraints(std::vector<catalog::ObjectId> constraint_ids, bool is_deferred);
   // Returns at once; workers release the locks shortly afterwards. No effect outside a transaction.
   void Rollback();
+  // Waits for that release, with a short timeout.
+  Task<> WaitForRollback();
   // Savepoints form a stack. The session maps names to the returned 0-based indexes.
   size_t CreateSavepoint();
   // Destroys the savepoint `index` and all later ones.

@@ -32,23 +32,13 @@ bool MayLockRows(const sql::Step& step, const ShardStatement& statement, bool ha
 }  // namespace
 
 bool PlanRun::RequestRowLocks(const sql::Step& step, rpc::Write& write) const {
-  const metadata::Snapshot& metadata = *session_.context.snapshot();
-  const metadata::Group* group = metadata.FindGroup(step.colocation_id);
   // The rules do not have the constraints of the transaction's own schema changes.
-  if (group == nullptr || session_.schema_transaction.GetPrivateCatalog() != nullptr) return false;
-  const auto add_rules = [&](TableId table_id) {
-    const auto& rules = session_.context.lock_rule_cache().GetRules(*metadata.catalog, table_id);
-    if (rules) write.mutable_lock_rules()->append(*rules);
-    return rules.has_value();
-  };
-  if (step.IsWrite() && !(add_rules(step.written_table_id) &&
-                          std::ranges::all_of(step.cascade_table_ids, add_rules))) {
-    write.clear_lock_rules();
+  if (session_.schema_transaction.GetPrivateCatalog() != nullptr ||
+      !session_.context.lock_rule_cache().RequestRowLocks(*session_.context.snapshot(), step,
+                                                          write)) {
     return false;
   }
-  write.set_lock_rules_version(group->schema_version);
-  write.set_skips_duplicates(step.conflict_action == sql::ConflictAction::kDoNothing);
-  write.set_skips_locked_rows(step.skips_locked_rows);
+  if (session_.is_in_transaction) write.set_defers_reference_locks(true);
   return true;
 }
 

@@ -97,8 +97,9 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     request.mutable_write()->set_lock_timeout_ms(GetLockTimeoutMs(step));
     locks_keys = !RequestRowLocks(step, *request.mutable_write());
     transaction = ChooseTransaction(step, /*is_single_request=*/true);
-    if (transaction != nullptr) {
+    if (transaction != nullptr || step.fails_if_locked)
       DescribeTableUse({&step, 1}, *request.mutable_write());
+    if (transaction != nullptr) {
       // Its entries do not depend on the shard's rows, so the commit can prove the leadership.
       request.mutable_write()->set_is_last_write(
           precedes_entry_writes_ && !locks_keys && !step.scans_shard_tables &&
@@ -277,7 +278,7 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   }
   // A prepared transaction may not wait for a lock, as its deferred checks and validation could.
   statement.write.set_is_last_write(
-      precedes_commit_ && transaction != nullptr && transaction->pending_checks().empty() &&
+      precedes_commit_ && transaction != nullptr && !transaction->HasDeferredWork() &&
       !session_.UsesTransactionSnapshot() && !session_.schema_transaction.is_active());
   FanOut fan_out(client, statement, transaction, sink);
   const Result<uint64_t> changed_row_count = co_await fan_out.Write();
@@ -369,11 +370,9 @@ CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
 
 uint32_t PlanRun::GetLockTimeoutMs(const sql::Step& step) const {
   if (step.fails_if_locked) return 1;
-  const int64_t timeout_ms = session_.settings.lock_timeout_ms;
   // Parallel bulk loads take turns on the shards, for as long as their sizes require.
-  const bool uses_default = timeout_ms == 0 && copy_row_count_ == 0;
-  return static_cast<uint32_t>(uses_default ? session_.context.config().request_timeout_ms
-                                            : timeout_ms);
+  if (copy_row_count_ != 0) return static_cast<uint32_t>(session_.settings.lock_timeout_ms);
+  return session_.GetLockTimeoutMs();
 }
 
 bool PlanRun::IsWholeTransaction(const sql::Step& step) const {

@@ -12,6 +12,11 @@ SessionState::SessionState(LoopContext& loop_context, StatementHost& statement_h
                 [this](Status reason) { schema_transaction.Interrupt(std::move(reason)); }),
       schema_transaction(loop_context.schema_service()) {}
 
+uint32_t SessionState::GetLockTimeoutMs() const {
+  return static_cast<uint32_t>(settings.lock_timeout_ms != 0 ? settings.lock_timeout_ms
+                                                             : context.config().request_timeout_ms);
+}
+
 catalog::CatalogPtr SessionState::GetCatalog() const {
   catalog::CatalogPtr catalog = schema_transaction.GetPrivateCatalog();
   return catalog != nullptr ? catalog : context.snapshot()->catalog;

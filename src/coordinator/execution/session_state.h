@@ -29,6 +29,8 @@ struct SessionState {
   bool UsesTransactionSnapshot() const {
     return (settings.is_repeatable_read && is_in_transaction) || is_validated_statement;
   }
+  // For a wait for row, key or shard locks.
+  uint32_t GetLockTimeoutMs() const;
   // See Executor.
   catalog::CatalogPtr GetCatalog() const;
   // Begins the transaction on shards if necessary.

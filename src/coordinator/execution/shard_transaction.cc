@@ -119,6 +119,13 @@ ShardTransaction::ShardTransaction(ShardClient& client, TaskScope& background_ta
 
 ShardTransaction::~ShardTransaction() { AbortInBackground(CreateSavepoint()); }
 
+Future<> ShardTransaction::Abort(std::unique_ptr<ShardTransaction> transaction) {
+  const Future<> future =
+      transaction->abort_promise_.emplace(transaction->client_.loop()).GetFuture();
+  transaction.reset();
+  return future;
+}
+
 void ShardTransaction::SetBusy(bool is_busy) {
   activity_ = is_busy ? Reference::BUSY : Reference::STALLED;
   was_busy_ = true;
@@ -133,6 +140,7 @@ void ShardTransaction::SendKeepAlives() {
   const bool is_idle = !std::exchange(was_busy_, activity_ == Reference::BUSY);
   for (const auto& entry : participants_)
     client_.SendKeepAlive(entry.first, id_, is_idle ? activity_ : Reference::BUSY);
+  if (committing_shard_id_ != 0) client_.SendKeepAlive(committing_shard_id_, id_, Reference::BUSY);
   if (is_idle && !participants_.empty()) KINTSUGI_PROBE("coordinator.idle_lock_holder");
   keep_alive_timer_.Start(kKeepAliveIntervalUs, [this] { SendKeepAlives(); });
 }
@@ -191,6 +199,8 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
   } else if (call.status().ok()) {
     ++participant.write_count;
     participant.is_prepared = call.response().is_prepared();
+    if (call.request().write().locks_deferred_references()) participant.has_deferred_locks = false;
+    participant.has_deferred_locks |= call.response().has_deferred_locks();
     for (const rpc::KeyEvent& event : call.response().key_events()) {
       rpc::AddKeyEvent(event, &key_events_);
     }
@@ -324,6 +334,18 @@ void ShardTransaction::DropChecks(absl::FunctionRef<bool(const PendingCheck&)> i
   });
 }
 
+std::vector<ShardId> ShardTransaction::ListShardsWithDeferredLocks() const {
+  std::vector<ShardId> shard_ids;
+  for (const auto& [shard_id, participant] : participants_) {
+    if (participant.has_deferred_locks) shard_ids.push_back(shard_id);
+  }
+  return shard_ids;
+}
+
+bool ShardTransaction::HasDeferredWork() const {
+  return !pending_checks_.empty() || !ListShardsWithDeferredLocks().empty();
+}
+
 std::vector<ShardTransaction::PendingCheck> ShardTransaction::TakeStatementChecks() {
   const auto is_due = [](const PendingCheck& pending) {
     return pending.check.constraint_id() == 0;
@@ -450,7 +472,9 @@ Task<Status> ShardTransaction::Decide(ShardId deciding_shard_id, Savepoint prepa
   std::map<ShardId, Participant> undecided;
   undecided.insert(participants_.extract(deciding_shard_id));
   for (const auto& entry : prepared) undecided.insert(participants_.extract(entry.first));
+  committing_shard_id_ = deciding_shard_id;
   const Status status = co_await SendCommit(request, options);
+  committing_shard_id_ = 0;
   if (!status.ok() && !status.HasCode(sqlstate::kOutcomeUnknown)) participants_.merge(undecided);
   co_return status;
 }
@@ -489,9 +513,10 @@ rpc::Request ShardTransaction::MakeRequest(rpc::Operation operation) const {
 }
 
 void ShardTransaction::AbortInBackground(Savepoint shards) {
-  if (shards.empty()) return;
-  background_tasks_.Spawn(
-      NotifyParticipants(client_, MakeRequest(rpc::Request::kAbort), std::move(shards)));
+  if (shards.empty() && !abort_promise_) return;
+  Task<> abort = NotifyParticipants(client_, MakeRequest(rpc::Request::kAbort), std::move(shards));
+  background_tasks_.Spawn(abort_promise_ ? ForwardResult(std::move(abort), *abort_promise_)
+                                         : std::move(abort));
 }
 
 }  // namespace kintsugi::coordinator

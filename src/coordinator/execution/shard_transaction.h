@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -15,6 +16,7 @@
 #include "coordinator/execution/shard_call.h"
 #include "coordinator/execution/shard_client.h"
 #include "io/event_loop.h"
+#include "io/future.h"
 #include "io/task.h"
 #include "metadata/snapshot.h"
 #include "rpc/operations.h"
@@ -71,6 +73,9 @@ class ShardTransaction {
     rpc::DeferredCheck check;
   };
   const std::vector<PendingCheck>& pending_checks() const { return pending_checks_; }
+  // The shards with rpc::Response::has_deferred_locks, which the caller must lock before Commit().
+  std::vector<ShardId> ListShardsWithDeferredLocks() const;
+  bool HasDeferredWork() const;  // Either of the above.
   // Removes those that are due at the end of the statement: see is_statement_batch in data.proto.
   std::vector<PendingCheck> TakeStatementChecks();
   // Removes and returns those of the writes since BeginStatement().
@@ -82,6 +87,9 @@ class ShardTransaction {
   // Aborts the transaction on these shards alone, which releases their locks. Requires that no
   // savepoint includes a write to them.
   Task<Status> AbortParticipants(std::vector<ShardId> shard_ids, Cancellation* cancellation);
+
+  // Destroys `transaction`. The result is ready once its shards have answered the abort.
+  static Future<> Abort(std::unique_ptr<ShardTransaction> transaction);
 
   // Runs a write whose caller may stop waiting for it. RollBackTo awaits its outcome.
   void SpawnWrite(Task<> write) { spawned_writes_.Spawn(std::move(write)); }
@@ -110,6 +118,7 @@ class ShardTransaction {
     bool was_contacted = false;  // A recorded write was sent.
     bool has_pending_write = false;
     bool is_prepared = false;  // By its last write.
+    bool has_deferred_locks = false;
     // The last statement that wrote the shard, and `write_count` before it.
     uint64_t statement_number = 0;
     uint32_t earlier_write_count = 0;
@@ -160,6 +169,9 @@ class ShardTransaction {
   rpc::TransactionReference::Activity activity_ = rpc::TransactionReference::BUSY;
   bool was_busy_ = true;  // At any time since the last keep-alive.
   uint64_t routed_catalog_version_ = 0;
+  // Its COMMIT is unanswered. It has left `participants_`, but still needs keep-alives.
+  ShardId committing_shard_id_ = 0;
+  std::optional<Promise<>> abort_promise_;  // Set by Abort().
   Timer keep_alive_timer_;
   TaskScope spawned_writes_;
 };

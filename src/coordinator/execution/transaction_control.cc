@@ -18,6 +18,9 @@ namespace {
 // How often a statement outside a transaction block runs again after losing a leader or a deadlock.
 constexpr int kMaxRetryCount = 10;
 constexpr int64_t kRetryDelayUs = 2 * kMicrosecondsPerMillisecond;
+// A rollback cannot fail, so it does not wait long for an unreachable or busy shard. The latter
+// runs the abort before any later write.
+constexpr int64_t kAbortTimeoutUs = 500 * kMicrosecondsPerMillisecond;
 
 Status MakeLocksLostError() {
   return MakeError(sqlstate::kSerializationFailure,
@@ -142,9 +145,9 @@ Task<Status> TransactionControl::CommitTransaction() {
     session_.shard_transaction->RequireValidation(session_.read_set);
   }
   const bool is_joint_commit = session_.schema_transaction.CommitsShards();
-  if (is_joint_commit || (session_.shard_transaction != nullptr &&
-                          !session_.shard_transaction->pending_checks().empty() &&
-                          KINTSUGI_SAFETY_RULE("deferred_constraints_checked"))) {
+  if (is_joint_commit ||
+      (session_.shard_transaction != nullptr && session_.shard_transaction->HasDeferredWork() &&
+       KINTSUGI_SAFETY_RULE("deferred_constraints_checked"))) {
     Task<Status> checks = SetConstraints({}, /*is_deferred=*/false);
     CO_RETURN_IF_ERROR(co_await checks);
   }
@@ -222,7 +225,7 @@ void TransactionControl::DescribeWaits(rpc::WaitGraph& graph) const {
 
 void TransactionControl::EndTransaction() {
   session_.is_in_transaction = false;
-  session_.shard_transaction.reset();
+  AbortShardTransaction();
   session_.transaction_snapshot.reset();
   session_.read_set.reset();
   session_.is_validated_statement = false;
@@ -236,9 +239,20 @@ void TransactionControl::EndTransaction() {
   ReleaseExplicitLocks(0);
 }
 
+void TransactionControl::AbortShardTransaction() {
+  if (session_.shard_transaction == nullptr) return;
+  last_abort_ = ShardTransaction::Abort(std::move(session_.shard_transaction));
+}
+
+Task<> TransactionControl::WaitForAbort() {
+  if (!last_abort_) co_return;
+  const Future<> abort = *std::exchange(last_abort_, std::nullopt);
+  co_await abort.WaitFor(kAbortTimeoutUs);
+}
+
 Status TransactionControl::FailStatement(Status status) {
   if (savepoints_.empty() && statement_depth_ <= 1 && !status.HasCode(kCatalogChanged)) {
-    session_.shard_transaction.reset();
+    AbortShardTransaction();
     session_.schema_transaction.Reset();
     ReleaseTables(0);
     ReleaseExplicitLocks(0);
@@ -290,7 +304,8 @@ Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
   savepoints_.resize(index + 1);
   const Savepoint& savepoint = savepoints_.back();
   if (savepoint.shards.empty()) {
-    session_.shard_transaction.reset();
+    AbortShardTransaction();
+    co_await WaitForAbort();
   } else {
     CO_RETURN_IF_ERROR(co_await session_.shard_transaction->RollBackTo(
         savepoint.shards, &session_.statement.cancellation()));

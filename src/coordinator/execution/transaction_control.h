@@ -70,6 +70,8 @@ class TransactionControl {
   bool NeedsCommit() const;
   Task<Status> CommitTransaction();
   void EndTransaction();
+  // Waits, with a timeout, until the shards have released the last aborted transaction's locks.
+  Task<> WaitForAbort();
   // Whether a statement outside a transaction block that failed with `status` should run again.
   bool ShouldRetry(const Status& status, int retry_count) const;
   // The next transaction keeps the start time, and with it the priority in deadlocks.
@@ -94,6 +96,7 @@ class TransactionControl {
 
   void BeginStatement();
   void EndStatement();
+  void AbortShardTransaction();
   // Succeeds with a live lease, and with `catalog_version`, if given, current.
   Task<Status> CheckCatalog(std::optional<uint64_t> catalog_version);
   Status CheckTableLocks() const;
@@ -112,6 +115,7 @@ class TransactionControl {
   size_t retained_table_count_ = 0;  // Of `tables_`: those that outlast the running statement.
   std::vector<metadata::LockHandle> explicit_locks_;
   std::optional<int32_t> explicit_owner_id_;  // See TableLocks::SetExplicitOwner().
+  std::optional<Future<>> last_abort_;
   int statement_depth_ = 0;
   const sql::Plan* waiting_plan_ = nullptr;  // While LockTables() runs.
   TransactionShards shards_;

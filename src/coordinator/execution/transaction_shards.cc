@@ -71,9 +71,7 @@ Task<Result<std::string>> TransactionShards::WriteInTransaction(ShardId shard_id
   }
   rpc::Request request = MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement));
   if (key_hash) request.add_key_hashes(*key_hash);
-  const int64_t timeout_ms = session_.settings.lock_timeout_ms;
-  request.mutable_write()->set_lock_timeout_ms(
-      timeout_ms != 0 ? timeout_ms : session_.context.config().request_timeout_ms);
+  request.mutable_write()->set_lock_timeout_ms(session_.GetLockTimeoutMs());
   return CallShardInTransaction(session_.context, session_.GetShardTransaction(),
                                 std::move(request), GetProcessId());
 }

@@ -10,6 +10,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "coordinator/execution/executor.h"
+#include "coordinator/execution/lock_rule_cache.h"
 #include "coordinator/execution/row_spool.h"
 #include "coordinator/execution/sessionless_host.h"
 #include "coordinator/execution/shard_call.h"
@@ -83,7 +84,7 @@ class ShardExpiry final : private SchemaGuard {
 
   Task<Status> Run() {
     CO_ASSIGN_OR_RETURN(cutoff_, ComputeCutoff());
-    CO_ASSIGN_OR_RETURN(indexed_deletion_, sql::MakeDeletionPlan(*catalog_, table_));
+    CO_ASSIGN_OR_RETURN(deletion_, sql::MakeDeletionPlan(*catalog_, table_));
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::vector<ExpiredRow> rows, co_await ReadRows());
       for (std::span<const ExpiredRow> rest = rows; !rest.empty();) {
@@ -157,6 +158,8 @@ class ShardExpiry final : private SchemaGuard {
   Task<Result<uint64_t>> DeleteOnShard(std::span<const ExpiredRow> rows) {
     rpc::Request request = MakeRequest(rpc::Request::kWrite, delete_sql_);
     request.mutable_write()->set_lock_timeout_ms(kLockTimeoutMs);
+    context_.lock_rule_cache().RequestRowLocks(*context_.snapshot(), deletion_.steps[0],
+                                               *request.mutable_write());
     rpc::RowSet& input = *request.mutable_statement()->add_inputs();
     input.set_column_count(identity_indexes_.size());
     input.set_row_count(rows.size());
@@ -173,7 +176,7 @@ class ShardExpiry final : private SchemaGuard {
   // Entries of global indexes are on other shards, so this needs a transaction.
   Task<Result<uint64_t>> DeleteWithEntries(std::span<const ExpiredRow> rows) {
     CO_RETURN_IF_ERROR(CheckSchema());
-    sql::Plan plan = indexed_deletion_;
+    sql::Plan plan = deletion_;
     sql::Step& step = plan.steps[0];
     step.sql = delete_sql_;
     step.parameters = {{.constant = types::Value::Integer(cutoff_)}};
@@ -204,7 +207,7 @@ class ShardExpiry final : private SchemaGuard {
 
   Task<Status> DeleteRows(std::span<const ExpiredRow> rows) {
     Task<Result<uint64_t>> deletion =
-        indexed_deletion_.steps.empty() ? DeleteOnShard(rows) : DeleteWithEntries(rows);
+        deletion_.index_maintenance.empty() ? DeleteOnShard(rows) : DeleteWithEntries(rows);
     const Result<uint64_t> count = co_await deletion;
     if (count.ok()) {
       KINTSUGI_PROBE("expiry.rows_deleted");
@@ -280,7 +283,7 @@ class ShardExpiry final : private SchemaGuard {
   const std::vector<size_t> identity_indexes_;
   std::string select_sql_;
   std::string delete_sql_;
-  sql::Plan indexed_deletion_;
+  sql::Plan deletion_;
   int64_t cutoff_ = 0;
   int64_t skipped_count_ = 0;
   bool has_more_rows_ = false;

@@ -46,6 +46,7 @@ Task<Result<CommandTag>> ExecuteEnd(SessionContext& session,
     CO_RETURN_IF_ERROR(co_await session.transaction.Commit());
   } else {
     session.transaction.Rollback();
+    co_await session.executor.WaitForRollback();
   }
   if (statement.chain()) session.transaction.BeginExplicit();
   for (size_t i = 0; i < chained_values.size(); ++i) {

@@ -28,6 +28,15 @@ std::set<ColumnIds> ListLockedKeys(const Relation& scan) {
   return keys;
 }
 
+bool AssignsKeyColumn(const catalog::Table& table, const ConflictClause& conflict) {
+  return std::ranges::any_of(table.indexes(), [&](const catalog::Index& index) {
+    const ColumnIds key = ListKeyColumns(index);
+    return std::ranges::any_of(conflict.assignments, [&](const auto& assignment) {
+      return key.contains(assignment.first);
+    });
+  });
+}
+
 bool ReturnsChildRows(const Relation& relation) {
   return relation.kind == Kind::kFilter || relation.kind == Kind::kCompute ||
          relation.kind == Kind::kOrder || relation.kind == Kind::kInnerJoin ||
@@ -136,15 +145,20 @@ class RowLocker {
                               skip_conditions.end());
   }
 
-  // DO UPDATE locks the existing row even if its condition does not hold.
+  // DO UPDATE locks the existing row before it evaluates its condition, values and constraints.
   void LockConflictingRow(const catalog::Table& table, ConflictClause* conflict) const {
-    if (conflict->condition == nullptr) return;
+    if (conflict->assignments.empty() || table.kind() == catalog::TABLE_REFERENCE) return;
     const Relation row{.variables = conflict->existing_variables,
                        .table = &table,
-                       .lock_modes = lock_mode::kNoKeyUpdate};
-    const ExpressionPtr call = MakeLockCall("kintsugi_lock_row", row, *ListLockedKeys(row).begin());
-    conflict->condition = MakeExpression(Expression::Kind::kCase, types::oid::kBool,
-                                         {call, conflict->condition, MakeNull(types::oid::kBool)});
+                       .lock_modes = AssignsKeyColumn(table, *conflict) ? lock_mode::kUpdate
+                                                                        : lock_mode::kNoKeyUpdate};
+    ExpressionList calls;
+    for (const ColumnIds& key : ListLockedKeys(row))
+      calls.push_back(MakeLockCall("kintsugi_lock_row", row, key));
+    const ExpressionPtr condition = conflict->condition ? conflict->condition : MakeBoolean(true);
+    conflict->condition =
+        MakeExpression(Expression::Kind::kCase, types::oid::kBool,
+                       {MakeAnd(std::move(calls)), condition, MakeNull(types::oid::kBool)});
   }
 
   Status AddLockFilter(Relation* relation, Calls calls) const {

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "rpc/deferred_checks.h"
 #include "storage/execution/sqlite_connection.h"
 #include "types/hash.h"
 #include "types/row.h"
@@ -71,6 +72,13 @@ uint64_t HashChange(const RowChange& change) {
     for (const types::ValueView value : row->values) hash = HashStoredValue(hash, value);
   }
   return hash;
+}
+
+bool DefersLock(const rpc::Request& request, const rpc::LockRules::ForeignKey& key) {
+  return key.deferrable_constraint_id() != 0 && request.write().defers_reference_locks() &&
+         !request.write().is_last_write() &&
+         rpc::IsDeferred(request.statement().transaction_state(), key.deferrable_constraint_id(),
+                         key.is_initially_deferred());
 }
 
 bool HasExpressionKey(const rpc::LockRules::Table& table) {
@@ -167,6 +175,11 @@ const LockCollector::Table* LockCollector::FindTable(TableId table_id) const {
 
 Status LockCollector::AddChange(const RowChange& change) {
   ++change_count_;
+  // The locks of an inserted row's values are exact, whereas a note ignores an index's predicate.
+  if (change.operation == SQLITE_INSERT && !proposed_row_note_.empty()) {
+    proposed_row_note_.clear();
+    ++proposed_row_count_;
+  }
   if (digest_) *digest_ += HashChange(change);
   const std::string_view name = change.table_name;
   const Table* table = name.starts_with('t') ? FindTable(ParseId(name.substr(1))) : nullptr;
@@ -174,6 +187,7 @@ Status LockCollector::AddChange(const RowChange& change) {
     is_complete_ = false;
     return {};
   }
+  if (change.old_row.exists()) NoteLockedTable(table->id());
   ASSIGN_OR_RETURN(const TableLayout* layout, change.GetLayout());
   const RowValues old_row(*layout, change.old_row, is_complete_);
   const RowValues new_row(*layout, change.new_row, is_complete_);
@@ -207,8 +221,11 @@ Status LockCollector::LockUniqueKeys(const Table& table, const RowChange& change
     ASSIGN_OR_RETURN(const auto old_hash, old_row.HashUniqueKey(key, change.connection));
     ASSIGN_OR_RETURN(const auto new_hash, new_row.HashUniqueKey(key, change.connection));
     const bool is_changed = old_hash != new_hash;
+    // A referential action also follows a change from 1.0 to 1.00.
+    const bool is_removed =
+        is_changed || (key.query().empty() && !old_row.HasSameValues(new_row, key.columns()));
     old_row.LockValue(table, table.id(), old_hash,
-                      old_modes | (is_changed ? lock_mode::kRemove : 0), locks_);
+                      old_modes | (is_removed ? lock_mode::kRemove : 0), locks_);
     if (is_changed && KINTSUGI_SAFETY_RULE("lock_new_unique_values")) {
       new_row.LockValue(table, table.id(), new_hash, lock_mode::kWrite, locks_);
     }
@@ -223,8 +240,11 @@ void LockCollector::LockParents(const Table& table, const RowValues& old_row,
     if (old_row.HasSameValues(new_row, key.columns())) continue;
     old_row.LockValue(table, key.parent_table_id(), old_row.HashColumns(key.columns()),
                       lock_mode::kDereference, locks_);
-    new_row.LockValue(table, key.parent_table_id(), new_row.HashColumns(key.columns()),
-                      lock_mode::kKeyShare, locks_);
+    const std::optional<uint64_t> parent_hash = new_row.HashColumns(key.columns());
+    if (parent_hash) ++parent_count_;
+    new_row.LockValue(
+        table, key.parent_table_id(), parent_hash,
+        DefersLock(request_, key) ? lock_mode::kDeferredReference : lock_mode::kKeyShare, locks_);
   }
 }
 
@@ -233,8 +253,19 @@ void LockCollector::LockRow(std::span<sqlite3_value*> arguments) {
   if (!call || !KINTSUGI_SAFETY_RULE("lock_selected_rows")) return;
   has_several_locked_rows_ |= first_locked_key_ == call->key_id;
   if (!first_locked_key_) first_locked_key_ = call->key_id;
+  NoteLockedTable(call->value.table_id);
   if (digest_) *digest_ += call->key_id ^ call->value.value_hash;
   locks_.LockValue(call->value, call->modes);
+}
+
+void LockCollector::NoteLockedTable(TableId table_id) {
+  has_several_locked_rows_ |= locked_table_id_.value_or(table_id) != table_id;
+  locked_table_id_ = table_id;
+}
+
+bool LockCollector::HasSeveralRows() const {
+  return change_count_ > 1 || has_several_locked_rows_ ||
+         parent_count_ + (locked_table_id_ ? 1 : 0) > 1;
 }
 
 bool LockCollector::IsRowLocked(std::span<sqlite3_value*> arguments) const {
@@ -243,7 +274,14 @@ bool LockCollector::IsRowLocked(std::span<sqlite3_value*> arguments) const {
 }
 
 void LockCollector::NoteProposedRow(std::string_view note) {
-  if (request_.write().skips_duplicates() && AwaitNotedValues(note)) ++proposed_row_count_;
+  if (!request_.write().skips_duplicates()) return;
+  AwaitSkippedRow();
+  proposed_row_note_ = note;
+}
+
+void LockCollector::AwaitSkippedRow() {
+  if (!proposed_row_note_.empty() && AwaitNotedValues(proposed_row_note_)) ++proposed_row_count_;
+  proposed_row_note_.clear();
 }
 
 void LockCollector::NoteUniqueViolation(const Error& error, std::string_view note) {
@@ -308,6 +346,7 @@ uint64_t LockCollector::HashOutcome(const Status& status, std::string_view rows)
 }
 
 void LockCollector::AppendLocks(std::vector<ShardLock>* locks) {
+  AwaitSkippedRow();
   // A table without NOT NULL or CHECK constraints has no notes.
   if (request_.write().skips_duplicates() &&
       (proposed_row_count_ == 0 || (proposed_row_count_ != change_count_ &&

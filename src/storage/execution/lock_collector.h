@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -50,7 +51,8 @@ class LockCollector final : public RowChangeConsumer {
   void AppendLocks(std::vector<ShardLock>* locks);
   // If false, the rules do not cover a change, and the statement needs an exclusive lock.
   bool is_complete() const { return is_complete_; }
-  bool has_several_rows() const { return change_count_ > 1 || has_several_locked_rows_; }
+  // Whether different transactions could block it in turn, by holding different rows.
+  bool HasSeveralRows() const;
 
  private:
   using Column = rpc::LockRules::Column;
@@ -63,6 +65,10 @@ class LockCollector final : public RowChangeConsumer {
   void LockParents(const Table& table, const RowValues& old_row, const RowValues& new_row);
   // Returns false if `note` is not that of a table of the rules.
   bool AwaitNotedValues(std::string_view note);
+  // For the last proposed row, unless it was inserted.
+  void AwaitSkippedRow();
+  // Records that an existing row of the table is locked.
+  void NoteLockedTable(TableId table_id);
   // For a duplicate whose value is unknown.
   void AwaitAllRemovals();
 
@@ -74,6 +80,9 @@ class LockCollector final : public RowChangeConsumer {
   uint64_t change_count_ = 0;
   std::optional<uint64_t> digest_;
   uint64_t proposed_row_count_ = 0;
+  std::string proposed_row_note_;
+  uint64_t parent_count_ = 0;
+  std::optional<TableId> locked_table_id_;
   // The table and columns of the first LockRow(), which each further row repeats.
   std::optional<uint64_t> first_locked_key_;
   bool has_several_locked_rows_ = false;
