@@ -8,6 +8,7 @@
 #include "sql/planner/distributor.h"
 #include "sql/planner/explain.h"
 #include "sql/planner/index_lookups.h"
+#include "sql/planner/locking_queries.h"
 #include "sql/planner/normalize.h"
 #include "sql/planner/read_settings.h"
 #include "sql/planner/routine_calls.h"
@@ -183,11 +184,15 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
     RETURN_IF_ERROR(AddIndexMaintenance(*statement.write, *statement.catalog, &plan));
   }
   std::vector<RelationPtr> early_reads;
+  LockingQueryPlanner locking_queries(context, &distributor);
+  RETURN_IF_ERROR(locking_queries.DistributeQueries(roots, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));
-  RETURN_IF_ERROR(AddRowLocks(roots, context));
+  RETURN_IF_ERROR(locking_queries.CheckRemainingQueries());
+  AddRowLocks(roots, context);
   for (Relation* root : roots) MarkUsedVariables(root, {columns.begin(), columns.end()});
   for (Relation* check : checks) MarkUsedVariables(check, {check->definitions[0].variable});
+  locking_queries.MarkComparedColumns();
   for (const RelationPtr& read : early_reads) {
     if (read->is_pruned) RETURN_IF_ERROR(builder.AddSteps(*read));
   }

@@ -130,8 +130,6 @@ class PlanRun final : private SchemaGuard {
   bool SearchesKeys(const sql::Step& step) const;
   // Narrows the targets of `statement` to the keys that `step` finds, unless they are too many.
   Task<Status> SearchKeys(const sql::Step& step, ShardStatement& statement);
-  // Runs a step with SKIP LOCKED on the keys that the preceding step has returned.
-  Task<Status> LockCandidates(const sql::Step& step, ShardStatement& statement, RowSink* sink);
   Status RestrictToKeys(const sql::Step& step, const std::set<std::string>& encoded_keys,
                         ShardStatement& statement);
 

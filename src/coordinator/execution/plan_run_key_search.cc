@@ -1,16 +1,11 @@
 // A write that names no key first reads the keys of its rows from the snapshot. It then runs like a
 // write that computes its keys: it locks them, and restarts if their rows have changed.
-//
-// SKIP LOCKED with a limit has no search of its own. The two preceding steps read each shard's
-// first unlocked rows and merge them, and it restarts if another transaction has taken one of
-// those.
 
 #include <algorithm>
 #include <set>
 
 #include "common/probe.h"
 #include "coordinator/execution/plan_run.h"
-#include "sql/parser.h"
 #include "types/hash.h"
 #include "types/row.h"
 
@@ -54,8 +49,7 @@ class KeyCollector final : public RowSink {
 }  // namespace
 
 bool PlanRun::SearchesKeys(const sql::Step& step) const {
-  return step.key_search &&
-         (step.skips_locked_rows || (!needs_shard_locks_ && IsPlanRestartable()));
+  return step.key_search && !needs_shard_locks_ && IsPlanRestartable();
 }
 
 Task<Status> PlanRun::SearchKeys(const sql::Step& step, ShardStatement& statement) {
@@ -89,27 +83,6 @@ Task<Status> PlanRun::SearchKeys(const sql::Step& step, ShardStatement& statemen
   }
   KINTSUGI_PROBE("coordinator.keys_searched");
   co_return RestrictToKeys(step, collector.encoded_keys(), statement);
-}
-
-Task<Status> PlanRun::LockCandidates(const sql::Step& step, ShardStatement& statement,
-                                     RowSink* sink) {
-  const RowSpool& candidates = results_.back()->rows;
-  KeyCollector collector;
-  const Status status = co_await candidates.SendTo(collector, &session_.statement.cancellation());
-  if (collector.needs_shard_locks()) {
-    co_return sql::MakeUnsupportedError(fmt::format(
-        "SKIP LOCKED on several shards with a NULL distribution key, or a LIMIT of over {} rows,",
-        kMaxLockedKeyCount.value()));
-  }
-  CO_RETURN_IF_ERROR(status);
-  CO_RETURN_IF_ERROR(RestrictToKeys(step, collector.encoded_keys(), statement));
-  RowSpool rows(session_.context);
-  CO_RETURN_IF_ERROR(co_await RunFanOut(step, statement, &rows));
-  if (rows.row_count() < candidates.row_count()) {
-    co_return MakeError(kSnapshotLost, "another transaction locked or changed the first rows");
-  }
-  if (sink == nullptr) co_return Status();
-  co_return co_await rows.SendTo(*sink, &session_.statement.cancellation());
 }
 
 Status PlanRun::RestrictToKeys(const sql::Step& step, const std::set<std::string>& encoded_keys,

@@ -185,8 +185,6 @@ Task<Status> PlanRun::RouteMultiShardStep(const sql::Step& step, RowSink* sink) 
     CO_RETURN_IF_ERROR(CheckRequestMemory(SumResultBytes(step.inputs, results_)));
     statement.targets = ListTargets(step, *group);
     statement.key_input_index = FindKeyInput(step);
-    if (step.key_search && step.skips_locked_rows)
-      co_return co_await LockCandidates(step, statement, sink);
     if (SearchesKeys(step)) CO_RETURN_IF_ERROR(co_await SearchKeys(step, statement));
     if (sink == nullptr || !LocksRowsWithoutKeys(step))
       co_return co_await RunFanOut(step, statement, sink);

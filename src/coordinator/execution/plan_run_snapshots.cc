@@ -13,9 +13,12 @@
 #include "coordinator/execution/reference_visibility.h"
 #include "io/future.h"
 #include "rpc/schema_versions.h"
+#include "sql/restart_error.h"
 
 namespace kintsugi::coordinator {
 namespace {
+
+static_assert(sql::kRestartCode == kSnapshotLost);
 
 // A statement fails once it has restarted this often and has also run for request_timeout_ms.
 constexpr int kMaxRestartCount = 10;
@@ -267,8 +270,6 @@ std::span<const sql::Step> PlanRun::GetRemainingSteps(const sql::Step& step) con
 bool PlanRun::NeedsNewSnapshot(const sql::Step& step, bool is_single_request,
                                bool locks_keys) const {
   if (snapshot_ != nullptr || skips_snapshot_ || !ReadsTables(step)) return false;
-  // Such rows are only candidates, which a later step reads again.
-  if (step.skips_locked_rows && !step.TakesLocks()) return false;
   if (locks_keys && step.reference_table_ids.empty()) return false;
   return (!is_single_request || prediction_ == Prediction::kRunning ||
           MayReadPartialCascade(step) || NeedsSerializableSnapshot() ||

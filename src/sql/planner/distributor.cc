@@ -92,10 +92,15 @@ void ExtractJoin(const JoinComponent& component, Relation* join) {
 
 // The component that stays on its shards should be the written or the largest one.
 int GetStayingPriority(const JoinComponent& component, const Relation& join) {
+  int priority = 0;
   for (const size_t index : component.child_indexes) {
     const auto is_locked = [](const Relation& node) { return node.is_locked; };
-    if (ContainsRelation(*join.children[index], is_locked)) return 3;
+    if (!ContainsRelation(*join.children[index], is_locked)) continue;
+    // Gathering a subquery with FOR UPDATE changes none of its locks.
+    priority = std::max(
+        priority, ContainsRelation(*join.children[index], &Relation::ends_locking_query) ? 3 : 4);
   }
+  if (priority != 0) return priority;
   if (component.location.IsSingleShard()) return component.location.is_plain ? 1 : 0;
   return component.location.keys.empty() ? 2 : 1;
 }

@@ -1,7 +1,6 @@
 #include "sql/planner/key_search.h"
 
 #include "catalog/catalog.h"
-#include "sql/parser.h"
 #include "sql/tree/table_layout.h"
 
 namespace kintsugi::sql {
@@ -41,26 +40,6 @@ std::optional<SearchedRows> FindSearchedRows(const Relation& step) {
     return std::nullopt;
   }
   return SearchedRows{rows, key};
-}
-
-bool HasLimit(const Relation& relation) {
-  return relation.kind == Kind::kOrder && relation.limit != nullptr;
-}
-
-std::optional<SearchedRows> FindFirstRows(const Relation& step) {
-  const Relation* order = &step;
-  while (order->kind == Kind::kCompute || order->is_lock_filter) order = order->children[0].get();
-  if (!HasLimit(*order)) return std::nullopt;
-  const Relation* rows = order->children[0].get();
-  while (rows->kind == Kind::kCompute) rows = rows->children[0].get();
-  const VariableId key = FindLockedKey(*rows);
-  if (!order->used_variables.contains(key) || IsVolatile(*rows)) return std::nullopt;
-  return SearchedRows{order, key};
-}
-
-Status MakeSkipLockedError() {
-  return MakeUnsupportedError(
-      "SKIP LOCKED with a LIMIT on several shards, except of one table's rows in a query,");
 }
 
 }  // namespace kintsugi::sql

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "common/status.h"
 #include "sql/tree/relation.h"
 
 namespace kintsugi::sql {
@@ -20,13 +19,5 @@ VariableId FindLockedKey(const Relation& relation);
 // `step` is a write or a query whose used variables are marked. Returns nothing unless it runs on
 // all shards, and a second evaluation on equal data finds the same keys.
 std::optional<SearchedRows> FindSearchedRows(const Relation& step);
-
-bool HasLimit(const Relation& relation);
-
-// `step` is a query with SKIP LOCKED and a limit. Returns the operator with that limit, unless it
-// depends on more than the rows of one locked scan.
-std::optional<SearchedRows> FindFirstRows(const Relation& step);
-// For a statement whose shards would lock more rows than it returns.
-Status MakeSkipLockedError();
 
 }  // namespace kintsugi::sql

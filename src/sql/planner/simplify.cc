@@ -40,6 +40,7 @@ ExpressionPtr GuardFilteredArguments(const ExpressionPtr& call) {
 // Like PostgreSQL, EXISTS evaluates no select list, DISTINCT or ORDER BY.
 ExpressionPtr SimplifyExists(const ExpressionPtr& exists) {
   const auto keeps_emptiness = [](const Relation& rows) {
+    if (rows.ends_locking_query) return false;  // Its order decides which row is locked.
     if (rows.is_select_item) {
       return !ContainsRelation(*rows.children[0], [](const Relation& node) {
         return node.kind == Relation::Kind::kAggregate || node.kind == Relation::Kind::kWindow;

@@ -365,7 +365,7 @@ Status StepBuilder::SetUniqueKey(const Relation& filter, TableScan* scan) {
 
 Status StepBuilder::AddKeySearch(const Relation& relation, const std::vector<VariableId>& columns,
                                  Environment* environment, Step* step) {
-  if (step->skips_locked_rows) return AddCandidateSearch(relation, columns, environment, step);
+  if (step->skips_locked_rows) return {};
   const std::optional<SearchedRows> searched = FindSearchedRows(relation);
   if (!searched || step->is_replay_safe) return {};
   // A postponed foreign key check must see the statement's writes, which the snapshot lacks.
@@ -375,42 +375,6 @@ Status StepBuilder::AddKeySearch(const Relation& relation, const std::vector<Var
       search.sql,
       SqlGenerator(context_, environment).GenerateQuery(*searched->rows, {searched->key}));
   return AddRestrictedSql(relation, columns, searched->key, environment, step);
-}
-
-Status StepBuilder::AddCandidateSearch(const Relation& relation,
-                                       const std::vector<VariableId>& columns,
-                                       Environment* environment, Step* step) {
-  const Location& location = step->IsWrite() ? relation.write->location : relation.location;
-  if (location.IsSingleShard() || !ContainsRelation(relation, HasLimit)) return {};
-  const std::optional<SearchedRows> first = FindFirstRows(relation);
-  if (!first) return MakeSkipLockedError();
-  step->key_search.emplace();
-  // A list of keys is an input already, which the executor can narrow.
-  if (std::ranges::count(step->inputs, RowSource::Kind::kShardKeys, &RowSource::kind) == 0) {
-    RETURN_IF_ERROR(AddRestrictedSql(relation, columns, first->key, environment, step));
-  }
-
-  const Relation& order = *first->rows;
-  std::vector<VariableId> variables = ListUsedVariables(order);
-  Step search;
-  Environment search_environment(this, &search, order.location);
-  ASSIGN_OR_RETURN(search.sql,
-                   SqlGenerator(context_, &search_environment).GenerateQuery(order, variables));
-  RETURN_IF_ERROR(SetRoute(order, &search));
-  RETURN_IF_ERROR(AddScans(order, search_environment, &search));
-  search.locks_rows = search.touches_only_keys = false;
-  const Rows candidates = AppendStep(std::move(search), variables);
-
-  Relation& merge = *evaluations_.emplace_back(MakeRelation(order));
-  merge.children = {MakeRelation({.kind = Kind::kInput,
-                                  .variables = std::move(variables),
-                                  .source = candidates.source,
-                                  .used_variables = order.used_variables})};
-  merge.location = {};
-  const bool was_conditional = std::exchange(is_conditional_, false);
-  const Status status = AddQuery(merge, {first->key}).status();
-  is_conditional_ = was_conditional;
-  return status;
 }
 
 Status StepBuilder::AddRestrictedSql(const Relation& relation,

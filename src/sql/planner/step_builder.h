@@ -46,10 +46,6 @@ class StepBuilder {
   Result<Rows> AddWriteStep(const Relation& write, std::vector<VariableId> columns);
   Status AddKeySearch(const Relation& relation, const std::vector<VariableId>& columns,
                       Environment* environment, Step* step);
-  // For SKIP LOCKED on several shards: adds the steps that find the keys of the first unlocked
-  // rows.
-  Status AddCandidateSearch(const Relation& relation, const std::vector<VariableId>& columns,
-                            Environment* environment, Step* step);
   Status AddRestrictedSql(const Relation& relation, const std::vector<VariableId>& columns,
                           VariableId key, Environment* environment, Step* step);
   // Sets the `scans` of the step of `relation`, after its SQL has been generated.

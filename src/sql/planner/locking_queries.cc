@@ -1,0 +1,235 @@
+#include "sql/planner/locking_queries.h"
+
+#include <algorithm>
+
+#include "sql/parser.h"
+#include "sql/planner/lock_points.h"
+#include "sql/planner/normalize.h"
+#include "sql/restart_error.h"
+#include "sql/tree/table_layout.h"
+
+namespace kintsugi::sql {
+namespace {
+
+using Kind = Relation::Kind;
+
+bool ContainsInAnyStep(const Relation& relation,
+                       const std::function<bool(const Relation&)>& predicate) {
+  return ContainsRelation(relation, predicate, /*enters_steps=*/true);
+}
+
+bool HasLimit(const Relation& node) { return node.kind == Kind::kOrder && node.limit != nullptr; }
+
+bool IsRoutine(const Relation& node) { return node.kind == Kind::kRoutine; }
+
+bool PreventsRestart(const Relation& node) {
+  return IsRoutine(node) || (node.write && node.table->kind() == catalog::TABLE_REFERENCE);
+}
+
+bool IsScanOf(const Relation& node, const VariableSet& scan_ids) {
+  return node.kind == Kind::kTable && scan_ids.contains(node.variables[0]);
+}
+
+bool DropsRows(const Relation& relation) {
+  return relation.kind == Kind::kFilter || relation.kind == Kind::kInnerJoin ||
+         HasLimit(relation) || (IsRoutine(relation) && !relation.is_select_item);
+}
+
+// The calls of a select list must follow the locks.
+Relation* SkipSelectList(Relation* query) {
+  const bool keeps_rows = query->kind == Kind::kCompute || query->is_select_item ||
+                          (query->kind == Kind::kOrder && !HasLimit(*query));
+  return keeps_rows ? SkipSelectList(query->children[0].get()) : query;
+}
+
+// Whether a step returns rows of one of these scans, which an operator up to `relation` may drop.
+bool LocksDroppedRows(const Relation& relation, const VariableSet& scan_ids,
+                      bool may_drop_rows = false) {
+  may_drop_rows |= DropsRows(relation);
+  if (relation.IsStep() && may_drop_rows) {
+    return ContainsInAnyStep(relation,
+                             [&](const Relation& node) { return IsScanOf(node, scan_ids); });
+  }
+  return std::ranges::any_of(relation.children, [&](const RelationPtr& child) {
+    return LocksDroppedRows(*child, scan_ids, may_drop_rows);
+  });
+}
+
+// A key search covers only the conditions on one table, so such a step would lock whole shards.
+bool JoinsOnAllShards(const Relation& query, const VariableSet& scan_ids) {
+  return ContainsInAnyStep(query, [&](const Relation& join) {
+    const Location& location = join.location;
+    return (join.kind == Kind::kInnerJoin || join.kind == Kind::kLeftJoin) &&
+           location.kind == Location::Kind::kShards && !location.is_plain &&
+           location.keys.empty() &&
+           ContainsRelation(join, [&](const Relation& node) { return IsScanOf(node, scan_ids); });
+  });
+}
+
+ExpressionPtr ReadClockOnce(const ExpressionPtr& expression, StatementContext* context) {
+  if (expression->kind == Expression::Kind::kHostCall && expression->text == "clock_timestamp")
+    return MakeSingleEvaluation(expression, context);
+  if (expression->kind == Expression::Kind::kOnce) return expression;
+  return MapArguments(
+      expression, [&](const ExpressionPtr& argument) { return ReadClockOnce(argument, context); });
+}
+
+// A query that neither waits for a row nor calls a routine may see one time in all rows. Its shard
+// can then evaluate all of it.
+void ReadClockOnce(Relation* query, StatementContext* context) {
+  if (ContainsInAnyStep(*query, IsRoutine)) return;
+  for (Relation* node : ListRelations(query)) {
+    if (node->is_located) continue;
+    for (ExpressionPtr* slot : GetExpressionSlots(node)) *slot = ReadClockOnce(*slot, context);
+  }
+}
+
+// Whether `query` could run as a whole before the statement's writes. Another reference to a WITH
+// query would need its early reads even if nothing reads `query`.
+bool MayPrecedeWrites(const Relation& query) {
+  return !ContainsInAnyStep(query, [](const Relation& node) {
+    return node.write || (node.common_table != nullptr && node.common_table->reference_count > 1);
+  });
+}
+
+RelationPtr MakeGather(RelationPtr child) {
+  return MakeRelation({.kind = Kind::kGather, .children = {std::move(child)}});
+}
+
+}  // namespace
+
+Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& roots,
+                                              std::vector<RelationPtr>* reads) {
+  const std::vector<LockPoint> points = ListLockPoints(roots, /*passes_routines=*/true);
+  if (points.empty()) return {};
+  VariableSet written_ids;
+  bool is_restartable = true;
+  for (Relation* root : roots) {
+    for (const Relation* node : ListRelations(root)) {
+      is_restartable &= !PreventsRestart(*node);
+      if (node->write && !node->write->target_variables.empty())
+        written_ids.insert(node->write->target_variables[0]);
+    }
+  }
+  // Distributing a query moves the nodes of its scans.
+  std::vector<std::pair<VariableSet, bool>> locks;
+  for (const LockPoint& point : points) {
+    VariableSet& scan_ids = locks.emplace_back(VariableSet(), point.SkipsLockedRows()).first;
+    for (const auto& [scan, parent] : point.scans) {
+      if (!written_ids.contains(scan->variables[0]) && !scan->table->is_entry_table())
+        scan_ids.insert(scan->variables[0]);
+    }
+  }
+
+  for (size_t index = 0; index < points.size(); ++index) {
+    const auto& [scan_ids, skips_locked_rows] = locks[index];
+    if (scan_ids.empty()) continue;
+    if (skips_locked_rows) ReadClockOnce(points[index].relation, context_);
+    Relation* query = SkipSelectList(points[index].relation);
+    const bool is_read_first = ContainsInAnyStep(*query, &Relation::is_read_first);
+    if (IsCorrelated(*query) || (is_read_first && !MayPrecedeWrites(*query))) {
+      if (skips_locked_rows) remaining_queries_.push_back({query, scan_ids});
+      continue;
+    }
+    RETURN_IF_ERROR(distributor_->Distribute(query));
+    // Waiting for more rows is better than failing with 40001.
+    if ((is_restartable || skips_locked_rows) &&
+        (LocksDroppedRows(*query, scan_ids) ||
+         (!skips_locked_rows && JoinsOnAllShards(*query, scan_ids)))) {
+      RETURN_IF_ERROR(LockAfterReading(SplitOffset(query), scan_ids));
+      query->is_located = false;
+    }
+    if (is_read_first && !query->IsStep()) InsertParent(Kind::kGather, query);
+    RETURN_IF_ERROR(distributor_->Distribute(query));
+    if (is_read_first) reads->push_back(query->children[0]);
+  }
+  return {};
+}
+
+Status LockingQueryPlanner::CheckRemainingQueries() const {
+  for (const Query& query : remaining_queries_) {
+    if (!LocksDroppedRows(*query.relation, query.scan_ids)) continue;
+    return MakeUnsupportedError(
+        "SKIP LOCKED in a subquery that its shard cannot evaluate, and that is correlated or reads "
+        "a shared WITH query,");
+  }
+  return {};
+}
+
+// A leader notices a change since the snapshot only in the values that the step returns.
+void LockingQueryPlanner::MarkComparedColumns() const {
+  for (const auto& [step, columns] : lock_steps_) {
+    if (step->is_pruned) MarkUsedVariables(step.get(), columns);
+  }
+}
+
+Status LockingQueryPlanner::LockAfterReading(Relation* result, const VariableSet& scan_ids) {
+  const RelationPtr rows = MakeGather(MakeRelation(std::move(*result)));
+  RETURN_IF_ERROR(distributor_->Distribute(rows.get()));
+  ExpressionList losses;
+  for (Relation* node : ListRelations(rows.get())) {
+    if (!IsScanOf(*node, scan_ids)) continue;
+    ASSIGN_OR_RETURN(losses.emplace_back(), AddLockStep(rows, node));
+  }
+  const ExpressionPtr check =
+      MakeExpression(Expression::Kind::kCase, types::oid::kBool,
+                     {MakeOr(std::move(losses)),
+                      MakeRaise(types::oid::kBool, kRestartCode,
+                                "another transaction locked or changed a selected row"),
+                      MakeBoolean(true)});
+  *result = {.kind = Kind::kGather, .children = {MakeFilter(rows, {check})}};
+  RETURN_IF_ERROR(distributor_->Distribute(result));
+  // Otherwise a write that joins these rows would read, and lock, its whole table.
+  result->location.is_large = false;
+  return {};
+}
+
+Result<ExpressionPtr> LockingQueryPlanner::AddLockStep(const RelationPtr& result, Relation* scan) {
+  const catalog::Table& table = *scan->table;
+  const RelationPtr locked_scan = MakeRelation({.kind = Kind::kTable,
+                                                .table = &table,
+                                                .is_locked = true,
+                                                .lock_modes = scan->lock_modes,
+                                                .fails_if_locked = scan->fails_if_locked,
+                                                .skips_locked_rows = scan->skips_locked_rows});
+  scan->is_locked = scan->fails_if_locked = false;
+  VariableSet columns;
+  for (const VariableId variable : scan->variables) {
+    locked_scan->variables.push_back(context_->AddVariable(context_->GetVariable(variable)));
+    if (columns.size() < GetRowIdIndex(table)) columns.insert(locked_scan->variables.back());
+  }
+
+  Relation distinct{.kind = Kind::kAggregate, .children = {result}};
+  ExpressionList equalities;
+  ExpressionPtr key;
+  for (const size_t index : GetIdentityIndexes(table)) {
+    const ExpressionPtr column = context_->MakeReference(locked_scan->variables[index]);
+    const ExpressionPtr value = context_->MakeReference(
+        context_->AddDefinition(context_->MakeReference(scan->variables[index]), &distinct.keys));
+    equalities.push_back(IsNullable(table, index) ? MakeNotDistinct(column, value)
+                                                  : MakeOperatorCall("=", column, value));
+    if (table.kind() == catalog::TABLE_DISTRIBUTED &&
+        index == GetColumnIndex(table, table.distribution_column_id())) {
+      key = value;
+    }
+  }
+  const RelationPtr identities = MakeGather(MakeRelation(std::move(distinct)));
+  RETURN_IF_ERROR(distributor_->Distribute(identities.get()));
+  identities->location = {};  // However many they are, they must go to the shards.
+
+  const RelationPtr join =
+      MakeJoin(Kind::kInnerJoin, identities, locked_scan, std::move(equalities));
+  RETURN_IF_ERROR(distributor_->Distribute(join.get()));
+  // The distributor routes only by an equality, but NULL is a key too.
+  if (key != nullptr && types::GetArrayType(key->type.oid) != types::oid::kInvalid)
+    join->location.keys = {{.value = key, .rows = identities}};
+  const RelationPtr locked_rows = MakeGather(join);
+  RETURN_IF_ERROR(distributor_->Distribute(locked_rows.get()));
+  lock_steps_.emplace_back(locked_rows, std::move(columns));
+  const auto count_rows = [this](const RelationPtr& step) {
+    return MakeAggregateSubquery(step, MakeAggregateCall("count", {}), context_);
+  };
+  return MakeOperatorCall("<", count_rows(locked_rows), count_rows(identities));
+}
+
+}  // namespace kintsugi::sql
