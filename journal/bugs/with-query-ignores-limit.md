@@ -1,4 +1,4 @@
-# H67: a volatile or materialized recursion ignored its LIMIT (one form is open)
+# H67: a volatile or materialized recursion ignored its LIMIT
 
 **Found.** By a model that compared statements with PostgreSQL. "Draw until a code is free" ran until `statement_timeout`.
 
@@ -10,7 +10,5 @@
 
 **Test.** "LIMIT ends a volatile or materialized WITH query" in `tests/cluster/sql_corpus/skipped_rows.sql`.
 
-## Open
-
-A recursion that is joined with a distributed table is computed whole, volatile or not, because its rows choose the shards. To move the table instead would slow every bounded
-tree query with a `LIMIT`, and was not done. `NOT EXISTS` and `NOT IN` work. `test_open_evaluation_issues.py` has it.
+**Not changed.** A recursion that is joined with a distributed table is computed whole, volatile or not, because its rows choose the shards. In PostgreSQL that depends on the plan,
+and it also computed all rows for the `LEFT JOIN` that was tried. `NOT EXISTS` and `NOT IN` stop early.

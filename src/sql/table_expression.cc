@@ -141,6 +141,11 @@ ExpressionPtr ExpandFunctions(const ExpressionPtr& expression, const catalog::Na
 
 }  // namespace
 
+ExpressionPtr SimplifyTableExpression(const ExpressionPtr& expression, StatementContext* context) {
+  const Result<ExpressionPtr> simplified = SimplifyExpression(expression, context);
+  return simplified.ok() ? *simplified : expression;
+}
+
 TableExpressionOptions MakeTableExpressionOptions(const catalog::Table& table,
                                                   TableExpressionKind kind,
                                                   const catalog::NameResolver& names) {
@@ -238,12 +243,7 @@ Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
   });
   result.type = bound->type;
   result.text = DeparseExpression(*written, names);
-  // A constant expression that fails does so when a row is written, as in PostgreSQL. One that
-  // is too slow for an event loop is also computed only then.
-  constexpr uint64_t kSimplificationWorkBudget = 1'000'000;
-  const Result<ExpressionPtr> simplified =
-      RunWithLimits(kSimplificationWorkBudget, [&] { return SimplifyExpression(bound, &context); });
-  const ExpressionPtr& evaluated = simplified.ok() ? *simplified : bound;
+  const ExpressionPtr evaluated = SimplifyTableExpression(bound, &context);
   SqlGenerator generator(&context, nullptr);
   if (options.kind == TableExpressionKind::kGeneration) {
     if (result.volatility != types::Volatility::kImmutable)

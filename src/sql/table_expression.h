@@ -11,6 +11,7 @@
 #include "common/status.h"
 #include "sql/catalog_types.h"
 #include "sql/parser.h"
+#include "sql/tree/statement_context.h"
 #include "types/context.h"
 #include "types/functions.h"
 #include "types/type.h"
@@ -77,5 +78,9 @@ Result<catalog::Expression> CompileCatalogExpression(const pg_query::Node& expre
 // The same for the `text` of an earlier result.
 Result<TableExpression> CompileTableExpression(std::string_view text,
                                                const TableExpressionOptions& options);
+
+// Folds the constants of a bound table expression. One that fails stays, and so fails when a row is
+// written, as in PostgreSQL.
+ExpressionPtr SimplifyTableExpression(const ExpressionPtr& expression, StatementContext* context);
 
 }  // namespace kintsugi::sql

@@ -20,10 +20,7 @@ def make_case(name, journal_name, statement):
     make_case("set_call_on_other_shard", "expressions-run-for-skipped-rows",
               "SELECT generate_series(1, 1 / n) FROM owners ORDER BY n DESC LIMIT 1"),
     make_case("volatile_subquery_before_sort", "expressions-run-for-skipped-rows",
-              "SELECT (SELECT 1 / n > random()) FROM owners ORDER BY n DESC LIMIT 1"),
-    make_case("joined_recursion", "with-query-ignores-limit",
-              "WITH RECURSIVE r (id) AS (SELECT 1 UNION ALL SELECT id + 1 + 0 / (99 - id) FROM r) "
-              "SELECT id FROM r LEFT JOIN owners USING (id) WHERE n IS NULL LIMIT 1"),
+              "SELECT (SELECT 1 / n) > random() FROM owners ORDER BY n DESC LIMIT 1"),
     make_case("merge_under_deferrable_key", "rare-statement-differences",
               "MERGE INTO owners USING (VALUES (1), (0)) s (id) ON owners.id = s.id "
               "WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (1)")])

@@ -5,7 +5,6 @@
 #include "catalog/global_indexes.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/write_target.h"
-#include "sql/planner/normalize.h"
 #include "sql/syntax_tree.h"
 #include "sql/table_expression.h"
 #include "sql/tree/implication.h"
@@ -147,9 +146,7 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
   row.name = target->name;
   const auto bind_stored = [&](const catalog::Expression& stored) -> ExpressionPtr {
     const ExpressionPtr value = BindIndexExpression(stored, table, row.relation->variables);
-    if (value == nullptr) return nullptr;
-    const Result<ExpressionPtr> simplified = SimplifyExpression(value, context_);
-    return simplified.ok() ? *simplified : value;
+    return value == nullptr ? nullptr : SimplifyTableExpression(value, context_);
   };
 
   TargetKeys keys;
@@ -159,8 +156,7 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
     if (element.has_expr() && HasParameter(element.expr(), table)) {
       ASSIGN_OR_RETURN(const ExpressionPtr value,
                        BindExpression(element.expr(), {&scope, "index expressions"}));
-      ASSIGN_OR_RETURN(keys.parameterized_values.emplace_back(),
-                       SimplifyExpression(value, context_));
+      keys.parameterized_values.push_back(SimplifyTableExpression(value, context_));
     } else if (element.has_expr()) {
       ASSIGN_OR_RETURN(const std::string sql,
                        CompileIndexText(element.expr(), table, target->name,
@@ -182,10 +178,10 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
                        CompileIndexText(node.where_clause(), table, target->name,
                                         TableExpressionKind::kIndexPredicate, options_.names));
     }
-    Result<ExpressionPtr> bound = BindCondition(node.where_clause(), {&scope, "index predicates"});
-    if (bound.ok()) bound = SimplifyExpression(*bound, context_);
+    const Result<ExpressionPtr> bound =
+        BindCondition(node.where_clause(), {&scope, "index predicates"});
     if (has_parameter) RETURN_IF_ERROR(bound.status());
-    condition = bound.ok() ? *bound : MakeBoolean(true);
+    condition = bound.ok() ? SimplifyTableExpression(*bound, context_) : MakeBoolean(true);
   }
 
   Status failure = MakeError(sqlstate::kInvalidColumnReference, "{}", kNoArbiterMessage);
