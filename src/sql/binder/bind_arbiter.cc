@@ -178,8 +178,11 @@ Result<const catalog::Index*> Binder::InferArbiter(const pg_query::InferClause& 
                        CompileIndexText(node.where_clause(), table, target->name,
                                         TableExpressionKind::kIndexPredicate, options_.names));
     }
+    // Its literals choose the index, so they must not become parameters of a template.
+    ++system_text_depth_;
     const Result<ExpressionPtr> bound =
         BindCondition(node.where_clause(), {&scope, "index predicates"});
+    --system_text_depth_;
     if (has_parameter) RETURN_IF_ERROR(bound.status());
     condition = bound.ok() ? SimplifyTableExpression(*bound, context_) : MakeBoolean(true);
   }

@@ -52,12 +52,19 @@ std::string FindBoundOperator(const std::string& given, const std::string& neede
   return given.substr(0, 1) + (includes_bound ? "=" : "");
 }
 
+bool HasOperator(std::string_view symbol, const Expression& left, const Expression& right) {
+  const types::Oid oids[] = {left.type.oid, right.type.oid};
+  return !symbol.empty() && types::ResolveOperator(symbol, oids).ok();
+}
+
 // Returns the operands of OR or the equalities of IN, or nothing for any other condition.
 ExpressionList ListAlternatives(const Expression& condition) {
   if (condition.kind == Kind::kOr) return condition.arguments;
   ExpressionList equalities;
-  for (size_t i = 1; condition.kind == Kind::kIn && i < condition.arguments.size(); ++i)
+  for (size_t i = 1; condition.kind == Kind::kIn && i < condition.arguments.size(); ++i) {
+    if (!HasOperator("=", *condition.arguments[0], *condition.arguments[i])) return {};
     equalities.push_back(MakeOperatorCall("=", condition.arguments[0], condition.arguments[i]));
+  }
   return equalities;
 }
 
@@ -144,7 +151,7 @@ class Prover {
     if (!given || !needed || !context_->AreEqual(*given->operand, *needed->operand))
       return Match(condition, predicate);
     const std::string symbol = FindBoundOperator(given->symbol, needed->symbol);
-    if (symbol.empty()) return nullptr;
+    if (!HasOperator(symbol, *given->bound, *needed->bound)) return nullptr;
     const ExpressionPtr test = MakeOperatorCall(symbol, given->bound, needed->bound);
     if (given->bound->kind != Kind::kConstant) return test;
     const types::ValueView bounds[] = {context_->ReadConstant(*given->bound),

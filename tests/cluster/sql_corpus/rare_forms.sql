@@ -85,6 +85,23 @@ INSERT INTO t VALUES (2, false, false, 9, 7) ON CONFLICT (k) WHERE n >= 0 DO NOT
 INSERT INTO t VALUES (2, true, false, 9, 8) ON CONFLICT (k) WHERE a AND n > 0 DO NOTHING -- refused
 SELECT * FROM t
 
+-- a plan is not reused for another literal in a conflict target
+CREATE TABLE t (k int NOT NULL, status text, n int, day date, address inet)
+CREATE UNIQUE INDEX ON t (k) WHERE status = 'a'
+CREATE UNIQUE INDEX ON t (k) WHERE status = 'b'
+CREATE UNIQUE INDEX ON t (k) WHERE day > '2030-01-01' AND address IN ('1.1.1.1', '2.2.2.2') AND n <> 5000000000
+INSERT INTO t VALUES (1, 'a', 0), (1, 'b', 0)
+INSERT INTO t VALUES (1, 'a', 1) ON CONFLICT (k) WHERE status = 'a' DO UPDATE SET n = excluded.n
+INSERT INTO t VALUES (1, 'a', 2) ON CONFLICT (k) WHERE status = 'a' DO UPDATE SET n = excluded.n
+INSERT INTO t VALUES (1, 'b', 3) ON CONFLICT (k) WHERE status = 'b' DO UPDATE SET n = excluded.n
+INSERT INTO t VALUES (1, 'b', 4) ON CONFLICT (k) WHERE status = 'a' DO UPDATE SET n = excluded.n -- fails
+CREATE UNIQUE INDEX ON t (k, day) WHERE n = 1
+INSERT INTO t VALUES (3) ON CONFLICT (k, day) WHERE n = 1 DO NOTHING
+INSERT INTO t VALUES (3) ON CONFLICT (k, day) WHERE n = 1 DO NOTHING
+INSERT INTO t VALUES (3) ON CONFLICT (k, day) WHERE n = 2 DO NOTHING -- refused
+INSERT INTO t VALUES (2) ON CONFLICT (k) WHERE '2031-01-01' <= day AND address = '1.1.1.1' AND n < 7 DO NOTHING
+SELECT * FROM t
+
 -- a conflict target has parameters
 CREATE TABLE t (k int NOT NULL, status varchar(9), is_deleted bool, data jsonb, revision int)
 CREATE UNIQUE INDEX ON t (k) WHERE status IN ('active', 'new') AND NOT is_deleted
