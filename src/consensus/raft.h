@@ -8,6 +8,7 @@
 #include <random>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "consensus/generation.h"
@@ -151,8 +152,8 @@ class Raft {
   bool has_recovery_answer() const { return !informed_peer_ids_.empty(); }
   // Whether this member has recovered, and has applied all that may have committed before that.
   bool HasCurrentState() const;
-  // The leader that has last asked to replace a committed entry, or empty.
-  const PeerId& conflicting_leader_id() const { return conflicting_leader_id_; }
+  // The last leader of another history that has sent a message since the last call, or empty.
+  PeerId TakeConflictingLeaderId() { return std::exchange(conflicting_leader_id_, {}); }
   // This log's, or the one that recovery has heard of.
   const Configuration& GetNewestConfiguration() const;
   bool IsDeclaredLost(const PeerId& id) const { return GetWaiverGeneration(id) != 0; }

@@ -182,7 +182,6 @@ void Raft::HandleAppendRequest(const Message& message) {
     }
     log_.Append(entry);
   }
-  if (index >= std::max(commit_index_, stored_commit_index_)) conflicting_leader_id_.clear();
   commit_index_ = std::max(commit_index_, std::min(request.commit_index(), index));
   if (request.entries().empty() && request.previous_index() > durable_index_) {
     // A heartbeat is answered at once, so that a slow disk does not depose the leader.

@@ -113,10 +113,6 @@ void RaftMember::Tick() {
       LOG_WARNING("waiting for the metadata of an existing cluster", "cluster_id",
                   fmt::format("{:016x}", network_.cluster().id()));
     }
-    if (!log_->raft().conflicting_leader_id().empty()) {
-      LOG_ERROR("refusing a leader whose log lacks committed entries; see the runbook on old disks",
-                "leader", log_->raft().conflicting_leader_id());
-    }
     UpdateLostPeers();
     StartGenerationIfOutdated();
     UpdateVoters();

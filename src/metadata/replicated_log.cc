@@ -141,6 +141,10 @@ bool ReplicatedLog::IsBacklogged() const {
 
 void ReplicatedLog::Tick() {
   raft_.Tick(GetTime());
+  if (const consensus::PeerId id = raft_.TakeConflictingLeaderId(); !id.empty()) {
+    LOG_WARNING("refusing a leader whose log lacks committed entries; see the runbook on old disks",
+                "leader", id);
+  }
   ScheduleWork();
 }
 
