@@ -82,6 +82,7 @@ void AdvanceEpoch(Shard& shard, LogIndex index) {
   shard.is_swap_requested = false;
   shard.members.set_witness({});
   shard.is_unconfirmed = true;
+  shard.is_rebuildable = false;  // A lost entry may have admitted a write.
 }
 
 // Lost entries may have dropped a constraint, or inserted the reference row that a shard's row

@@ -132,8 +132,7 @@ def test_verification_outlasts_retention(start_cluster, tmp_path):
             process.send_signal(signal.SIGCONT)
             time.sleep(0.0001)
 
-    while (process := try_pausing_verification()) is None:
-        pass
+    process = wait_until(try_pausing_verification)
     try:
         start_backup(source, tmp_path, ", retained_count => 1")
         wait_until(lambda: not first_backup.exists())

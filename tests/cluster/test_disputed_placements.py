@@ -1,12 +1,14 @@
 """The runbook for placements that verify_placements() has found to differ."""
 
+import os
 import sqlite3
 
 from harness import wait_until
 from test_backup import start_backup, wait_for_backup
 from test_backup_status import assert_restore_matches
 from test_diverged_placements import start_with_reverted_page
-from test_shard_files import ROW_COUNT, SUM_QUERY, get_shard_path, list_active_nodes, trim_log
+from test_shard_files import (ROW_COUNT, SUM_QUERY, get_shard_path, list_active_nodes,
+                              list_copy_targets, trim_log)
 
 VERDICT_QUERY = "SELECT bool_and(is_consistent) FROM kintsugi.verify_placements()"
 
@@ -42,10 +44,13 @@ def test_copy_keeps_the_file_that_may_be_the_right_one(start_cluster):
     cluster.terminate(right)
     wait_until(lambda: list_active_nodes(cluster, shard_id) == [wrong])
     assert cluster.query_value(VERDICT_QUERY)  # A sole placement proves nothing.
-    cluster.query("INSERT INTO items VALUES (0, 0)")
+    # These exceed log_retention_bytes, so the stopped worker cannot catch up from the log.
+    for row_id in range(-40, 0):
+        cluster.query("INSERT INTO items VALUES (%s, 0, %s)", [row_id, os.urandom(100_000).hex()])
     trim_log(cluster, wrong)
     cluster.start_node(right)
     cluster.wait_for_redundancy()
+    assert list_copy_targets(cluster, shard_id, "done") == [right]
     assert cluster.query_value(SUM_QUERY) < 2 * ROW_COUNT
     path = get_shard_path(cluster, right, shard_id).with_suffix(".quarantined")
     table_id = cluster.query_value("SELECT 'items'::regclass::oid")
