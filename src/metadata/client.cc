@@ -119,7 +119,7 @@ void Client::ReportApplied() {
 
 void Client::ReportBackupError(uint64_t backup_id, const std::string& error) {
   const std::lock_guard lock(shared_state_.mutex);
-  shared_state_.backup_report.set_backup_id(error.empty() ? 0 : backup_id);
+  shared_state_.backup_report.set_backup_id(backup_id);
   shared_state_.backup_report.set_error(error);
 }
 

@@ -315,6 +315,12 @@ void Replica::ReportApplied(bool is_forced) {
   sent_report_ = report;
   report.set_control_applied_index(snapshot_->index);
   report.set_commit_time_us(commit_time_offset_us_ + now_us);
+  {
+    const std::lock_guard lock(shared_state_.mutex);
+    if (!shared_state_.backup_report.error().empty()) {
+      *report.mutable_backup_report() = shared_state_.backup_report;
+    }
+  }
   CoordinatorMessage message;
   *message.mutable_applied_report() = std::move(report);
   SendTo(log_->raft().leader_id(), std::move(message));

@@ -96,6 +96,36 @@ def test_status_claims_no_restorable_point_until_a_lost_image_is_replaced(start_
     assert_restore_matches(start_cluster, source, tmp_path)
 
 
+def test_backups_go_on_while_only_the_primary_lacks_the_directory(start_cluster, tmp_path,
+                                                                  monkeypatch):
+    # Each node resolves this path in its own working directory.
+    directory, mounted = "/proc/self/cwd/backups", tmp_path / "mounted"
+    mounted.mkdir()
+    monkeypatch.chdir(mounted)
+    source = start_cluster(coordinators=2, workers=2, racks=2)
+    create_notes(source)
+    mounted_name = source.get_primary_name()
+    [unmounted_name] = set(source.get_node_names("coordinator")) - {mounted_name}
+    monkeypatch.chdir(tmp_path)
+    source.terminate(unmounted_name)
+    source.start_node(unmounted_name)
+    monkeypatch.chdir(mounted)
+
+    def hand_over():
+        time.sleep(1)  # A primary that stops hands over only to a voter that has caught up.
+        source.terminate(mounted_name)
+        source.start_node(mounted_name)
+        return source.get_primary_name(mounted_name) == unmounted_name
+
+    wait_until(hand_over)
+    source.query("SELECT kintsugi.start_backup(%s, '1 second', 1)", [directory], mounted_name)
+    wait_until(lambda: list(mounted.glob("backups/removed/*")))
+    wait_until(lambda: (source.query_value("SELECT error FROM kintsugi.get_backup_status()", None,
+                                           mounted_name) or "").startswith(unmounted_name))
+    wait_until(lambda: source.get_metrics(mounted_name)["kintsugi_backup_failing"] == 1)
+    assert_restore_matches(start_cluster, source, mounted / "backups")
+
+
 def test_lower_retained_count_frees_space_before_a_backup_completes(start_cluster, tmp_path):
     source = start_cluster(**SMALL)
     create_notes(source, shard_count=8)

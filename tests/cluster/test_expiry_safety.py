@@ -2,11 +2,24 @@
 
 import time
 
+from clock_faults import restart_with_fast_clock
 from harness import wait_until
 from node_proxy import NodeProxy
 
 CREATE_EVENTS = ("CREATE TABLE events (id int PRIMARY KEY, at timestamptz) "
                  "WITH (expire_column = at, expire_after = '10 minutes')")
+
+
+def test_fast_clock_of_a_sole_coordinator_expires_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=3, racks=3)
+    cluster.query(CREATE_EVENTS)
+    cluster.query("INSERT INTO events VALUES (1, now())")
+    # A worker may share the coordinator's machine.
+    for name in ["worker-1", "coordinator-1"]:
+        restart_with_fast_clock(cluster, name, tmp_path)
+    cluster.query("INSERT INTO events VALUES (2, now() - interval '3 days')")
+    wait_until(lambda: not cluster.query("SELECT FROM events WHERE id = 2"))
+    assert cluster.query("SELECT id FROM events") == [(1,)]
 
 
 def test_delayed_delete_has_no_effect_after_a_pause(start_cluster):

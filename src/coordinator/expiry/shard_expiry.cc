@@ -50,6 +50,11 @@ Status MakeInterruptionError() {
   return MakeError(sqlstate::kSerializationFailure, "a schema change has interrupted the expiry");
 }
 
+bool HasOtherCoordinatorTime(LoopContext& context) {
+  const NodeId node_id = context.snapshot()->wall_time_node_id;
+  return node_id != 0 && node_id != context.metadata().node_id();
+}
+
 class ShardExpiry final : private SchemaGuard {
  public:
   ShardExpiry(LoopContext& context, const catalog::Table& table, ShardId shard_id,
@@ -117,13 +122,18 @@ class ShardExpiry final : private SchemaGuard {
     cancel(MakeInterruptionError());
   }
 
-  // Rows expire early only if this coordinator's clock and the primary's are both ahead.
+  // Rows expire early only if this coordinator's clock and the primary's are both ahead, or those
+  // of a sole coordinator and of most workers.
   Result<int64_t> ComputeCutoff() const {
     if (!HasExpiryClocks(context_)) {
       return MakeError(sqlstate::kSerializationFailure, "this coordinator has become the primary");
     }
-    const int64_t now = types::ConvertUnixToTimestamp(
-        std::min(context_.loop().GetWallTimeUs(), context_.snapshot()->wall_time_us));
+    const metadata::Snapshot& snapshot = *context_.snapshot();
+    int64_t now_us = std::min(context_.loop().GetWallTimeUs(), snapshot.wall_time_us);
+    if (!HasOtherCoordinatorTime(context_)) {
+      now_us = std::min(now_us, snapshot.observations.worker_time_us);
+    }
+    const int64_t now = types::ConvertUnixToTimestamp(now_us);
     ASSIGN_OR_RETURN(const int64_t cutoff, types::CatchFailure([&] {
                        return types::AddInterval(
                            now, -types::Interval::Decode(table_.expiry().age()), {});
@@ -294,7 +304,7 @@ class ShardExpiry final : private SchemaGuard {
 bool HasExpiryClocks(LoopContext& context) {
   const metadata::Snapshot& snapshot = *context.snapshot();
   const NodeId own_id = context.metadata().node_id();
-  if (snapshot.wall_time_node_id != 0 && snapshot.wall_time_node_id != own_id) return true;
+  if (HasOtherCoordinatorTime(context)) return true;
   bool is_alone = true;
   snapshot.nodes.Visit([&](const metadata::Node& node) {
     is_alone &= node.id == own_id || !node.IsCurrentCoordinator();

@@ -19,7 +19,7 @@ Task<Status> ExpireShard(LoopContext& context, TableId table_id, ShardId shard_i
                          ExpiryMetrics& metrics);
 
 // Whether two nodes' clocks decide what has expired: this coordinator's, and the one that stamped
-// its metadata. Only a cluster with one coordinator relies on a single clock.
+// its metadata. With one coordinator, the workers' clocks take the second role.
 bool HasExpiryClocks(LoopContext& context);
 
 }  // namespace kintsugi::coordinator
