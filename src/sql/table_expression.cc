@@ -142,7 +142,10 @@ ExpressionPtr ExpandFunctions(const ExpressionPtr& expression, const catalog::Na
 }  // namespace
 
 ExpressionPtr SimplifyTableExpression(const ExpressionPtr& expression, StatementContext* context) {
-  const Result<ExpressionPtr> simplified = SimplifyExpression(expression, context);
+  // A constant that is too slow for an event loop stays too.
+  constexpr uint64_t kSimplificationWorkBudget = 1'000'000;
+  const Result<ExpressionPtr> simplified = RunWithLimits(
+      kSimplificationWorkBudget, [&] { return SimplifyExpression(expression, context); });
   return simplified.ok() ? *simplified : expression;
 }
 
