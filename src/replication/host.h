@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "io/resource_scheduler.h"
 #include "replication/budget_overruns.h"
+#include "replication/lock_totals.h"
 #include "replication/page_read_queue.h"
 #include "rpc/control.pb.h"
 #include "rpc/data.pb.h"
@@ -156,12 +157,14 @@ class Host {
                                 Function<void(const rpc::Response&)> done) = 0;
 
   BudgetOverruns& budget_overruns() { return budget_overruns_; }
+  LockTotals& lock_totals() { return lock_totals_; }
   PageReadQueue& page_reads() { return page_reads_; }
   // Expires when the host is destroyed.
   std::weak_ptr<void> GetLifetimeToken() const { return host_lifetime_.GetToken(); }
 
  private:
   BudgetOverruns budget_overruns_;
+  LockTotals lock_totals_;
   PageReadQueue page_reads_{*this};
   Lifetime host_lifetime_;
 };

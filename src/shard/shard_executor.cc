@@ -89,6 +89,11 @@ std::optional<Step> ShardExecutor::AdmitWrite(PendingRequest& request, Transacti
     KINTSUGI_PROBE("row_locks.stale_rules");
     request.RequireExclusiveLocks();
   }
+  if (!request.escalates_locks && MustEscalateLocks(request, transaction)) {
+    request.escalates_locks = true;
+    request.request.clear_key_hashes();
+    request.locks.clear();
+  }
   const bool needs_row_locks = participant_.NeedsRowLocks(request, transaction);
   if (needs_row_locks) {
     if (const auto step = participant_.AwaitLocks(request, transaction)) return step;
@@ -120,6 +125,13 @@ Step ShardExecutor::LockDeferredReferences(PendingRequest& request, Transaction&
     transactions_.AddLocks(transaction, request.locks);
   }
   return FinishStatement(request, &transaction, {});
+}
+
+bool ShardExecutor::MustEscalateLocks(const PendingRequest& request,
+                                      const Transaction* transaction) const {
+  // A wider lock would wait for the rows that it has skipped.
+  return transaction != nullptr && !request.request.write().skips_locked_rows() &&
+         host_.lock_totals().MustEscalate(transaction->id);
 }
 
 bool ShardExecutor::MustYieldToResident(const Transaction* transaction) const {
@@ -299,6 +311,9 @@ std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction
   if (!result.ok() && result.outcome != storage::ExecuteOutcome::kUserError) return std::nullopt;
   if (collector->is_complete()) {
     request.locks = MakeKeyLocks(request.key_hashes(), request.GetKeyLockMode());
+    // The same statement may just have locked many rows on the worker's other shards.
+    if (request.escalates_locks || MustEscalateLocks(request, transaction))
+      collector->EscalateToTables();
     collector->AppendLocks(&request.locks);
     request.locks_several_rows = collector->HasSeveralRows();
     request.has_collected_locks = true;
@@ -371,8 +386,10 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   if (transaction != nullptr && message.has_write()) {
     transaction->is_long |= request.is_long && result.effect_digest != 0;
     if (transaction->has_ended) return responder_.FailLostTransaction(request);
-    if (const Status status = participant_.AddWrite(*transaction, std::move(write), request_bytes);
-        !status.ok()) {
+    Status status = host_.lock_totals().ChargeLocks(transaction->id, transaction->lock_tags.size(),
+                                                    transaction->lock_share);
+    if (status.ok()) status = participant_.AddWrite(*transaction, std::move(write), request_bytes);
+    if (!status.ok()) {
       participant_.AbortTransaction(*transaction, "one of its writes could not be stored");
       return responder_.Fail(request, status);
     }

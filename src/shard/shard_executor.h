@@ -26,6 +26,7 @@ class ShardExecutor {
   // Returns a Step unless the WRITE may execute.
   std::optional<Step> AdmitWrite(PendingRequest& request, Transaction* transaction);
   Step LockDeferredReferences(PendingRequest& request, Transaction& transaction);
+  bool MustEscalateLocks(const PendingRequest& request, const Transaction* transaction) const;
   bool MustYieldToResident(const Transaction* transaction) const;
   Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);
   Step FinishStatement(PendingRequest& request, Transaction* transaction,

@@ -92,6 +92,7 @@ void TransactionTable::End(Transaction& transaction) {
   // This frees a large table.
   if (holders_.empty()) holders_.clear();
   transaction.registration = nullptr;
+  transaction.lock_share = nullptr;
   transactions_.erase(transaction.key());
 }
 

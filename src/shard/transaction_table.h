@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/shard_lock.h"
+#include "replication/lock_totals.h"
 #include "shard/replication_names.h"
 #include "storage/execution/row_lock_set.h"
 
@@ -60,6 +61,7 @@ struct Transaction {
   bool has_unlisted_tables = false;   // Only kExclusive covers a row that it has changed or locked.
   bool is_idle = false;               // See rpc::TransactionReference::IDLE.
   std::vector<uint64_t> lock_tags;
+  std::unique_ptr<replication::LockTotals::Share> lock_share;  // Null while those are few.
   absl::InlinedVector<TableId, 2> written_table_ids;  // Without those that only cascades reach.
   bool may_write_any_table = false;
   int64_t last_active_time_us = 0;

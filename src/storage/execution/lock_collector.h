@@ -47,6 +47,8 @@ class LockCollector final : public RowChangeConsumer {
   bool has_digest() const { return digest_.has_value(); }
   uint64_t HashOutcome(const Status& status, std::string_view rows) const;
 
+  // Replaces the locks so far with those of their whole tables.
+  void EscalateToTables() { locks_.EscalateToTables(); }
   // Appends the locks. Call it once, after the execution, even if that has failed.
   void AppendLocks(std::vector<ShardLock>* locks);
   // If false, the rules do not cover a change, and the statement needs an exclusive lock.

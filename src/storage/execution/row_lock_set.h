@@ -69,6 +69,9 @@ class RowLockSet {
   // Takes only the intentions that LockValue() would.
   void AddIntentions(TableId table_id, uint64_t key_hash, LockModes modes);
 
+  void EscalateToTables() {
+    for (Table& table : tables_) table.locks_keys = false;
+  }
   void AppendLocks(std::vector<ShardLock>* locks) const;
 
  private:
