@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "common/work_meter.h"
 #include "pgwire/bytes.h"
 #include "types/values/text.h"
 
@@ -26,6 +27,10 @@ Status MakeFormatError(fmt::format_string<Arguments...> format, Arguments&&... a
 bool ChargeRow(MemoryAccount& memory, size_t size_bytes) {
   constexpr int64_t kCopyCount = 3;
   return memory.SetUsage(kCopyCount * static_cast<int64_t>(size_bytes));
+}
+
+Status MakeLargeRowError() {
+  return MakeError(kWorkBudgetExceededCode, "a COPY row exceeds its work budget");
 }
 
 size_t GetPayloadBytes(const types::ValueView& value) {
@@ -77,6 +82,26 @@ CopyReader::CopyReader(CopyOptions options, const types::EvaluationContext& cont
       value_buffers_(options_.columns.size()),
       row_(options_.columns.size()) {}
 
+Status CopyReader::Reserve(size_t size_bytes) {
+  buffer_.erase(0, std::exchange(offset_, 0));
+  const size_t needed_bytes = buffer_.size() + size_bytes;
+  if (needed_bytes <= buffer_.capacity()) return {};
+  const size_t capacity = std::max(needed_bytes, 2 * buffer_.capacity());
+  const Status status =
+      ChargeRow(memory_, capacity) ? ReserveCapacity(buffer_, capacity) : memory_.failure();
+  return status.ok() ? status : AddContext(status, "");
+}
+
+void CopyReader::ReleaseBuffers() {
+  line_ = {};
+  buffer_.erase(0, std::exchange(offset_, 0));
+  buffer_.shrink_to_fit();
+  std::string().swap(converted_line_);
+  std::string().swap(unescaped_);
+  for (std::string& buffer : value_buffers_) std::string().swap(buffer);
+  memory_.SetUsage(0);
+}
+
 void CopyReader::Append(std::string_view data) {
   if (has_seen_end_marker_ && options_.format != CopyFormat::kBinary) return;
   first_bytes_.append(data.substr(0, kHintSampleBytes - first_bytes_.size()));
@@ -89,7 +114,8 @@ uint64_t CopyReader::GetLineNumber() const {
   return splitter_.line_number();
 }
 
-Result<bool> CopyReader::ReadRow() {
+Result<bool> CopyReader::ReadRow(const types::EvaluationContext& context, size_t max_row_bytes) {
+  max_row_bytes_ = max_row_bytes;
   const bool is_binary = options_.format == CopyFormat::kBinary;
   line_ = {};
   const Result<bool> has_row = is_binary ? ReadBinaryFields() : ReadTextFields();
@@ -103,7 +129,7 @@ Result<bool> CopyReader::ReadRow() {
                                 "COPY row exceeds the limit of {} bytes", kMaxCopyRowBytes),
                       "");
   }
-  RETURN_IF_ERROR(ParseFields());
+  RETURN_IF_ERROR(ParseFields(context));
   binary_row_count_ += is_binary ? 1 : 0;
   return true;
 }
@@ -131,7 +157,15 @@ Result<bool> CopyReader::ReadTextFields() {
 Result<bool> CopyReader::ReadLineFields() {
   if (has_seen_end_marker_) return false;
   CopyLineSplitter::Line line;
-  RETURN_IF_ERROR(splitter_.FindLine(GetUnreadInput(), is_end_of_input_, line));
+  if (postponed_line_) {
+    line = *std::exchange(postponed_line_, std::nullopt);
+  } else {
+    RETURN_IF_ERROR(splitter_.FindLine(GetUnreadInput(), is_end_of_input_, line));
+  }
+  if (line.size > max_row_bytes_) {
+    postponed_line_ = line;
+    return MakeLargeRowError();
+  }
   offset_ += line.size;
   has_seen_end_marker_ = line.has_end_marker;
   if (line.size == 0 || (line.has_end_marker && line.text.empty())) return false;
@@ -290,11 +324,13 @@ Result<bool> CopyReader::ReadBinaryFields() {
     if (is_end_of_input_) return MakeFormatError("unexpected EOF in COPY data");
     return false;
   }
+  if (GetUnreadInput().size() - reader.remaining().size() > max_row_bytes_)
+    return MakeLargeRowError();
   offset_ = buffer_.size() - reader.remaining().size();
   return true;
 }
 
-Status CopyReader::ParseFields() {
+Status CopyReader::ParseFields(const types::EvaluationContext& context) {
   const types::Format format = options_.GetValueFormat();
   size_t converted_bytes = 0;
   size_t row_bytes = 0;
@@ -309,7 +345,7 @@ Status CopyReader::ParseFields() {
       continue;
     }
     const Status status =
-        types::ParseValue(column.type, format, *fields_[i], context_, &value_buffers_[i], &row_[i]);
+        types::ParseValue(column.type, format, *fields_[i], context, &value_buffers_[i], &row_[i]);
     // A short field can convert to a large value.
     converted_bytes += value_buffers_[i].capacity();
     if (converted_bytes > buffer_.capacity() && !ChargeRow(memory_, converted_bytes)) {

@@ -25,12 +25,19 @@ class CopyReader {
   // `context` outlives the reader.
   CopyReader(CopyOptions options, const types::EvaluationContext& context);
 
+  // Makes room for `size_bytes` more input, and invalidates row(). Fails with 53200.
+  Status Reserve(size_t size_bytes);
   // Adds input, and invalidates row(). Read all available rows before each call.
   void Append(std::string_view data);
   void MarkEndOfInput() { is_end_of_input_ = true; }
 
   // Returns false if no complete row is left in the input so far.
-  Result<bool> ReadRow();
+  Result<bool> ReadRow() { return ReadRow(context_, SIZE_MAX); }
+  // For a row above `max_row_bytes`, this fails with kWorkBudgetExceededCode. It may then be called
+  // again, on any thread, before any other method.
+  Result<bool> ReadRow(const types::EvaluationContext& context, size_t max_row_bytes);
+  // Frees the buffers of a large row, and invalidates row().
+  void ReleaseBuffers();
   // One value per column, valid until the next call of ReadRow() or Append().
   std::span<const types::ValueView> row() const { return row_; }
   uint64_t GetLineNumber() const;
@@ -48,7 +55,7 @@ class CopyReader {
   Status SplitCsvLine();
   void AddCsvField(std::string_view text, bool is_quoted);
   Status CheckHeader();
-  Status ParseFields();
+  Status ParseFields(const types::EvaluationContext& context);
   Status AddContext(const Status& status, std::string_view suffix) const;
   std::string GetFormatHint() const;
 
@@ -65,6 +72,8 @@ class CopyReader {
   uint64_t binary_row_count_ = 0;
   std::string first_bytes_;  // For GetFormatHint().
 
+  size_t max_row_bytes_ = SIZE_MAX;
+  std::optional<CopyLineSplitter::Line> postponed_line_;  // It has exceeded that.
   std::string_view line_;
   std::string converted_line_;
   std::string unescaped_;  // Reserved per line, so that views into it stay valid.

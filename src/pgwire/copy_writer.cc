@@ -24,11 +24,12 @@ Status CopyWriter::AppendHeader(std::string& output) {
   return Flush(output);
 }
 
-Status CopyWriter::AppendRow(std::span<const types::ValueView> row, std::string& output) {
+Status CopyWriter::AppendRow(std::span<const types::ValueView> row,
+                             const types::EvaluationContext& context, std::string& output) {
   if (options_.format == CopyFormat::kBinary) {
     AppendInt16(static_cast<int16_t>(options_.columns.size()), data_);
     for (size_t i = 0; i < options_.columns.size(); ++i) {
-      AppendField(options_.columns[i].type.oid, types::Format::kBinary, row[i], context_, data_);
+      AppendField(options_.columns[i].type.oid, types::Format::kBinary, row[i], context, data_);
     }
     return Flush(output);
   }
@@ -39,7 +40,7 @@ Status CopyWriter::AppendRow(std::span<const types::ValueView> row, std::string&
       continue;
     }
     scratch_.clear();
-    types::AppendText(options_.columns[i].type.oid, row[i], context_, &scratch_);
+    types::AppendText(options_.columns[i].type.oid, row[i], context, &scratch_);
     AppendEscaped(scratch_, options_.columns[i].force_quote);
   }
   data_.push_back('\n');
@@ -87,7 +88,11 @@ Status CopyWriter::Flush(std::string& output) {
   }
   const MessageScope message('d', output);
   output.append(data_);
-  data_.clear();
+  for (std::string* buffer : {&data_, &scratch_}) {
+    constexpr size_t kMaxRetainedBytes = 1 << 20;
+    buffer->clear();
+    if (buffer->capacity() > kMaxRetainedBytes) buffer->shrink_to_fit();
+  }
   return {};
 }
 

@@ -19,7 +19,12 @@ class CopyWriter {
 
   Status AppendHeader(std::string& output);
   // `row` has at least one value per column.
-  Status AppendRow(std::span<const types::ValueView> row, std::string& output);
+  Status AppendRow(std::span<const types::ValueView> row, std::string& output) {
+    return AppendRow(row, context_, output);
+  }
+  // For a thread that must not use the writer's own context.
+  Status AppendRow(std::span<const types::ValueView> row, const types::EvaluationContext& context,
+                   std::string& output);
   Status AppendTrailer(std::string& output);
 
  private:

@@ -29,9 +29,10 @@ std::string_view GetSeverityName(Severity severity) {
 void AppendDiagnosticField(char code, std::string_view text, std::string& output) {
   if (text.empty()) return;
   output.push_back(code);
-  const bool is_valid = types::ValidateUtf8(text).ok();
-  for (const char byte : text) {
-    output.push_back(is_valid || static_cast<signed char>(byte) > 0 ? byte : '?');
+  if (types::ValidateUtf8(text).ok()) {
+    output.append(text);
+  } else {
+    for (const char byte : text) output.push_back(static_cast<signed char>(byte) > 0 ? byte : '?');
   }
   output.push_back('\0');
 }

@@ -48,6 +48,7 @@ STATEMENTS = {
     "text search":
         "SELECT to_tsvector('english', label || ' cats') @@ to_tsquery('cat') FROM {items}",
     "pgcrypto": "SELECT hmac(label, 'k', 'sha1'), crypt(label, '$1$abc') FROM {items} ORDER BY id",
+    "large result row": "SELECT ARRAY[repeat(label, 5000)], 'red'::color FROM {items} ORDER BY id",
     "routine": "SELECT repeat_label(label) FROM {items} ORDER BY id",
 }
 WRITES = {
@@ -55,6 +56,8 @@ WRITES = {
               "FROM generate_series(100, 101) n RETURNING id",
     "update": "UPDATE items SET label = repeat(label, 2000), tags = tags || label RETURNING id",
     "cascade": "DELETE FROM items WHERE key = 1 AND tags @> '{a}' RETURNING id",
+    "schema change": "CREATE TABLE checked (a text DEFAULT upper('a') CHECK (a ~ ('b' || '+'))); "
+                     "ALTER TABLE checked ADD b text DEFAULT md5(repeat('a', 5000000))",
 }
 SOURCES = {
     "shard": "(SELECT * FROM items WHERE key = 1) items",
@@ -93,26 +96,34 @@ def armed_cluster(tmp_path_factory):
         yield cluster, countdown
 
 
-def run_and_roll_back(connection, sql, countdown, request_number):
+def make_runner(sql, parameters=None):
+    def run(connection):
+        cursor = connection.execute(sql, parameters, prepare=False)
+        return cursor.fetchall() if cursor.description else []
+
+    return run
+
+
+def run_and_roll_back(connection, run, countdown, request_number):
     """Returns the rows, or None after 53200, and whether a request was refused."""
     with connection.transaction(force_rollback=True):
         countdown.arm(request_number)
         try:
-            rows = connection.execute(sql, prepare=False).fetchall()
+            rows = run(connection)
         except errors.OutOfMemory:
             rows = None
         return rows, countdown.disarm()
 
 
-def refuse_each_request(cluster, countdown, sql):
+def refuse_each_request(cluster, countdown, run):
     with assert_no_failover(cluster), cluster.connect() as connection, cluster.connect() as other:
         other.execute("BEGIN")
         other.execute("INSERT INTO notes VALUES (2, NULL)")
         # This also initializes the tables that are built on first use.
-        expected_rows, _ = run_and_roll_back(connection, sql, countdown, 0)
+        expected_rows, _ = run_and_roll_back(connection, run, countdown, 0)
         request_number = 1
         while True:
-            rows, was_refused = run_and_roll_back(connection, sql, countdown, request_number)
+            rows, was_refused = run_and_roll_back(connection, run, countdown, request_number)
             assert rows == expected_rows or (rows is None and was_refused), request_number
             if not was_refused:
                 break
@@ -125,9 +136,25 @@ def refuse_each_request(cluster, countdown, sql):
 @pytest.mark.parametrize("source", SOURCES)
 @pytest.mark.parametrize("name", STATEMENTS)
 def test_a_query_fails_alone(armed_cluster, name, source):
-    refuse_each_request(*armed_cluster, STATEMENTS[name].format(items=SOURCES[source]))
+    sql = STATEMENTS[name].format(items=SOURCES[source])
+    refuse_each_request(*armed_cluster, make_runner(sql))
 
 
 @pytest.mark.parametrize("name", WRITES)
 def test_a_write_fails_alone(armed_cluster, name):
-    refuse_each_request(*armed_cluster, WRITES[name])
+    refuse_each_request(*armed_cluster, make_runner(WRITES[name]))
+
+
+def test_a_large_parameter_fails_alone(armed_cluster):
+    parameters = ["{red,green}", f'{{"key": "{"a" * 100_000}"}}']
+    refuse_each_request(*armed_cluster, make_runner("SELECT %s::color[], %s::jsonb", parameters))
+
+
+def test_a_large_copy_row_fails_alone(armed_cluster):
+    def run(connection):
+        with connection.cursor().copy("COPY items (key, id, label, document) FROM STDIN") as copy:
+            copy.write(f'1\t100\tcopied\t["{"a" * 200_000}"]\n')
+        with connection.cursor().copy("COPY (SELECT ARRAY[document] FROM items) TO STDOUT") as copy:
+            return sorted(map(bytes, copy))
+
+    refuse_each_request(*armed_cluster, run)

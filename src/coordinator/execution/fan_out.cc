@@ -305,7 +305,12 @@ Task<Result<RowBatch>> FanOut::ReadInput(size_t index) {
     }
   }
   const uint64_t max_size_bytes = statement_.splits_input ? kInputBatchSizeBytes : UINT64_MAX;
-  co_return co_await input.ReadBatches(partition, &batch_index, max_size_bytes);
+  Result<RowBatch> batch = co_await input.ReadBatches(partition, &batch_index, max_size_bytes);
+  // One large row cannot be split either. Its request is serialized, and may be encrypted.
+  if (batch.ok() && statement_.splits_input && batch->rows.size() > max_size_bytes) {
+    CO_RETURN_IF_ERROR(CheckRowsInTransit(2 * batch->rows.size()));
+  }
+  co_return batch;
 }
 
 Task<Status> FanOut::PrefetchInputs(size_t first_index) {

@@ -138,7 +138,7 @@ Task<Result<std::vector<RowBatch>>> RowSpool::ReadRanges(std::vector<BatchRange>
       results[index].row_count += batch.row_count;
       if (batch.is_spilled()) extents.emplace_back(index, batch.extent);
     }
-    results[index].rows.reserve(size_bytes);
+    CO_RETURN_IF_ERROR(ReserveCapacity(results[index].rows, size_bytes));
   }
   if (!extents.empty()) {
     auto read = [file = file_, extents = std::move(extents),

@@ -240,6 +240,17 @@ void ClientStream::Flush() {
   ClearBuffer(output_);
 }
 
+Task<Status> ClientStream::SendLargeMessage(std::string message, Cancellation* cancellation) {
+  Flush();
+  CO_RETURN_IF_ERROR(co_await WaitUntilWritable(cancellation));
+  std::string& buffer = connection_->GetOutputBuffer();
+  message.insert(0, buffer);
+  buffer = std::move(message);
+  // Appending to this buffer could double its size.
+  co_await Sleep(loop_, 0);
+  co_return Status();
+}
+
 Task<Status> ClientStream::WaitUntilWritable(Cancellation* cancellation) {
   while (IsOutputFull()) {
     const Promise<> signal = drain_signal_.emplace(loop_);

@@ -93,6 +93,8 @@ class ClientStream {
   void FlushIfLarge() {
     if (output_.size() >= kFlushBytes) Flush();
   }
+  // Flushes, and sends `message` without copying it. Ends once the socket has begun to send it.
+  Task<Status> SendLargeMessage(std::string message, Cancellation* cancellation);
   // Charges `size_bytes` to the node until all output has been sent. Fails with 53200.
   Status ReserveOutput(size_t size_bytes) { return output_charge_.Resize(size_bytes); }
   bool IsOutputFull() const { return connection_->GetPendingOutputSize() >= kMaxPendingBytes; }

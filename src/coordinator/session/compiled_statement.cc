@@ -152,11 +152,12 @@ Result<CompiledStatementPtr> CompileLiteralTemplate(const sql::ParsedStatement& 
 }
 
 Result<CompiledStatementPtr> CompileCopy(const sql::ParsedStatement& parsed,
-                                         const sql::Catalogs& catalogs) {
+                                         const sql::Catalogs& catalogs, uint64_t work_budget) {
   const auto compile =
       parsed.node->copy_stmt().is_from() ? sql::CompileCopyFrom : sql::CompileCopyTo;
   sql::StatementTemplate body;
-  ASSIGN_OR_RETURN(body.plan, RunWithMemoryLimit([&] { return compile(parsed, catalogs); }));
+  ASSIGN_OR_RETURN(body.plan,
+                   RunWithLimits(work_budget, [&] { return compile(parsed, catalogs); }));
   return CompiledStatementPtr(MakeStatement(Kind::kPlan, parsed, false, std::move(body), catalogs));
 }
 

@@ -74,7 +74,7 @@ Result<CompiledStatementPtr> CompileLiteralTemplate(const sql::ParsedStatement& 
                                                     uint64_t work_budget);
 // Returns the plan of a CopyStmt.
 Result<CompiledStatementPtr> CompileCopy(const sql::ParsedStatement& parsed,
-                                         const sql::Catalogs& catalogs);
+                                         const sql::Catalogs& catalogs, uint64_t work_budget = 0);
 
 // Returns `node`, a part of the tree of `outer`, as a statement of its own.
 sql::ParsedStatement GetInnerStatement(const sql::ParsedStatement& outer,

@@ -3,8 +3,12 @@
 #include <map>
 #include <optional>
 
+#include "common/shrinkable_limit.h"
+#include "coordinator/execution/cancellable_task.h"
+#include "coordinator/session/background_conversion.h"
 #include "coordinator/session/copy_statement.h"
 #include "coordinator/session/statement_runner.h"
+#include "io/long_work.h"
 #include "pgwire/copy_reader.h"
 #include "pgwire/copy_writer.h"
 #include "types/row.h"
@@ -17,6 +21,8 @@ constexpr size_t kSliceBytes = size_t{64} << 10;
 constexpr size_t kBatchBytes = size_t{128} << 10;
 // Short input can convert to large values, so a batch of this size does not wait for a slice's end.
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+// A larger row is decoded in the background.
+const ShrinkableLimit<size_t> kMaxInlineRowBytes("copy.max_inline_row_bytes", 128 << 10, 16);
 constexpr size_t kMaxLineOffsetCount = 100000;
 
 // Passes the data of one COPY FROM to the executor.
@@ -26,7 +32,7 @@ class CopyReceiver {
       : session_(session),
         table_name_(options.table_name),
         batch_{.column_count = options.columns.size()},
-        reader_(std::move(options), session.evaluation) {}
+        reader_(std::make_shared<pgwire::CopyReader>(std::move(options), session.evaluation)) {}
 
   // Ends after CopyDone.
   Task<Status> ReceiveRows() {
@@ -46,13 +52,14 @@ class CopyReceiver {
       }
       for (size_t offset = 0; offset < frame.payload.size(); offset += kSliceBytes) {
         const std::string_view slice = frame.payload.substr(offset, kSliceBytes);
-        reader_.Append(slice);
+        CO_RETURN_IF_ERROR(reader_->Reserve(slice.size()));
+        reader_->Append(slice);
         CO_RETURN_IF_ERROR(co_await DecodeInput());
         input_bytes_since_yield_ += slice.size();
         if (input_bytes_since_yield_ >= kSliceBytes) CO_RETURN_IF_ERROR(co_await Yield());
       }
     }
-    reader_.MarkEndOfInput();
+    reader_->MarkEndOfInput();
     CO_RETURN_IF_ERROR(co_await DecodeInput());
     co_return co_await SendBatch();
   }
@@ -68,7 +75,7 @@ class CopyReceiver {
  private:
   void TrackLineNumber() {
     if (line_offsets_.size() == kMaxLineOffsetCount) return;
-    const uint64_t line_offset = reader_.GetLineNumber() - tracked_row_count_;
+    const uint64_t line_offset = reader_->GetLineNumber() - tracked_row_count_;
     if (line_offsets_.empty() || line_offsets_.rbegin()->second != line_offset) {
       line_offsets_.emplace(tracked_row_count_, line_offset);
     }
@@ -88,13 +95,51 @@ class CopyReceiver {
 
   Task<Status> DecodeInput() {
     while (true) {
-      CO_ASSIGN_OR_RETURN(const bool has_row, reader_.ReadRow());
-      if (!has_row) co_return Status();
-      types::AppendRow(reader_.row(), &batch_.rows);
+      const Result<bool> has_row = reader_->ReadRow(session_.evaluation, kMaxInlineRowBytes);
+      if (has_row.status().HasCode(kWorkBudgetExceededCode)) {
+        CO_RETURN_IF_ERROR(co_await DecodeLargeRow());
+        continue;
+      }
+      if (!has_row.ok() || !*has_row) co_return has_row.status();
+      types::AppendRow(reader_->row(), &batch_.rows);
       ++batch_.row_count;
       TrackLineNumber();
       if (batch_.rows.size() >= kMaxBatchBytes) CO_RETURN_IF_ERROR(co_await Yield());
     }
+  }
+
+  Task<Status> DecodeLargeRow() {
+    CO_RETURN_IF_ERROR(co_await SendBatch());
+    const auto batch = std::make_shared<RowBatch>(RowBatch{.column_count = batch_.column_count});
+    Conversion conversion = [reader = reader_,
+                             batch](const types::EvaluationContext& context) -> Status {
+      // The large line may be the header.
+      ASSIGN_OR_RETURN(const bool has_row, reader->ReadRow(context, SIZE_MAX));
+      if (has_row) {
+        // Without this, a small value after a large one would double the buffer.
+        constexpr size_t kMaxValueHeaderBytes = 16;
+        size_t size_bytes = 0;
+        for (const types::ValueView value : reader->row()) {
+          size_bytes += kMaxValueHeaderBytes + value.bytes().size();
+        }
+        batch->rows.reserve(size_bytes);
+        types::AppendRow(reader->row(), &batch->rows);
+        batch->row_count = 1;
+      }
+      reader->ReleaseBuffers();
+      return {};
+    };
+    Task<Status> decoding =
+        ConvertInBackground(session_.context.loop(), session_.evaluation, std::move(conversion),
+                            &session_.executor.cancellation());
+    CO_RETURN_IF_ERROR(co_await decoding);
+    session_.executor.RecordCopyActivity();
+    if (batch->row_count == 0) co_return Status();
+    TrackLineNumber();
+    // The executor copies it into its spool, or twice into a local step first.
+    constexpr size_t kCopyCount = 3;
+    CO_RETURN_IF_ERROR(CheckRowsInTransit(kCopyCount * batch->rows.size()));
+    co_return co_await session_.executor.AppendCopyRows(batch->view());
   }
 
   Task<Status> Yield() {
@@ -116,7 +161,7 @@ class CopyReceiver {
   SessionContext& session_;
   const std::string table_name_;
   RowBatch batch_;
-  pgwire::CopyReader reader_;
+  std::shared_ptr<pgwire::CopyReader> reader_;  // Shared with a background thread.
   size_t input_bytes_since_yield_ = 0;
   // From each row index on, the line number minus the index. Rows of several lines change it.
   std::map<uint64_t, uint64_t> line_offsets_;
@@ -127,33 +172,34 @@ class CopyReceiver {
 // be recompiled.
 class CopySender final : public RowSink {
  public:
-  CopySender(SessionContext& session, pgwire::CopyOptions options)
+  CopySender(SessionContext& session, pgwire::CopyOptions options,
+             std::span<const sql::ResultColumn> columns)
       : stream_(session.stream),
         format_(options.GetValueFormat()),
-        column_count_(options.columns.size()),
-        writer_(std::move(options), session.evaluation) {}
+        columns_(columns),
+        writer_(std::make_shared<pgwire::CopyWriter>(std::move(options), session.evaluation)),
+        output_(session.context.loop(), session.stream, session.evaluation) {
+    output_.set_may_refuse_rows(true);
+  }
 
   Status AppendRows(RowBatchView batch) override {
     if (batch.row_count == 0) return {};
-    if (batch.column_count < column_count_) return MakeMalformedRowError();
     RETURN_IF_ERROR(Start());
-    row_.resize(batch.column_count);
-    types::RowReader reader(batch.rows);
-    for (uint64_t i = 0; i < batch.row_count; ++i) {
-      if (!reader.ReadRow(row_)) return MakeMalformedRowError();
-      RETURN_IF_ERROR(writer_.AppendRow(row_, stream_.output()));
-      stream_.FlushIfLarge();
-    }
-    return {};
+    const auto encode = [writer = writer_](auto row, auto& context, auto& output) {
+      return writer->AppendRow(row, context, output);
+    };
+    return output_.AppendRows(batch, columns_, encode, [&] { return RowOutput::Encoder(encode); });
   }
-  bool IsFull() const override { return stream_.IsOutputFull(); }
+  bool IsFull() const override { return output_.IsFull(); }
   Task<Status> WaitUntilWritable(Cancellation* cancellation) override {
-    return stream_.WaitUntilWritable(cancellation);
+    return output_.WaitUntilWritable(cancellation);
   }
+  RowOutput& output() { return output_; }
 
+  // Requires that no row is queued.
   Status Finish() {
     RETURN_IF_ERROR(Start());
-    RETURN_IF_ERROR(writer_.AppendTrailer(stream_.output()));
+    RETURN_IF_ERROR(writer_->AppendTrailer(stream_.output()));
     pgwire::AppendSignal(pgwire::Signal::kCopyDone, stream_.output());
     return {};
   }
@@ -161,17 +207,36 @@ class CopySender final : public RowSink {
  private:
   Status Start() {
     if (std::exchange(has_started_, true)) return {};
-    pgwire::AppendCopyResponse(/*is_copy_in=*/false, format_, column_count_, stream_.output());
-    return writer_.AppendHeader(stream_.output());
+    pgwire::AppendCopyResponse(/*is_copy_in=*/false, format_, columns_.size(), stream_.output());
+    return writer_->AppendHeader(stream_.output());
   }
 
   ClientStream& stream_;
   types::Format format_;
-  size_t column_count_;
-  pgwire::CopyWriter writer_;
-  std::vector<types::ValueView> row_;
+  std::span<const sql::ResultColumn> columns_;
+  std::shared_ptr<pgwire::CopyWriter> writer_;  // Shared with a background thread.
+  RowOutput output_;
   bool has_started_ = false;
 };
+
+Task<Result<CompiledStatementPtr>> CompileCopyForSession(SessionContext& session,
+                                                         sql::ParsedStatement parsed) {
+  Result<CompiledStatementPtr> compiled =
+      CompileCopy(parsed, session.GetCatalogs(), kInlineCompilationBudget);
+  if (!compiled.status().HasCode(kWorkBudgetExceededCode)) co_return compiled;
+  const auto statement = std::make_shared<CompiledStatementPtr>();
+  auto compile = [parsed, statement, catalog = session.catalog, path = session.search_path,
+                  system = &session.system_catalog]() -> Status {
+    ASSIGN_OR_RETURN(*statement, CompileCopy(parsed, {*catalog, *system, *path}));
+    return {};
+  };
+  const Timer timeout = session.StartPreparationTimeout();
+  EventLoop& loop = session.context.loop();
+  Task<Status> compilation = RunUntilCancelled(loop, RunLongWork(loop, std::move(compile)),
+                                               &session.preparation_cancellation);
+  CO_RETURN_IF_ERROR(co_await compilation);
+  co_return *statement;
+}
 
 Task<Result<uint64_t>> CopyFromClient(SessionContext& session, const CompiledStatement& statement,
                                       pgwire::CopyOptions options) {
@@ -195,12 +260,16 @@ Task<Result<uint64_t>> CopyToClient(SessionContext& session, const CompiledState
                                     pgwire::CopyOptions options) {
   // Encoding a row can fail, so a write must not commit before its rows are sent.
   if (!statement.write_name.empty()) session.transaction.BeginImplicit();
-  CopySender sender(session, std::move(options));
+  CopySender sender(session, std::move(options), statement.plan().result_columns);
   const std::span<const types::Value> no_parameters;
   CO_ASSIGN_OR_RETURN(const uint64_t row_count,
                       co_await session.executor.Execute(statement.plan(), statement.catalog_version,
                                                         no_parameters, sender));
   session.portals.RecordChanges(statement.plan(), no_parameters, row_count);
+  if (sender.output().has_queued_rows()) {
+    const Timer timeout = session.StartPreparationTimeout();
+    CO_RETURN_IF_ERROR(co_await sender.output().SendQueuedRows(&session.preparation_cancellation));
+  }
   CO_RETURN_IF_ERROR(sender.Finish());
   co_return row_count;
 }
@@ -216,7 +285,7 @@ Task<Result<CommandTag>> ExecuteCopy(SessionContext& session, const sql::ParsedS
   }
   if (copy.is_from()) CO_RETURN_IF_ERROR(session.CheckWritable("COPY FROM"));
   CO_ASSIGN_OR_RETURN(const CompiledStatementPtr statement,
-                      CompileCopy(parsed, session.GetCatalogs()));
+                      co_await CompileCopyForSession(session, parsed));
   CO_RETURN_IF_ERROR(CheckNoParameters(*statement));
   CO_RETURN_IF_ERROR(AuthorizePlan(session, *statement));
   CO_ASSIGN_OR_RETURN(pgwire::CopyOptions options,

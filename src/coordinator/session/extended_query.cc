@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "coordinator/session/background_conversion.h"
 #include "coordinator/session/compilation.h"
 #include "coordinator/session/cursor_commands.h"
 #include "coordinator/session/deferred_calls.h"
@@ -32,6 +33,12 @@ bool IsQuery(const CompiledStatement& statement) {
          std::ranges::none_of(plan.steps, &sql::Step::IsWrite);
 }
 
+// Converting such a value only validates it.
+bool IsStoredVerbatim(types::Oid type, types::Format format) {
+  return type == types::oid::kText || type == types::oid::kVarchar ||
+         (type == types::oid::kBytea && format == types::Format::kBinary);
+}
+
 }  // namespace
 
 Task<Status> Session::HandleParse(std::string_view payload) {
@@ -62,6 +69,49 @@ Task<Status> Session::HandleParse(std::string_view payload) {
   CO_RETURN_IF_ERROR(
       state_.prepared_statements.Add(message.statement_name, std::move(prepared), state_.memory));
   pgwire::AppendSignal(pgwire::Signal::kParseComplete, state_.stream.output());
+  co_return Status();
+}
+
+Task<Status> Session::ConvertLargeParameters(std::string_view payload) {
+  CO_RETURN_IF_ERROR(pgwire::DecodeBind(payload, bind_));
+  CO_ASSIGN_OR_RETURN(const auto statement, state_.prepared_statements.Find(bind_.statement_name));
+  CO_RETURN_IF_ERROR(state_.CheckTransactionUsable(statement->compiled.get()));
+  // Compiling it again keeps these types.
+  const std::vector<types::Type>& parameter_types = statement->compiled->plan().parameter_types;
+  if (bind_.parameters.size() != parameter_types.size()) co_return Status();
+  struct Input {
+    size_t index;
+    types::Type type;
+    types::Format format;
+    std::string bytes;
+  };
+  std::vector<Input> inputs;
+  size_t size_bytes = 0;
+  for (size_t i = 0; i < parameter_types.size(); ++i) {
+    const types::Format format = bind_.parameter_formats.GetFormat(i);
+    if (!bind_.parameters[i] || IsStoredVerbatim(parameter_types[i].oid, format)) continue;
+    Input& input = inputs.emplace_back(Input{i, parameter_types[i], format, {}});
+    CO_RETURN_IF_ERROR(ReserveCapacity(input.bytes, bind_.parameters[i]->size()));
+    size_bytes += input.bytes.assign(*bind_.parameters[i]).size();
+  }
+  if (size_bytes <= kMaxInlineParameterBytes) co_return Status();
+  state_.PrepareForStatement();
+  const auto values = std::make_shared<decltype(converted_parameters_)>(parameter_types.size());
+  Conversion conversion = [inputs = std::move(inputs),
+                           values](const types::EvaluationContext& context) {
+    for (const Input& input : inputs) {
+      const auto parse =
+          input.format == types::Format::kText ? types::ParseText : types::ParseBinary;
+      // BindParameters() reports it, after the errors of earlier parameters.
+      if (!(*values)[input.index].emplace(parse(input.type, input.bytes, context)).ok()) break;
+    }
+    return Status();
+  };
+  const Timer timeout = state_.StartPreparationTimeout();
+  Task<Status> task = ConvertInBackground(state_.context.loop(), state_.evaluation,
+                                          std::move(conversion), &state_.preparation_cancellation);
+  CO_RETURN_IF_ERROR(co_await task);
+  converted_parameters_ = std::move(*values);
   co_return Status();
 }
 
@@ -102,21 +152,26 @@ Status Session::BindParameters(const sql::Plan& plan, Portal& portal) {
   portal.ReleaseParameters();
   size_t size_bytes = 0;
   for (size_t i = 0; i < bind_.parameters.size(); ++i) {
-    types::ValueView value;
-    if (bind_.parameters[i]) {
-      const Status status =
-          types::ParseValue(plan.parameter_types[i], bind_.parameter_formats.GetFormat(i),
-                            *bind_.parameters[i], state_.evaluation, &scratch_, &value);
-      if (!status.ok()) {
-        Error error = status.error();
-        error.context = bind_.portal_name.empty()
-                            ? fmt::format("unnamed portal parameter ${}", i + 1)
-                            : fmt::format("portal \"{}\" parameter ${}", bind_.portal_name, i + 1);
-        return error;
+    Status status;
+    if (i < converted_parameters_.size() && converted_parameters_[i]) {
+      status = converted_parameters_[i]->status();
+      if (status.ok()) portal.parameters.push_back(**std::move(converted_parameters_[i]));
+    } else {
+      types::ValueView value;
+      if (bind_.parameters[i]) {
+        status = types::ParseValue(plan.parameter_types[i], bind_.parameter_formats.GetFormat(i),
+                                   *bind_.parameters[i], state_.evaluation, &scratch_, &value);
       }
+      if (status.ok()) portal.parameters.emplace_back(value);
     }
-    portal.parameters.emplace_back(value);
-    size_bytes += sizeof(types::Value) + value.bytes().size();
+    if (!status.ok()) {
+      Error error = status.error();
+      error.context = bind_.portal_name.empty()
+                          ? fmt::format("unnamed portal parameter ${}", i + 1)
+                          : fmt::format("portal \"{}\" parameter ${}", bind_.portal_name, i + 1);
+      return error;
+    }
+    size_bytes += sizeof(types::Value) + portal.parameters.back().view().bytes().size();
     if (size_bytes < kMinChargedBytes) continue;
     portal.charge = {state_.memory, size_bytes};
     RETURN_IF_ERROR(state_.memory->CheckLimits());
@@ -226,6 +281,7 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
     if (tag.status().HasCode(kCatalogChanged)) continue;
     if (is_unnamed) portal->ReleaseParameters();
     CO_RETURN_IF_ERROR(tag.status());
+    if (writer.has_queued_rows()) CO_RETURN_IF_ERROR(co_await SendQueuedRows(state_, writer));
     RecordStatement(*prepared.compiled, *tag);
     if (!writer.has_reached_limit()) {
       SendCommandTag(*tag);

@@ -9,10 +9,20 @@
 #include "types/user_types.h"
 
 namespace kintsugi::coordinator {
+namespace {
 
-Status MakeMalformedRowError() {
-  return MakeError(sqlstate::kDataCorrupted, "a result row is malformed");
+Status AppendDataRow(std::span<const sql::ResultColumn> columns, pgwire::FormatCodes formats,
+                     std::span<const types::ValueView> row, const types::EvaluationContext& context,
+                     std::string& output) {
+  const pgwire::MessageScope message('D', output);
+  pgwire::AppendInt16(static_cast<int16_t>(columns.size()), output);
+  for (size_t i = 0; i < columns.size(); ++i) {
+    pgwire::AppendField(columns[i].type.oid, formats.GetFormat(i), row[i], context, output);
+  }
+  return {};
 }
+
+}  // namespace
 
 Result<RowBatchView> TakeRows(uint64_t row_count, RowBatchView& batch) {
   types::RowReader reader(batch.rows);
@@ -72,6 +82,7 @@ Status ResultWriter::Start(std::span<const sql::ResultColumn> columns, bool can_
   columns_ = columns;
   is_description_due_ = options_.sends_description;
   can_stop_early_ = can_stop_early;
+  output_.set_may_refuse_rows(can_stop_early);
   return CheckResultFormats(options_.formats, columns.size());
 }
 
@@ -82,43 +93,29 @@ void ResultWriter::SendDescription() {
 }
 
 Status ResultWriter::EncodeRows(uint64_t row_count, RowBatchView& batch) {
-  std::string& output = stream_.output();
-  types::RowReader reader(batch.rows);
-  for (uint64_t row = 0; row < row_count; ++row) {
-    const size_t row_offset = output.size();
-    bool is_valid = batch.column_count >= columns_.size();
-    {
-      const pgwire::MessageScope message('D', output);
-      pgwire::AppendInt16(static_cast<int16_t>(columns_.size()), output);
-      for (size_t i = 0; i < columns_.size() && is_valid; ++i) {
-        types::ValueView value;
-        is_valid = reader.ReadValue(&value);
-        pgwire::AppendField(columns_[i].type.oid, options_.formats.GetFormat(i), value, context_,
-                            output);
-      }
-    }
-    if (!is_valid || !reader.SkipValues(batch.column_count - columns_.size())) {
-      output.resize(row_offset);
-      return MakeMalformedRowError();
-    }
-    stream_.FlushIfLarge();
+  if (row_count == 0) return {};
+  RowBatchView rows = batch;
+  if (row_count < batch.row_count) {
+    ASSIGN_OR_RETURN(rows, TakeRows(row_count, batch));
+  } else {
+    batch.row_count = 0;
   }
-  batch.rows = reader.remaining();
-  batch.row_count -= row_count;
   row_count_ += row_count;
-  return {};
+  const auto make_encoder = [this]() -> RowOutput::Encoder {
+    return
+        [columns = std::vector(columns_.begin(), columns_.end()),
+         formats = std::string(options_.formats.encoded())](auto row, auto& context, auto& output) {
+          return AppendDataRow(columns, pgwire::FormatCodes(formats), row, context, output);
+        };
+  };
+  const auto encode = [this](auto row, auto& context, auto& output) {
+    return AppendDataRow(columns_, options_.formats, row, context, output);
+  };
+  return output_.AppendRows(rows, columns_, encode, make_encoder);
 }
 
 Status ResultWriter::AppendRows(RowBatchView batch) {
   if (batch.row_count == 0) return {};
-  // Only a large row makes such a batch. It is copied into a message, and into the socket's buffer.
-  constexpr size_t kMinChargedBytes = 2 << 20;
-  constexpr size_t kCopyCount = 3;
-  if (batch.rows.size() >= kMinChargedBytes) {
-    // Other statements may have committed already.
-    const Status status = stream_.ReserveOutput(kCopyCount * batch.rows.size());
-    if (can_stop_early_) RETURN_IF_ERROR(status);
-  }
   SendDescription();
   RETURN_IF_ERROR(
       EncodeRows(std::min(batch.row_count, options_.max_row_count - row_count_), batch));
@@ -133,12 +130,12 @@ Status ResultWriter::AppendRows(RowBatchView batch) {
 }
 
 bool ResultWriter::IsFull() const {
-  return excess_rows_ != nullptr ? excess_rows_->spool.IsFull() : stream_.IsOutputFull();
+  return excess_rows_ != nullptr ? excess_rows_->spool.IsFull() : output_.IsFull();
 }
 
 Task<Status> ResultWriter::WaitUntilWritable(Cancellation* cancellation) {
   if (excess_rows_ != nullptr) return excess_rows_->spool.WaitUntilWritable(cancellation);
-  return stream_.WaitUntilWritable(cancellation);
+  return output_.WaitUntilWritable(cancellation);
 }
 
 Task<Result<uint64_t>> ResultWriter::SendPendingRows(std::shared_ptr<PendingRows> rows,

@@ -11,6 +11,7 @@
 #include "coordinator/execution/row_spool.h"
 #include "coordinator/session/client_stream.h"
 #include "coordinator/session/locked_row_tracker.h"
+#include "coordinator/session/row_output.h"
 #include "coordinator/session/session_memory.h"
 #include "pgwire/client_messages.h"
 #include "sql/plan.h"
@@ -70,7 +71,11 @@ class ResultWriter final : public RowSink {
 
   ResultWriter(LoopContext& loop_context, ClientStream& stream,
                const types::EvaluationContext& context, Options options)
-      : loop_context_(loop_context), stream_(stream), context_(context), options_(options) {}
+      : loop_context_(loop_context),
+        stream_(stream),
+        context_(context),
+        options_(options),
+        output_(loop_context.loop(), stream, context) {}
 
   // Declares the result. It sends nothing, so a recompiled statement may call it again. `columns`
   // stays valid while rows are appended. With `can_stop_early`, rows that nobody can fetch fail the
@@ -78,6 +83,13 @@ class ResultWriter final : public RowSink {
   Status Start(std::span<const sql::ResultColumn> columns, bool can_stop_early = false);
   // Sends the description if no row has done so.
   void Finish() { SendDescription(); }
+
+  // The statement's other messages must wait for these rows.
+  bool has_queued_rows() const { return output_.has_queued_rows(); }
+  Task<Status> SendQueuedRows(Cancellation* cancellation) {
+    return output_.SendQueuedRows(cancellation);
+  }
+  bool has_no_effect() const { return can_stop_early_; }
 
   Status AppendRows(RowBatchView batch) override;
   bool IsFull() const override;
@@ -101,6 +113,7 @@ class ResultWriter final : public RowSink {
   ClientStream& stream_;
   const types::EvaluationContext& context_;
   const Options options_;
+  RowOutput output_;
   std::span<const sql::ResultColumn> columns_;
   bool is_description_due_ = false;
   bool can_stop_early_ = false;
@@ -110,6 +123,5 @@ class ResultWriter final : public RowSink {
 
 // Removes the first `row_count` rows from `batch` and returns them.
 Result<RowBatchView> TakeRows(uint64_t row_count, RowBatchView& batch);
-Status MakeMalformedRowError();
 
 }  // namespace kintsugi::coordinator

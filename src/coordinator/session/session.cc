@@ -133,7 +133,12 @@ Task<Status> Session::Run() {
       case kOversizedMessageType:
         break;
       case 'B':
-        status = HandleBind(frame.payload);
+        if (frame.payload.size() > kMaxInlineParameterBytes) {
+          BeginActivity();
+          status = co_await ConvertLargeParameters(frame.payload);
+          EndActivity(status, /*is_statement=*/false);
+        }
+        if (status.ok()) status = HandleBind(frame.payload);
         break;
       case 'C':
         status = HandleClose(frame.payload);
@@ -174,6 +179,7 @@ Task<Status> Session::Run() {
                             static_cast<int>(frame.type));
     }
     if (stale_statement_ != nullptr) status = co_await RevalidateAndRepeat(frame);
+    converted_parameters_.clear();
     if (!status.ok()) CO_RETURN_IF_ERROR(HandleError(status));
     const bool ends_request = frame.type == 'S' || frame.type == 'Q' || frame.type == 'F';
     is_skipping_ = !status.ok() && !ends_request;

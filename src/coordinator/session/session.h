@@ -115,7 +115,11 @@ class Session {
 
   // extended_query.cc
   Task<Status> HandleParse(std::string_view payload);
+  // Converting this much takes a few milliseconds.
+  static constexpr size_t kMaxInlineParameterBytes = 64 << 10;
   Status HandleBind(std::string_view payload);
+  // Precedes HandleBind() for a large message, and sets `converted_parameters_`.
+  Task<Status> ConvertLargeParameters(std::string_view payload);
   Status BindParameters(const sql::Plan& plan, Portal& portal);
   Status HandleDescribe(std::string_view payload);
   Task<Status> RevalidateAndRepeat(pgwire::Frame frame);
@@ -155,6 +159,8 @@ class Session {
 
   // Reused between messages.
   pgwire::BindMessage bind_;
+  // By index, those parameters of the current Bind that a background thread has converted.
+  std::vector<std::optional<Result<types::Value>>> converted_parameters_;
   std::vector<types::Value> literals_;
   std::string scratch_;
 };

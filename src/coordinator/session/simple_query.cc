@@ -75,6 +75,7 @@ Task<Status> Session::RunSimpleStatement(CompiledStatementPtr statement, bool is
                       {.sends_description = true});
   CO_ASSIGN_OR_RETURN(const CommandTag tag,
                       co_await RunStatement(state_, *statement, literals_, writer));
+  if (writer.has_queued_rows()) CO_RETURN_IF_ERROR(co_await SendQueuedRows(state_, writer));
   // The commit precedes the last tag, so that the client sees either success or an error.
   if (is_last && state_.transaction.state() == TransactionBlock::State::kImplicit) {
     CO_RETURN_IF_ERROR(co_await state_.transaction.Commit());

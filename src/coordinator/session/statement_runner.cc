@@ -305,4 +305,13 @@ Status DescribeResult(SessionContext& session, const CompiledStatement& statemen
   return {};
 }
 
+Task<Status> SendQueuedRows(SessionContext& session, ResultWriter& writer) {
+  if (writer.has_no_effect() || session.transaction.state() != TransactionBlock::State::kNone) {
+    const Timer timeout = session.StartPreparationTimeout();
+    co_return co_await writer.SendQueuedRows(&session.preparation_cancellation);
+  }
+  const Status status = co_await writer.SendQueuedRows(nullptr);
+  co_return status.ok() ? status : MakeUnsentResultError(status);
+}
+
 }  // namespace kintsugi::coordinator

@@ -31,4 +31,7 @@ Status DescribeResult(SessionContext& session, const CompiledStatement& statemen
 // Runs a statement that edits the catalog.
 Task<Result<CommandTag>> RunDdl(SessionContext& session, const sql::ParsedStatement& statement);
 
+// Must follow a RunStatement() that has succeeded and left rows queued in `writer`.
+Task<Status> SendQueuedRows(SessionContext& session, ResultWriter& writer);
+
 }  // namespace kintsugi::coordinator
