@@ -345,12 +345,6 @@ Step TransactionParticipant::RunCommitPrepared(const RequestPointer& request) {
 Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
                                                Transaction& transaction,
                                                const Status& replay_status) {
-  if (!replay_status.ok()) {
-    // The commit is decided, so it belongs in the log, where an operator can have it skipped.
-    writer_.Write(MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id), nullptr);
-    store_.ReportFault(replay_status);
-    return Step::kStalled;
-  }
   rpc::LogEntry entry = MakeEntry(rpc::LogEntry::COMMIT_PREPARED, transaction.id);
   const LogicalTime timestamp =
       KINTSUGI_SAFETY_RULE("commit_at_decision_timestamp")
@@ -358,6 +352,12 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
           : history_.AssignTimestamp(request.sender_clock);
   StampCommit(entry, timestamp, transaction);
   entry.set_commit_time_us(request.request.commit_prepared().timestamp().commit_time_us());
+  if (!replay_status.ok()) {
+    // The commit is decided, so it belongs in the log, where an operator can have it skipped.
+    writer_.Write(std::move(entry), nullptr);
+    store_.ReportFault(replay_status);
+    return Step::kStalled;
+  }
   if (store_.state().prepared().at(transaction.key()).header.is_migrated())
     entry.set_migrated_effect_digest(transaction.effect_digest);
   KINTSUGI_PROBE("transaction.prepared_commit_logged");
