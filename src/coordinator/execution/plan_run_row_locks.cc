@@ -29,6 +29,19 @@ bool MayLockRows(const sql::Step& step, const ShardStatement& statement, bool ha
          statement.IsSmallWrite();
 }
 
+// Whether a step without locks reads a table whose rows `step` finds and the plan changes. It sees
+// the snapshot's version of those rows, so an equal outcome of `step` does not prove them current.
+bool IsAlsoReadWithoutLocks(const sql::Plan& plan, const sql::Step& step) {
+  return std::ranges::any_of(step.scans, [&](const sql::TableScan& scan) {
+    const auto reads_table = [&](const sql::Step& other) {
+      return !other.TakesLocks() &&
+             std::ranges::count(other.scans, scan.table_id, &sql::TableScan::table_id) != 0;
+    };
+    return std::ranges::count(plan.steps, scan.table_id, &sql::Step::written_table_id) != 0 &&
+           std::ranges::any_of(plan.steps, reads_table);
+  });
+}
+
 }  // namespace
 
 bool PlanRun::RequestRowLocks(const sql::Step& step, rpc::Write& write) const {
@@ -107,7 +120,8 @@ Task<Status> PlanRun::ChooseLocks(const sql::Step& step, ShardStatement& stateme
   // The rules still tell the leader which tables it writes.
   if (!locks_rows) statement.write.clear_lock_rules_version();
   DescribeTableUse({&step, 1}, statement.write);
-  statement.write.set_compares_outcomes(had_locks_ || step.skips_locked_rows ||
+  statement.write.set_compares_outcomes((had_locks_ && !IsAlsoReadWithoutLocks(plan_, step)) ||
+                                        step.skips_locked_rows ||
                                         session_.UsesTransactionSnapshot());
   if (session_.UsesTransactionSnapshot() && snapshot_ != nullptr &&
       (locks_rows || step.scans_shard_tables ||
