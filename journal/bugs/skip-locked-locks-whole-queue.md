@@ -6,7 +6,8 @@
 
 - `clock_timestamp()`, a function that is not inlined, or a table of another co-location group in the query;
 - a `WITH` query that an `UPDATE` and the statement both read;
-- an `UPDATE ... FROM` that joins such a query without the distribution column.
+- an `UPDATE ... FROM` that joins such a query without the distribution column;
+- a `LIMIT` outside the `WITH` query.
 
 Over several shards, `LIMIT n` also locked up to n rows on each shard that had one of the first rows. `EXISTS` ignored the `ORDER BY` of a locking query, and so locked another row.
 
@@ -22,7 +23,18 @@ Over several shards, `LIMIT n` also locked up to n rows on each shard that had o
 
 The second plan replaces the candidate search of multi-shard queues, which could narrow its locks only to distribution keys and refused joins. In a join, the written table now stays on its shards rather than a locking subquery.
 
-**Cost.** The second plan needs a snapshot, so a claim over several shards takes three round trips instead of two.
+A keyless `FOR UPDATE` below an aggregate, a union or `IN` becomes a step of its own, so that it searches its keys instead of locking every shard.
+
+**Cost.** The second plan needs a snapshot, so a claim over several shards takes three round trips instead of two. Closed-loop consumers that claim and delete 600 jobs on 4 shards, in three alternating runs on a shared machine at a load average of 30:
+
+| jobs/s | before | after |
+|---|---|---|
+| distributed by id, 1 consumer | 670, 896, 693 | 498, 628, 637 |
+| the same, 8 consumers | 300, 647, 314 | 669, 750, 577 |
+| 3 distribution keys, 8 consumers | 335, 323, 320 | 660, 512, 537 |
+| the same, 32 consumers | 289, 352, 293 | 321, 302, 201 |
+
+With 32 consumers, the slowest transaction took up to 1.7 s instead of 0.2 s, because they all race for the first row.
 
 **Not done.** An `UPDATE` or `DELETE` whose own condition needs the coordinator still locks the rows that it gathers. The second plan would send the identities of a mass write to every shard, and so fail at 256 MiB where the statement works today.
 

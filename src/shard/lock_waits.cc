@@ -19,7 +19,11 @@ constexpr int64_t kMinRepeatedReservationUs = 5 * kMicrosecondsPerSecond;
 // After this, NOWAIT assumes that a running write of its table and key has locked its row.
 constexpr int64_t kRunningWriteTimeoutUs = kMicrosecondsPerSecond;
 constexpr int64_t kProbeIntervalUs = 20 * kMicrosecondsPerMillisecond;
-constexpr uint32_t kMaxHopCount = 128;
+// A probe may circle in a cycle that its initiator is not part of, so its hops are limited. Only
+// one probe each second has enough of them for a long cycle.
+constexpr uint32_t kMaxHopCount = 1 << 15;
+constexpr uint32_t kShortProbeHopCount = 128;
+constexpr int64_t kLongProbeIntervalUs = kMicrosecondsPerSecond;
 
 // A statement first asks all its shards for locks at once, with at most this timeout, and then
 // waits in shard order. The cycles of such attempts end by themselves, and need no victim.
@@ -102,9 +106,12 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   if (IsReportDue(request, now_us)) SendReport(request, MakeReport(blockers), now_us);
   if (transaction != nullptr && CanDeadlock(request) &&
       now_us - request.last_probe_time_us >= kProbeIntervalUs) {
-    request.last_probe_time_us = now_us;
+    const int64_t earlier_wait_us = std::max<int64_t>(
+        std::exchange(request.last_probe_time_us, now_us) - request.blocked_since_us, 0);
     request.last_probe_initiator = {};
     rpc::DeadlockProbe probe;
+    if (waited_us / kLongProbeIntervalUs == earlier_wait_us / kLongProbeIntervalUs)
+      probe.set_hop_count(kMaxHopCount - kShortProbeHopCount);
     *probe.mutable_initiator() = transaction->id;
     SendProbes(std::move(probe), blockers);
   }

@@ -144,6 +144,14 @@ CLAIM = "ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"
     "SELECT id FROM (SELECT id FROM jobs WHERE id NOT IN (SELECT job_id FROM holds WHERE job_id < "
     "id + 9) ORDER BY id FOR UPDATE SKIP LOCKED) s LIMIT 2",
     "SELECT EXISTS (SELECT FROM jobs WHERE tenant = 1 ORDER BY id DESC FOR UPDATE)",
+    "SELECT EXISTS (SELECT FROM jobs ORDER BY id DESC FOR UPDATE SKIP LOCKED)",
+    "WITH s AS (SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED) SELECT id FROM s LIMIT 2",
+    "WITH c AS (SELECT min(id) AS n FROM jobs), s AS (SELECT id FROM jobs WHERE id > "
+    f"(SELECT n FROM c) {CLAIM}), w AS (DELETE FROM jobs WHERE id IN (SELECT id FROM s)) "
+    "SELECT id, n FROM s, c",
+    "SET LOCAL lock_timeout = 50; "
+    "SELECT max(id) FROM (SELECT id FROM jobs WHERE id > 3 FOR UPDATE) s",
+    "SELECT id FROM results r WHERE EXISTS (SELECT FROM jobs WHERE id = r.id FOR UPDATE NOWAIT)",
     "INSERT INTO logs VALUES (NULL, 0); SELECT id FROM logs ORDER BY id LIMIT 2 FOR UPDATE",
     "SELECT id FROM jobs ORDER BY id LIMIT 0 FOR UPDATE"])
 def test_a_statement_locks_the_rows_that_postgres_locks(comparison, statement):

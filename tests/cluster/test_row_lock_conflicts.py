@@ -8,6 +8,7 @@ import pytest
 
 from background_session import BackgroundSession, open_sessions
 from harness import wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table
 
 SCHEMA = """
@@ -129,6 +130,31 @@ def test_nowait_succeeds_beside_a_long_write_of_another_table(module_cluster):
             "WHERE md5(n::text) < '1')")
         assert reader.execute(f"{LOCK('products')} NOWAIT", timeout=100) == [(1,)]
         assert write.result(100) == "UPDATE 1"
+
+
+@mark_open_bug("nowait-beside-long-write", is_strict=True)
+def test_nowait_succeeds_beside_a_long_write_of_another_row(start_cluster):
+    with open_sessions(start_cluster(coordinators=1, workers=2, racks=2), 2) as (writer, reader):
+        writer.execute(f"{SCHEMA}; INSERT INTO orders VALUES (1, 1, 0), (1, 2, 0)")
+        writer.start_statement(
+            "UPDATE orders SET amount = (SELECT count(*) FROM generate_series(id, 2000000000) n "
+            "WHERE md5(n::text) < '1') WHERE id = 2")
+        # The write lasts until the session closes, but may not have begun yet.
+        for _ in range(50):
+            outcome = reader.execute(f"{LOCK_ORDER} NOWAIT")
+            expect_fixed(outcome == [(1,)], f"NOWAIT got {outcome}")
+            time.sleep(0.2)
+
+
+@mark_open_bug("not-valid-key-on-second-update", is_strict=True)
+def test_a_second_update_checks_a_not_valid_foreign_key(module_cluster):
+    with open_sessions(module_cluster, 1) as (session,):
+        session.execute(f"{SCHEMA}; {INSERT_ITEM}")
+        session.execute(
+            "ALTER TABLE items ADD FOREIGN KEY (tenant, order_id) REFERENCES orders NOT VALID")
+        assert session.execute("BEGIN; UPDATE items SET product_id = 1") == "UPDATE 1"
+        outcome = session.execute("UPDATE items SET product_id = 2")
+        expect_fixed(outcome == "23503", f"the second update got {outcome}")
 
 
 def test_rollback_returns_after_the_release_of_its_locks(start_cluster):

@@ -20,6 +20,12 @@ bool ContainsInAnyStep(const Relation& relation,
 
 bool HasLimit(const Relation& node) { return node.kind == Kind::kOrder && node.limit != nullptr; }
 
+bool IsWrite(const Relation& node) { return node.write.has_value(); }
+
+bool IsOnAllShards(const Location& location) {
+  return location.kind == Location::Kind::kShards && !location.is_plain && location.keys.empty();
+}
+
 bool IsRoutine(const Relation& node) { return node.kind == Kind::kRoutine; }
 
 bool PreventsRestart(const Relation& node) {
@@ -58,10 +64,8 @@ bool LocksDroppedRows(const Relation& relation, const VariableSet& scan_ids,
 // A key search covers only the conditions on one table, so such a step would lock whole shards.
 bool JoinsOnAllShards(const Relation& query, const VariableSet& scan_ids) {
   return ContainsInAnyStep(query, [&](const Relation& join) {
-    const Location& location = join.location;
     return (join.kind == Kind::kInnerJoin || join.kind == Kind::kLeftJoin) &&
-           location.kind == Location::Kind::kShards && !location.is_plain &&
-           location.keys.empty() &&
+           IsOnAllShards(join.location) &&
            ContainsRelation(join, [&](const Relation& node) { return IsScanOf(node, scan_ids); });
   });
 }
@@ -84,14 +88,6 @@ void ReadClockOnce(Relation* query, StatementContext* context) {
   }
 }
 
-// Whether `query` could run as a whole before the statement's writes. Another reference to a WITH
-// query would need its early reads even if nothing reads `query`.
-bool MayPrecedeWrites(const Relation& query) {
-  return !ContainsInAnyStep(query, [](const Relation& node) {
-    return node.write || (node.common_table != nullptr && node.common_table->reference_count > 1);
-  });
-}
-
 RelationPtr MakeGather(RelationPtr child) {
   return MakeRelation({.kind = Kind::kGather, .children = {std::move(child)}});
 }
@@ -104,9 +100,11 @@ Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& root
   if (points.empty()) return {};
   VariableSet written_ids;
   bool is_restartable = true;
+  bool has_writes = false;
   for (Relation* root : roots) {
     for (const Relation* node : ListRelations(root)) {
       is_restartable &= !PreventsRestart(*node);
+      has_writes |= IsWrite(*node);
       if (node->write && !node->write->target_variables.empty())
         written_ids.insert(node->write->target_variables[0]);
     }
@@ -127,9 +125,14 @@ Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& root
     if (skips_locked_rows) ReadClockOnce(points[index].relation, context_);
     Relation* query = SkipSelectList(points[index].relation);
     const bool is_read_first = ContainsInAnyStep(*query, &Relation::is_read_first);
-    if (IsCorrelated(*query) || (is_read_first && !MayPrecedeWrites(*query))) {
+    if (IsCorrelated(*query) || (is_read_first && ContainsInAnyStep(*query, IsWrite))) {
       if (skips_locked_rows) remaining_queries_.push_back({query, scan_ids});
       continue;
+    }
+    for (const Relation* node : ListRelations(query)) {
+      // Another reference needs these early reads even if nothing reads `query`.
+      if (node->common_table != nullptr && node->common_table->reference_count > 1)
+        RETURN_IF_ERROR(distributor_->GatherEarlyReads(node->common_table->body.get(), reads));
     }
     RETURN_IF_ERROR(distributor_->Distribute(query));
     // Waiting for more rows is better than failing with 40001.
@@ -139,7 +142,11 @@ Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& root
       RETURN_IF_ERROR(LockAfterReading(SplitOffset(query), scan_ids));
       query->is_located = false;
     }
-    if (is_read_first && !query->IsStep()) InsertParent(Kind::kGather, query);
+    // In the step of an enclosing query, a key search would not cover it.
+    const bool needs_key_search = !has_writes && !skips_locked_rows &&
+                                  IsOnAllShards(query->location) &&
+                                  query != SkipSelectList(roots.back());
+    if ((is_read_first || needs_key_search) && !query->IsStep()) InsertParent(Kind::kGather, query);
     RETURN_IF_ERROR(distributor_->Distribute(query));
     if (is_read_first) reads->push_back(query->children[0]);
   }
@@ -151,7 +158,7 @@ Status LockingQueryPlanner::CheckRemainingQueries() const {
     if (!LocksDroppedRows(*query.relation, query.scan_ids)) continue;
     return MakeUnsupportedError(
         "SKIP LOCKED in a subquery that its shard cannot evaluate, and that is correlated or reads "
-        "a shared WITH query,");
+        "a data-modifying WITH query,");
   }
   return {};
 }

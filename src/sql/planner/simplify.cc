@@ -39,8 +39,13 @@ ExpressionPtr GuardFilteredArguments(const ExpressionPtr& call) {
 
 // Like PostgreSQL, EXISTS evaluates no select list, DISTINCT or ORDER BY.
 ExpressionPtr SimplifyExists(const ExpressionPtr& exists) {
+  // A query with a locking clause keeps its order, and locks its first row.
+  if (exists->relation->ends_locking_query && !IsCorrelated(*exists->relation)) {
+    InsertParent(Relation::Kind::kOrder, exists->relation.get());
+    exists->relation->limit = MakeInteger(oid::kInt8, 1);
+  }
   const auto keeps_emptiness = [](const Relation& rows) {
-    if (rows.ends_locking_query) return false;  // Its order decides which row is locked.
+    if (rows.ends_locking_query) return false;
     if (rows.is_select_item) {
       return !ContainsRelation(*rows.children[0], [](const Relation& node) {
         return node.kind == Relation::Kind::kAggregate || node.kind == Relation::Kind::kWindow;
@@ -92,8 +97,9 @@ class Simplifier {
   Status Simplify(Relation* relation) {
     if (!visited_.insert(relation).second) return {};
     if (relation->kind == Relation::Kind::kCommonTable) {
-      RETURN_IF_ERROR(Simplify(relation->common_table->body.get()));
-      InlineCommonTable(relation);
+      const CommonTable& table = *relation->common_table;
+      RETURN_IF_ERROR(Simplify(table.body.get()));
+      if (table.reference_count <= 1 && !IsMaterialized(table)) InlineCommonTable(relation);
       return {};
     }
     // A node that several slots share must stay shared.
@@ -111,6 +117,10 @@ class Simplifier {
       condition = FactorDisjunctions(condition, context_);
     }
     for (const RelationPtr& child : relation->children) RETURN_IF_ERROR(Simplify(child.get()));
+    if (relation->kind == Relation::Kind::kOrder && relation->limit != nullptr &&
+        relation->order_keys.empty()) {
+      InlineLimitedLockingQuery(relation->children[0].get());
+    }
     if (relation->kind == Relation::Kind::kValues && relation->rows.size() > 1) {
       ExtractColumnCasts(relation);
     }
@@ -229,9 +239,19 @@ class Simplifier {
     return is_any ? list : MakeNot(list);
   }
 
+  // PostgreSQL reads, and so locks, only those rows of a WITH query that a LIMIT needs. No
+  // condition can move into the query through that LIMIT.
+  void InlineLimitedLockingQuery(Relation* rows) {
+    while (rows->kind == Relation::Kind::kCompute) rows = rows->children[0].get();
+    const CommonTable* table = rows->common_table.get();
+    if (table != nullptr && table->reference_count == 1 && table->body->ends_locking_query &&
+        !IsVolatile(*table->body)) {
+      InlineCommonTable(rows);
+    }
+  }
+
   void InlineCommonTable(Relation* reference) {
     const std::shared_ptr<CommonTable> table = reference->common_table;
-    if (table->reference_count > 1 || IsMaterialized(*table)) return;
     for (Relation* relation : ListRelations(table->body.get())) relation->is_in_common_table = true;
     std::vector<Definition> renamings;
     for (size_t i = 0; i < table->outputs.size(); ++i) {
