@@ -1,6 +1,6 @@
 // The functions that pause and resume the expiry of rows.
 #include "coordinator/admin/support.h"
-#include "coordinator/expiry/expiry_service.h"
+#include "coordinator/execution/expiry_lock.h"
 
 namespace kintsugi::coordinator::admin {
 namespace {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "coordinator/execution/expiry_lock.h"
 #include "coordinator/execution/table_locks.h"
 #include "coordinator/session/session_directory.h"
 #include "io/future.h"

@@ -7,10 +7,6 @@
 
 namespace kintsugi::coordinator {
 
-// No table has this id. Expiry holds it like one, so an exclusive lock on it waits for the running
-// deletes, and fences those whose outcome is unknown.
-inline constexpr TableId kExpiryLockId = 1;
-
 // Schedules the expiry of rows. The coordinators divide the workers among them, and each worker
 // gets one request at a time, so the rate grows with the cluster. Two coordinators may briefly
 // serve the same worker, which is harmless. It has no durable state.
