@@ -13,5 +13,7 @@ computing its result.
 
 **Cost.** None measured.
 
-**Test.** `tests/cluster/test_refused_memory.py` refuses the requests for memory of a statement one after another, on a coordinator and on a
-shard, through `KINTSUGI_REFUSAL_COUNTDOWN_FILE`. In that mode even the smallest allocation of a throwing scope can fail.
+**Test.** `test_spilled_runs_are_freed_after_the_memory_limit` in `tests/cluster/test_refused_memory.py` shows the abort. Discarding the aggregate alone makes it
+pass, and no test fails without the VFS's scope. The file's other tests refuse a statement's first 300 and last 60 requests for memory, and a sample of the
+rest, on a coordinator and on a shard, through `KINTSUGI_REFUSAL_COUNTDOWN_FILE`. In that mode even the smallest allocation of a throwing scope can fail.
+They found no further bug.

@@ -9,10 +9,12 @@ import pytest
 from psycopg import errors
 
 from harness import manage_clusters
-from limit_checks import MIB, assert_no_failover, start_pair
+from limit_checks import MIB, assert_no_failover, create_table, start_pair
 
-# Beyond these first requests for memory, the refused ones are about 3% apart.
-CONSECUTIVE_REQUEST_COUNT = 300
+# Each of a statement's first and last requests for memory is refused, and a sample of the others.
+FIRST_REQUEST_COUNT = 300
+LAST_REQUEST_COUNT = 60
+SAMPLED_REQUEST_COUNT = 100
 SCHEMA = """
     CREATE EXTENSION pgcrypto;
     CREATE TYPE color AS ENUM ('red', 'green');
@@ -30,7 +32,7 @@ SCHEMA = """
         DECLARE result text := ''; BEGIN
         FOR i IN 1..2 LOOP result := result || upper(label); END LOOP; RETURN result; END $$
 """
-# The runs of this sort exceed the page pool.
+# The runs of this sort exceed a worker's page pool.
 LARGE_VALUE = "repeat(md5(id::text || n), 20000)"
 STATEMENTS = {
     "spilled ordered aggregate":
@@ -78,10 +80,10 @@ class Countdown:
         self._mapping[:] = struct.pack("q", request_number)
 
     def disarm(self):
-        """Returns whether a request was refused."""
+        """Returns the countdown's value, which is positive unless a request was refused."""
         [remaining_count] = struct.unpack("q", self._mapping)
         self.arm(0)
-        return remaining_count <= 0
+        return remaining_count
 
 
 @pytest.fixture(scope="module")
@@ -105,14 +107,14 @@ def make_runner(sql, parameters=None):
 
 
 def run_and_roll_back(connection, run, countdown, request_number):
-    """Returns the rows, or None after 53200, and whether a request was refused."""
+    """Returns the rows, or None after 53200, and the number of requests for memory."""
     with connection.transaction(force_rollback=True):
         countdown.arm(request_number)
         try:
             rows = run(connection)
         except errors.OutOfMemory:
             rows = None
-        return rows, countdown.disarm()
+        return rows, request_number - countdown.disarm()
 
 
 def refuse_each_request(cluster, countdown, run):
@@ -121,14 +123,13 @@ def refuse_each_request(cluster, countdown, run):
         other.execute("INSERT INTO notes VALUES (2, NULL)")
         # This also initializes the tables that are built on first use.
         expected_rows, _ = run_and_roll_back(connection, run, countdown, 0)
-        request_number = 1
-        while True:
-            rows, was_refused = run_and_roll_back(connection, run, countdown, request_number)
-            assert rows == expected_rows or (rows is None and was_refused), request_number
-            if not was_refused:
-                break
-            request_number += 1 + max(request_number - CONSECUTIVE_REQUEST_COUNT, 0) // 32
-        assert request_number > 1
+        _, request_count = run_and_roll_back(connection, run, countdown, 0)
+        assert request_count > 0
+        numbers = range(1, request_count + 1)
+        for number in sorted({*numbers[:FIRST_REQUEST_COUNT], *numbers[-LAST_REQUEST_COUNT:],
+                              *numbers[::request_count // SAMPLED_REQUEST_COUNT + 1]}):
+            rows, seen_count = run_and_roll_back(connection, run, countdown, number)
+            assert rows == expected_rows or (rows is None and seen_count >= number), number
         assert other.execute("COMMIT").statusmessage == "COMMIT"
     assert cluster.list_placement_faults() == []
 
@@ -158,3 +159,16 @@ def test_a_large_copy_row_fails_alone(armed_cluster):
             return sorted(map(bytes, copy))
 
     refuse_each_request(*armed_cluster, run)
+
+
+def test_spilled_runs_are_freed_after_the_memory_limit(start_cluster):
+    """It needs a new worker, whose list of free spill slots has never grown."""
+    cluster = start_pair(start_cluster, cache_size_bytes=8 * MIB,
+                         max_statement_memory_bytes=128 * MIB)
+    create_table(cluster, "items", shard_count=1)
+    cluster.query("INSERT INTO items VALUES (1, '')")
+    value = "repeat(md5(content || n), 300)"
+    with assert_no_failover(cluster), pytest.raises(errors.OutOfMemory):
+        cluster.query(f"SELECT length(percentile_disc(0.5) WITHIN GROUP (ORDER BY {value})), "
+                      f"length(string_agg({value}, '')) "
+                      "FROM items, generate_series(1, 30000) n WHERE id = 1")
