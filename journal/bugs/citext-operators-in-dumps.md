@@ -1,4 +1,4 @@
-# A dump lost the schema of citext operators (two forms open)
+# A dump lost the schema of citext operators (one form is open)
 
 A view is stored as its author's text, and a dump is restored with an empty `search_path`. PostgreSQL then resolves `a = b` on `citext` to the operator of `text`, without an error.
 A restore into Kintsugi was right, because its operators ignore the path. The same held for `min`, `max`, `strpos` and a trigger's `WHEN`, and in
@@ -14,9 +14,11 @@ checks, defaults, indexes and generated columns for `strpos`, `NULLIF` and `IS D
 
 Table expressions are printed from the bound tree when they are defined, so those that an earlier version stored keep their text.
 
-## Open
+## Comparisons without a syntax for the schema
 
-`JOIN ... USING`, and a row that is compared with a subquery, have no syntax for an operator's schema. `ON` would need every reference to the merged column rewritten, and a correlated
-subquery would be quadratic after a restore into Kintsugi too.
+`USING` and `NATURAL` become `ON`, and each unqualified use of a merged column becomes that of its side, or `COALESCE`. A row is compared with a subquery in lower case, which is
+what `citext` does. That costs the restored view an index for those fields, but keeps the hashed lookup that a correlated `EXISTS` would lose.
+
+**Open.** A join with an alias, `(a JOIN b USING (n)) j`, would have two columns `n` under `ON`. A view with one keeps its text, as does one whose inner query hides a table's name.
 
 Test: `test_dump_of_extensions.py`.

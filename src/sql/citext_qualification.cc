@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/binder/citext_members.h"
+#include "sql/citext_comparisons.h"
 #include "sql/recorded_statement.h"
 #include "sql/syntax_tree.h"
 #include "types/io.h"
@@ -224,11 +225,16 @@ class Rewriter {
   Status status_;
 };
 
+bool NeedsQualification(const catalog::NameResolver& names) {
+  return names.FindExtension(kCitextExtension) != nullptr &&
+         !names.HasExtension("", kCitextExtension);
+}
+
 Result<std::string> QualifyCitext(std::string text, const Catalogs& catalogs,
                                   const std::function<Status(RecordedStatement&)>& bind) {
   const catalog::NameResolver names = catalogs.GetNames();
+  if (!NeedsQualification(names)) return text;
   const catalog::Extension* extension = names.FindExtension(kCitextExtension);
-  if (extension == nullptr || names.HasExtension("", kCitextExtension)) return text;
   const std::string schema_name =
       types::QuoteIdentifier(names.GetSchemaName(extension->schema_id()));
   const types::EvaluationContext evaluation;
@@ -247,6 +253,7 @@ Result<std::string> QualifyCitext(std::string text, const Catalogs& catalogs,
 }  // namespace
 
 Result<std::string> QualifyCitextInQuery(std::string query, const Catalogs& catalogs) {
+  if (NeedsQualification(catalogs.GetNames())) query = ExpandCitextComparisons(query, catalogs);
   return QualifyCitext(std::move(query), catalogs,
                        [](RecordedStatement& statement) { return statement.BindQuery().status(); });
 }

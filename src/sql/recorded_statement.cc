@@ -7,10 +7,11 @@ namespace {
 
 BinderOptions MakeRecordingOptions(const ParsedStatement& statement, const Catalogs& catalogs,
                                    const types::EvaluationContext& evaluation,
-                                   ViewRecorder* recorder) {
+                                   ViewRecorder* recorder, CitextRecorder* citext_recorder) {
   BinderOptions options = MakeBinderOptions(statement, catalogs);
   options.literal_context = &evaluation;
   options.view_recorder = recorder;
+  options.citext_recorder = citext_recorder;
   return options;
 }
 
@@ -20,7 +21,8 @@ RecordedStatement::RecordedStatement(const ParsedStatement& statement, const Cat
                                      const types::EvaluationContext& evaluation)
     : node_(*statement.node),
       recorder_(*statement.query),
-      binder_(MakeRecordingOptions(statement, catalogs, evaluation, &recorder_), &context_) {}
+      binder_(MakeRecordingOptions(statement, catalogs, evaluation, &recorder_, &citext_recorder_),
+              &context_) {}
 
 Result<BoundStatement> RecordedStatement::BindQuery() {
   Result<BoundStatement> bound = binder_.BindStatement(node_);

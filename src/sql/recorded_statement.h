@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/citext_recorder.h"
 #include "sql/binder/view_recorder.h"
 #include "sql/compiler.h"
 
@@ -22,6 +23,7 @@ class RecordedStatement {
   Status BindTriggerCondition(const catalog::Table& table);
 
   const ViewRecorder& recorder() const { return recorder_; }
+  const CitextRecorder& citext_recorder() const { return citext_recorder_; }
   const UserCode& user_code() const { return context_.user_code; }
 
   static constexpr std::string_view kConditionPrefix = "SELECT WHERE ";
@@ -29,6 +31,7 @@ class RecordedStatement {
  private:
   const pg_query::Node& node_;
   ViewRecorder recorder_;
+  CitextRecorder citext_recorder_;
   StatementContext context_;
   Binder binder_;
 };

@@ -62,12 +62,27 @@ STATEMENTS = [
     "INSERT INTO logins VALUES (1, 'ann'), (1, 'ANN')", "INSERT INTO logins VALUES (1, 'GUEST')",
     "INSERT INTO logins VALUES (2, 'x') RETURNING is_same"]
 
+# Their comparisons cannot name a schema, so PostgreSQL's own dumps change their results.
+LEFT = "(SELECT id, name AS n FROM users) x"
+RIGHT = "(SELECT id::bigint, b AS n FROM users) y"
+UNQUALIFIABLE_QUERIES = [
+    f"SELECT * FROM {LEFT} JOIN {RIGHT} USING (n, id)",
+    f"SELECT n, count(*) FROM {LEFT} RIGHT JOIN {RIGHT} USING (n) GROUP BY n ORDER BY n",
+    f"SELECT *, (SELECT n::text) AS t FROM {LEFT} FULL JOIN {RIGHT} USING (id, n) WHERE n <> 'CY'",
+    f"SELECT * FROM {LEFT} NATURAL LEFT JOIN {RIGHT} WHERE id > 0",
+    f"SELECT * FROM {LEFT} NATURAL JOIN unnest('{{ANN}}'::citext[]) WITH ORDINALITY u (n, id)",
+    f"SELECT n, plain FROM {LEFT} FULL JOIN {RIGHT} USING (n, id) JOIN users USING (id)",
+    f"SELECT n FROM {LEFT} JOIN ({RIGHT} JOIN users USING (id)) USING (n)",
+    "SELECT id FROM users WHERE (id, name) IN (SELECT id, b FROM users)",
+    "SELECT id, (name, 'BOB') NOT IN (SELECT b, name FROM users WHERE id < 3) AS c FROM users",
+    "SELECT id, (name, id) <= (SELECT b, id FROM users WHERE id = u.id) AS c FROM users u"]
 
-def list_outcomes(url):
+
+def list_outcomes(url, statements=STATEMENTS):
     """Returns the SQLSTATE, or the tag, column names and rows, of each statement."""
     outcomes = {}
     with psycopg.connect(url, autocommit=True) as connection:
-        for statement in STATEMENTS:
+        for statement in statements:
             outcome, message = get_outcome(connection, statement)
             outcomes[statement] = outcome if message else (
                 outcome[0], [column[0] for column in outcome[1]], outcome[2])
@@ -105,10 +120,28 @@ def test_a_restore_into_kintsugi_keeps_the_results(dump, module_cluster, expecte
     assert list_outcomes(url) == expected_outcomes
 
 
-@mark_open_bug("citext-operators-in-dumps", is_strict=True)
-def test_a_join_with_using_ignores_case_after_a_restore_into_postgres(module_cluster, postgres_url):
+def test_joins_and_row_subqueries_ignore_case_after_a_restore(module_cluster, postgres):
+    schema = (f"CREATE EXTENSION citext; CREATE TABLE users ({COLUMNS}); "
+              f"ALTER TABLE users RENAME a TO name; INSERT INTO users VALUES {ROWS};")
+    for index, query in enumerate(UNQUALIFIABLE_QUERIES):
+        schema += f"CREATE VIEW v{index} AS {query};"
+
+    def load_and_read(url, script):
+        run_psql(url, script)
+        return list_outcomes(url, [f"TABLE v{i}" for i in range(len(UNQUALIFIABLE_QUERIES))])
+
+    expected = load_and_read(postgres.create_database(), schema)
     url = create_database(module_cluster, "joined")
-    run_psql(url, "CREATE EXTENSION citext; CREATE VIEW pairs AS SELECT name FROM (SELECT "
-                  "'a'::citext AS name) x JOIN (SELECT 'A'::citext AS name) y USING (name)")
+    assert load_and_read(url, schema) == expected
+    dump = run_pg_dump(url)
+    assert load_and_read(postgres.create_database(), dump) == expected
+    assert load_and_read(create_database(module_cluster, "joined_again"), dump) == expected
+
+
+@mark_open_bug("citext-operators-in-dumps", is_strict=True)
+def test_a_join_with_an_alias_ignores_case_after_a_restore(module_cluster, postgres_url):
+    url = create_database(module_cluster, "aliased")
+    run_psql(url, "CREATE EXTENSION citext; CREATE VIEW pairs AS SELECT name FROM ((SELECT "
+                  "'a'::citext AS name) x JOIN (SELECT 'A'::citext AS name) y USING (name)) j")
     run_psql(postgres_url, run_pg_dump(url))
     expect_fixed(run_psql(postgres_url, "TABLE pairs") == "a\n", "the join has no row")

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/citext_recorder.h"
 #include "sql/binder/view_recorder.h"
 #include "sql/tree/table_layout.h"
 
@@ -195,8 +196,11 @@ Result<ScopeItem> Binder::BindSystemRelation(const SystemRelation& relation) {
   return item;
 }
 
-Status Binder::BindUsing(const pg_query::JoinExpr& node, const ScopeItem& left,
-                         const ScopeItem& right, ScopeItem* join, ExpressionList* conditions) {
+Status Binder::BindUsing(const pg_query::JoinExpr& node, const std::vector<ScopeItem>& left_items,
+                         const std::vector<ScopeItem>& right_items, ScopeItem* join,
+                         ExpressionList* conditions) {
+  const ScopeItem& left = left_items.back();
+  const ScopeItem& right = right_items.back();
   const std::vector<std::string> names =
       node.is_natural() ? GetCommonColumnNames(left, right) : GetNames(node.using_clause());
   for (const std::string& name : names) {
@@ -224,6 +228,10 @@ Status Binder::BindUsing(const pg_query::JoinExpr& node, const ScopeItem& left,
                               : merged[prefers_right ? 1 : 0];
     ASSIGN_OR_RETURN(value, CoerceExplicitly(value, type));
     join->columns.push_back({name, value});
+    if (recorder != nullptr) {
+      options_.citext_recorder->RecordJoinColumn(node, {name, values[0], values[1], value},
+                                                 left_items, right_items);
+    }
   }
   for (const ScopeItem* side : {&left, &right}) {
     for (const NamedValue& column : side->columns) {
@@ -255,7 +263,7 @@ Result<Binder::FromItem> Binder::BindJoin(const pg_query::JoinExpr& node, Scope*
   }
   ScopeItem join;
   ExpressionList conditions;
-  RETURN_IF_ERROR(BindUsing(node, left.items.back(), right.items.back(), &join, &conditions));
+  RETURN_IF_ERROR(BindUsing(node, left.items, right.items, &join, &conditions));
   for (ScopeItem& item : left.items) item.is_nullable |= is_left_nullable;
   for (ScopeItem& item : right.items) item.is_nullable |= is_right_nullable;
   Scope scope{.parent = lateral->parent, .items = std::move(left.items)};

@@ -2,6 +2,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/citext_members.h"
+#include "sql/binder/citext_recorder.h"
 #include "sql/binder/regex_pattern.h"
 #include "sql/binder/view_recorder.h"
 #include "sql/stored_names.h"
@@ -140,10 +141,12 @@ Result<ExpressionPtr> Binder::CompareWithSubqueryRow(std::string_view symbol,
                                                      const pg_query::SubLink& node,
                                                      const Clause& clause) {
   ASSIGN_OR_RETURN(BoundQuery query, BindRowSubquery(node, clause));
-  if (!MayMixRows(query)) return CompareRows(symbol, left, MakeSubqueryFields(query));
-  // The planner would separate the comparisons of the fields, so the subquery makes them itself.
   ExpressionList right;
   for (const NamedValue& output : query.outputs) right.push_back(output.value);
+  if (GetViewRecorder() != nullptr)
+    options_.citext_recorder->RecordRowComparison(node, left, right);
+  if (!MayMixRows(query)) return CompareRows(symbol, left, MakeSubqueryFields(query));
+  // The planner would separate the comparisons of the fields, so the subquery makes them itself.
   ASSIGN_OR_RETURN(ExpressionPtr test, CompareRows(symbol, left, right));
   clause.scope->moved_operands.insert(left.begin(), left.end());
   MaterializeValues({&test}, &query.relation);
@@ -444,6 +447,8 @@ Result<ExpressionPtr> Binder::BindSubqueryComparison(const pg_query::SubLink& no
   }
   ExpressionList right;
   for (const NamedValue& output : query.outputs) right.push_back(output.value);
+  if (GetViewRecorder() != nullptr)
+    options_.citext_recorder->RecordRowComparison(node, left, right);
   // x op ALL (rows) is NOT (NOT (x op row) for ANY row).
   const bool is_all = node.sub_link_type() == pg_query::ALL_SUBLINK;
   const bool is_membership = symbol == (is_all ? "<>" : "=");

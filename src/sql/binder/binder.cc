@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/citext_recorder.h"
 #include "sql/binder/view_recorder.h"
 #include "sql/binder/write_order.h"
 #include "sql/binder/write_target.h"
@@ -257,12 +258,18 @@ Status Binder::RecordColumnRead(const Expression& value) {
   for (const ExpressionPtr& column : log_count_columns_) {
     if (&*column == &value) return MakeUnsupportedError("the column log_cnt of a sequence");
   }
+  ViewRecorder* const recorder = GetViewRecorder();
+  if (recorder != nullptr) {
+    const pg_query::Node* const node = recorder->SetCurrentNode(nullptr);
+    recorder->SetCurrentNode(node);
+    if (node != nullptr) options_.citext_recorder->RecordColumnRead(*node, value);
+  }
   if (value.kind != Expression::Kind::kVariable) return {};
   const TableId table_id = context_->GetVariable(value.id).table_id;
   if (table_id != 0 && !view_scan_variables_.contains(value.id)) {
     GetAccess(table_id).needs_select = true;
   }
-  if (ViewRecorder* recorder = GetViewRecorder()) recorder->RecordRead(value.id);
+  if (recorder != nullptr) recorder->RecordRead(value.id);
   return {};
 }
 

@@ -23,6 +23,7 @@
 
 namespace kintsugi::sql {
 
+class CitextRecorder;
 class ViewRecorder;
 namespace plpgsql {
 struct SqlText;
@@ -67,7 +68,8 @@ struct BinderOptions {
   std::span<const Literal> literals;  // Those of a statement template.
   // If set, every literal is converted at once, in this context.
   const types::EvaluationContext* literal_context = nullptr;
-  ViewRecorder* view_recorder = nullptr;  // Set for the query of a new view.
+  ViewRecorder* view_recorder = nullptr;      // Set for the query of a new view.
+  CitextRecorder* citext_recorder = nullptr;  // Set with it.
   const RoutineScope* routine_scope = nullptr;
 };
 
@@ -381,8 +383,9 @@ class Binder {
   Result<ScopeItem> BindSystemRelation(const SystemRelation& relation);
   ScopeItem MakeTableItem(const catalog::Table& table, Relation::Kind kind);
   Result<FromItem> BindJoin(const pg_query::JoinExpr& node, Scope* lateral);
-  Status BindUsing(const pg_query::JoinExpr& node, const ScopeItem& left, const ScopeItem& right,
-                   ScopeItem* join, ExpressionList* conditions);
+  Status BindUsing(const pg_query::JoinExpr& node, const std::vector<ScopeItem>& left_items,
+                   const std::vector<ScopeItem>& right_items, ScopeItem* join,
+                   ExpressionList* conditions);
   Result<ScopeItem> BindFunctionItem(const pg_query::RangeFunction& node, Scope* lateral);
   // Appends one item per call. The last variable of a function's relation is its ordinality.
   Status BindTableFunction(const pg_query::Node& node, Scope* lateral,

@@ -1,0 +1,92 @@
+#include "sql/binder/citext_recorder.h"
+
+#include <algorithm>
+
+#include "types/io.h"
+
+namespace kintsugi::sql {
+namespace {
+
+namespace oid = types::oid;
+
+bool ComparesAsCitext(const Expression& left, const Expression& right) {
+  return right.type.oid == oid::kCitext &&
+         (left.type.oid == oid::kCitext || left.type.oid == oid::kUnknown);
+}
+
+std::string FormatConversion(const std::string& text, const Expression& value, types::Type type) {
+  if (value.type == type) return text;
+  // Without a length, `character` means character(1).
+  return fmt::format("({})::{}", text, type == oid::kBpchar ? "bpchar" : types::FormatType(type));
+}
+
+}  // namespace
+
+// Without a qualifier, the name is ambiguous in the rewritten query, which then fails to bind.
+std::string CitextRecorder::FormatColumn(const std::string& name, const ExpressionPtr& value,
+                                         const std::vector<ScopeItem>& items) const {
+  const auto is_same = [&](const NamedValue& column) {
+    return column.name == name && column.value == value;
+  };
+  for (const ScopeItem& item : items) {
+    if (!item.name.empty() && std::ranges::any_of(item.columns, is_same))
+      return fmt::format("{}.{}", types::QuoteIdentifier(item.name), types::QuoteIdentifier(name));
+  }
+  const auto merged = merged_columns_.find({name, value.get()});
+  return merged != merged_columns_.end() ? merged->second.text : types::QuoteIdentifier(name);
+}
+
+void CitextRecorder::RecordJoinColumn(const pg_query::JoinExpr& node, const JoinColumn& column,
+                                      const std::vector<ScopeItem>& left_items,
+                                      const std::vector<ScopeItem>& right_items) {
+  has_citext_join_ |= ComparesAsCitext(*column.left, *column.right);
+  const std::string left = FormatColumn(column.name, column.left, left_items);
+  const std::string right = FormatColumn(column.name, column.right, right_items);
+  equalities_[&node][column.name] = fmt::format("{} = {}", left, right);
+  const types::Type type = column.merged->type;
+  std::string text = FormatConversion(left, *column.left, type);
+  const std::string right_text = FormatConversion(right, *column.right, type);
+  if (node.jointype() == pg_query::JOIN_FULL) {
+    text = fmt::format("COALESCE({}, {})", text, right_text);
+  } else if (node.jointype() == pg_query::JOIN_RIGHT || column.merged == column.right) {
+    text = right_text;
+  }
+  merged_columns_[{column.name, column.merged.get()}] = {column.merged, std::move(text)};
+}
+
+void CitextRecorder::RecordColumnRead(const pg_query::Node& node, const Expression& value) {
+  const NodeList& fields = node.column_ref().fields();
+  if (fields.size() != 1) return;
+  const auto merged = merged_columns_.find({fields[0].string().sval(), &value});
+  if (merged != merged_columns_.end())
+    merged_texts_[node.column_ref().location()] = merged->second.text;
+}
+
+void CitextRecorder::RecordRowComparison(const pg_query::SubLink& node, const ExpressionList& left,
+                                         const ExpressionList& right) {
+  std::vector<bool> fields;
+  for (size_t i = 0; i < left.size() && i < right.size(); ++i)
+    fields.push_back(ComparesAsCitext(*left[i], *right[i]));
+  if (std::ranges::count(fields, true) > 0) citext_fields_[node.location()] = std::move(fields);
+}
+
+std::string CitextRecorder::GetJoinCondition(const pg_query::JoinExpr& node) const {
+  const auto join = equalities_.find(&node);
+  if (join == equalities_.end()) return "";
+  std::string condition;
+  for (const auto& column : join->second)
+    condition += (condition.empty() ? "" : " AND ") + column.second;
+  return condition;
+}
+
+std::string CitextRecorder::GetMergedText(const pg_query::ColumnRef& node) const {
+  const auto text = merged_texts_.find(node.location());
+  return text == merged_texts_.end() ? "" : text->second;
+}
+
+std::vector<bool> CitextRecorder::GetCitextFields(const pg_query::SubLink& node) const {
+  const auto fields = citext_fields_.find(node.location());
+  return fields == citext_fields_.end() ? std::vector<bool>() : fields->second;
+}
+
+}  // namespace kintsugi::sql
