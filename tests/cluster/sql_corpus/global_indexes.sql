@@ -164,6 +164,28 @@ INSERT INTO notes VALUES (NULL, 1, 'a')
 INSERT INTO notes VALUES (NULL, 1, 'b'), (NULL, 2, 'b') ON CONFLICT DO NOTHING RETURNING *
 INSERT INTO notes VALUES (NULL, 1, 'c') ON CONFLICT (id) DO UPDATE SET body = 'c' -- refused
 
+-- ON CONFLICT never stores a row with the distribution value of another
+CREATE TABLE seats (tenant int, id int, email text, is_active bool DEFAULT true, PRIMARY KEY (tenant, id))
+CREATE UNIQUE INDEX ON seats (email) WHERE is_active
+CREATE TABLE offsets (tenant int NOT NULL, amount int, note text)
+CREATE UNIQUE INDEX ON offsets ((tenant + amount))
+CREATE TABLE ranges (id int PRIMARY KEY, max_id int CHECK (max_id >= id), name text UNIQUE, note text)
+SELECT create_distributed_table('seats', 'tenant'), create_distributed_table('offsets', 'tenant'), create_distributed_table('ranges', 'id') -- kintsugi
+INSERT INTO seats VALUES (1, 1, 'a'), (1, 2, 'b'), (1, 3, 'c')
+INSERT INTO seats VALUES (2, 4, 'a'), (3, 5, 'a') ON CONFLICT (email) WHERE is_active DO UPDATE SET is_active = false -- refused
+INSERT INTO seats VALUES (2, 4, 'a'), (3, 5, 'a') ON CONFLICT (email) WHERE is_active DO UPDATE SET email = 'z' -- refused
+INSERT INTO seats VALUES (2, 4, 'a'), (3, 5, 'a') ON CONFLICT (email) WHERE is_active DO UPDATE SET email = excluded.email -- fails
+INSERT INTO seats VALUES (2, 4, 'a'), (1, 5, 'a') ON CONFLICT (email) WHERE is_active DO UPDATE SET is_active = false RETURNING *
+INSERT INTO seats VALUES (4, 6, 'c'), (5, 7, 'd'), (6, 8, 'b') ON CONFLICT (email) WHERE is_active DO UPDATE SET is_active = false RETURNING *
+SELECT * FROM seats
+INSERT INTO offsets VALUES (1, 5)
+INSERT INTO offsets VALUES (2, 4) ON CONFLICT ((tenant + amount)) DO UPDATE SET note = 'a' -- refused
+INSERT INTO offsets VALUES (1, 5), (2, 5) ON CONFLICT ((tenant + amount)) DO UPDATE SET note = 'b'
+SELECT * FROM offsets
+INSERT INTO ranges VALUES (100, 100, 'a')
+INSERT INTO ranges VALUES (1, 1, 'a') ON CONFLICT (name) DO UPDATE SET note = 'a' -- refused
+INSERT INTO ranges VALUES (1, 200, 'a') ON CONFLICT (name) DO UPDATE SET note = 'b' RETURNING *
+
 -- TRUNCATE
 INSERT INTO parcels VALUES (1, 'a', 1), (2, 'b', 1)
 TRUNCATE parcels
