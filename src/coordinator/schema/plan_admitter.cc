@@ -81,7 +81,8 @@ Task<Result<SchemaTransaction::Admission>> PlanAdmitter::Admit(
   if (catalog_version.has_value() && metadata_.GetState().edited_catalog != nullptr) {
     if (const TableId table_id = FindTableWithPendingIndex(plan)) {
       CO_RETURN_IF_ERROR(co_await stager_.PinIds());
-      if (!is_stale()) admission.preceding_plans = ActivateIndexes(table_id);
+      if (is_stale()) co_return admission;
+      CO_ASSIGN_OR_RETURN(admission.preceding_plans, co_await ActivateIndexes(table_id));
       co_return admission;
     }
     CO_RETURN_IF_ERROR(co_await ValidateChecksBeforeWrite(plan));
@@ -215,19 +216,22 @@ TableId PlanAdmitter::FindTableWithPendingIndex(const sql::Plan& plan) const {
   return 0;
 }
 
-std::vector<sql::Plan> PlanAdmitter::ActivateIndexes(TableId table_id) {
+Task<Result<std::vector<sql::Plan>>> PlanAdmitter::ActivateIndexes(TableId table_id) {
   const catalog::CatalogPtr old_catalog = metadata_.GetCatalog();
   metadata_.AdjustDraft(std::bind_front(ddl::ActivatePendingIndexes, table_id));
   std::vector<sql::Plan> plans;
-  if (metadata_.IsEmpty(table_id)) return plans;
+  if (metadata_.IsEmpty(table_id)) co_return plans;
+  // The plans name the entry tables by their new ids, which a rebase must not shift.
+  CO_RETURN_IF_ERROR(co_await stager_.PinIds());
   const catalog::CatalogPtr catalog = metadata_.GetCatalog();
+  if (catalog->FindTable(table_id) == nullptr) co_return MakeConcurrentSchemaChangeError();
   const catalog::Table& table = *catalog->FindTable(table_id);
   for (const catalog::Index& index : table.indexes()) {
     if (index.has_global() && old_catalog->FindTable(index.global().entry_table_id()) == nullptr) {
       plans.push_back(sql::MakeEntryLoadPlan(*catalog, table, index));
     }
   }
-  return plans;
+  co_return plans;
 }
 
 Task<Status> PlanAdmitter::ValidateChecksBeforeWrite(const sql::Plan& plan) {

@@ -39,7 +39,7 @@ class PlanAdmitter {
   // Returns a table that the plan may change and whose global index has no entries yet, or zero.
   TableId FindTableWithPendingIndex(const sql::Plan& plan) const;
   // Returns the plans that add those entries.
-  std::vector<sql::Plan> ActivateIndexes(TableId table_id);
+  Task<Result<std::vector<sql::Plan>>> ActivateIndexes(TableId table_id);
   // Validates the new CHECK constraints of the locked tables that the plan writes, in place of the
   // commit. Their triggers check later rows, each in the context of its own statement.
   Task<Status> ValidateChecksBeforeWrite(const sql::Plan& plan);

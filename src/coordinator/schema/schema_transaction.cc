@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "catalog/sequence_values.h"
@@ -10,6 +11,7 @@
 #include "coordinator/schema/plan_admitter.h"
 #include "coordinator/schema/reference_commit.h"
 #include "coordinator/schema/schema_editor.h"
+#include "sql/ddl/global_indexes.h"
 #include "sql/ddl/staged_tables.h"
 
 namespace kintsugi::coordinator {
@@ -154,6 +156,12 @@ Task<Status> SchemaTransaction::Implementation::Commit() {
   if (metadata.GetState().edited_catalog == nullptr) {
     co_return co_await CommitReferenceWrites(context.service, context.locks, context.interruption,
                                              metadata.GetEffects());
+  }
+  // The commit fills the entry tables within the shards' transaction, and so cannot start again
+  // after a rebase has shifted their ids.
+  if (context.stage.HasParticipants() &&
+      std::ranges::any_of(metadata.GetCatalog()->definitions().tables, sql::ddl::HasPendingIndex)) {
+    CO_RETURN_IF_ERROR(co_await stager.PinIds());
   }
   co_return co_await CommitSchemaEdits(context.service, context.locks, context.interruption,
                                        metadata.MakeCommitRequest());
