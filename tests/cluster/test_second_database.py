@@ -1,5 +1,7 @@
 """Each database has a shard of its own for its plain tables."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import psycopg
 import pytest
 
@@ -43,3 +45,36 @@ def test_dump_keeps_the_placement_count_of_plain_tables(start_cluster):
     run_psql(target_url, run_pg_dump(source_url))
     assert cluster.query("SELECT placement_count FROM kintsugi.shards ORDER BY shard_id") == [
         (2,), (3,), (3,)]
+
+
+def test_oids_of_another_database_name_nothing(module_cluster):
+    with psycopg.connect(create_database(module_cluster, "shop"), autocommit=True) as shop:
+        shop.execute("CREATE TABLE orders (id serial PRIMARY KEY); CREATE VIEW one AS SELECT 1;"
+                     "COMMENT ON TABLE orders IS 'private'")
+        table, sequence, view = (shop.execute(f"SELECT '{name}'::regclass::oid").fetchone()[0]
+                                 for name in ["orders", "orders_id_seq", "one"])
+        with module_cluster.connect() as connection:
+            for call in [f"setval({sequence}, 100)", f"create_distributed_table('{table}', 'id')",
+                         f"pg_relation_size({table})", f"kintsugi.set_placement_count({table}, 3)"]:
+                assert get_sqlstate(connection, f"SELECT {call}") == "42P01", call
+            assert connection.execute(
+                f"SELECT pg_get_viewdef({view}), obj_description({table})").fetchall() == [
+                    (None, None)]
+        assert shop.execute("SELECT nextval('orders_id_seq')").fetchall() == [(1,)]
+
+
+def test_restarted_coordinator_does_not_deny_a_new_database(start_cluster):
+    cluster = start_cluster(coordinators=3, workers=2, racks=2)
+    # These writes make it compact its log, so that it starts with a catalog.
+    cluster.query("CREATE TABLE notes (body text); SELECT create_reference_table('notes')")
+    for _ in range(4):
+        cluster.query("INSERT INTO notes VALUES (repeat('x', 1000000))")
+    cluster.terminate("coordinator-3")
+    create_database(cluster, "billing")
+    cluster.pause("coordinator-1", "coordinator-2")
+    cluster.start_node("coordinator-3")
+    with ThreadPoolExecutor(1) as pool:
+        login = pool.submit(cluster.connect, "coordinator-3", dbname="billing")
+        wait([login], timeout=0.5)
+        cluster.resume("coordinator-1", "coordinator-2")
+        login.result().close()

@@ -151,8 +151,11 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
   Login login{.settings = std::move(request.settings)};
   if (!context.is_serving()) {
     // A superuser may log in without a lease, so that an operator can restore a lost majority.
+    // Only a current catalog shows that a database does not exist.
     const catalog::Role* role = FindRole(context, request.user_name);
-    if (role != nullptr && role->is_superuser()) {
+    if (role != nullptr && role->is_superuser() &&
+        catalog::FindDatabase(context.snapshot()->catalog->data(), request.database_name,
+                              config.database_name) != nullptr) {
       login.unconfirmed_catalog = context.snapshot()->catalog;
     } else {
       CO_RETURN_IF_ERROR(co_await context.WaitUntilServing());

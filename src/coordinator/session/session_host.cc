@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/object_databases.h"
 #include "coordinator/admin/functions.h"
 #include "coordinator/session/backend_functions.h"
 #include "coordinator/session/cluster_statistics.h"
@@ -21,6 +22,14 @@ using types::Value;
 using types::ValueView;
 
 Value MakeVoid() { return Value::Text(""); }
+
+Status CheckRelationDatabase(const SessionContext& session, ValueView oid) {
+  if (oid.is_null() ||
+      !catalog::IsInOtherDatabase(*session.catalog, *session.search_path, oid.integer())) {
+    return {};
+  }
+  return MakeError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", oid.integer());
+}
 
 bool HasNull(std::span<const ValueView> values) {
   return std::any_of(values.begin(), values.end(), [](ValueView value) { return value.is_null(); });
@@ -146,7 +155,11 @@ Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments a
                    .has_read_system_relation = has_read_system_relation_,
                    .has_transaction_writes = session_.executor.HasWrites(),
                    .warnings = &warnings};
-    for (const ValueView argument : arguments) call.arguments.emplace_back(argument);
+    for (const ValueView argument : arguments) {
+      if (function->declaration.arguments[call.arguments.size()].type.oid == types::oid::kRegclass)
+        CO_RETURN_IF_ERROR(CheckRelationDatabase(session_, argument));
+      call.arguments.emplace_back(argument);
+    }
     Result<RowBatch> result = co_await CallAdminFunction(*function, std::move(call));
     for (const std::string& warning : warnings) session_.SendWarning(kWarningCode, warning);
     co_return result;
@@ -227,6 +240,7 @@ Task<Result<Value>> SessionHost::DistributeTable(Arguments arguments) {
 }
 
 Status SessionHost::CheckSequenceAccess(int64_t sequence_id, uint32_t any_of_privileges) const {
+  RETURN_IF_ERROR(CheckRelationDatabase(session_, ValueView::Integer(sequence_id)));
   const catalog::Catalog& catalog = *session_.catalog;
   const catalog::Sequence* sequence = catalog.FindSequence(sequence_id);
   if (sequence == nullptr) {

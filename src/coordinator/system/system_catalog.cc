@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "catalog/object_databases.h"
 #include "coordinator/system/catalog_functions.h"
 #include "coordinator/system/relation.h"
 #include "io/future.h"
@@ -230,6 +231,12 @@ Result<types::Value> CallHostFunction(std::string_view name,
   }
   const auto is_null = [](types::ValueView value) { return value.is_null(); };
   if (function->is_strict && std::any_of(arguments.begin(), arguments.end(), is_null)) {
+    return types::Value::Null();
+  }
+  // These show the object whose OID is their first argument.
+  if ((name.starts_with("pg_get_") || name.ends_with("_description")) &&
+      arguments[0].storage_class() == types::StorageClass::kInteger &&
+      catalog::IsInOtherDatabase(context.catalog, context.search_path, arguments[0].integer())) {
     return types::Value::Null();
   }
   const sql::CatalogTypeScope scope(context.GetNames());

@@ -15,7 +15,8 @@ Result<catalog::Table*> ResolveRegclass(Editor& editor, const std::string& text)
   TableId id = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id);
   if (error == std::errc() && end == text.data() + text.size()) {
-    if (catalog::Table* table = editor.FindTable(id)) return table;
+    catalog::Table* table = editor.FindTable(id);
+    if (table != nullptr && editor.GetNames().IsInDatabase(table->schema_id())) return table;
     return MakeError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", id);
   }
   ASSIGN_OR_RETURN(const QualifiedName name, ParseQualifiedName(text));
