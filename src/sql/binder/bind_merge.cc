@@ -30,6 +30,19 @@ size_t CountClauses(const pg_query::MergeStmt& node, pg_query::CmdType command) 
   });
 }
 
+std::vector<catalog::ColumnId> ListAssignedColumns(const pg_query::MergeStmt& node,
+                                                   const catalog::Table& table) {
+  std::vector<catalog::ColumnId> ids;
+  for (const Node& clause : node.merge_when_clauses()) {
+    if (clause.merge_when_clause().command_type() != pg_query::CMD_UPDATE) continue;
+    for (const Node& item : clause.merge_when_clause().target_list()) {
+      if (const catalog::Column* column = catalog::FindColumn(table, item.res_target().name()))
+        ids.push_back(column->id());
+    }
+  }
+  return ids;
+}
+
 Status CheckClauses(const pg_query::MergeStmt& node) {
   RETURN_IF_ERROR(CheckListSize(node.merge_when_clauses_size(), "WHEN clauses"));
   if (node.with_clause().recursive())
@@ -173,8 +186,10 @@ Status Binder::BindMergeAction(const pg_query::MergeStmt& node, int clause_index
   target.source = MakeFilter(input.rows, std::move(conditions));
   Scope scope = clause.matched() ? input.matched_scope : input.unmatched_scope;
   if (clause.matched()) target.action.target_variables = input.target_variables;
-  if (target.action.command == Command::kUpdate)
+  if (target.action.command == Command::kUpdate) {
+    target.merge_column_ids = ListAssignedColumns(node, *target.table);
     RETURN_IF_ERROR(BindUpdateValues(clause.target_list(), &scope, &target));
+  }
   if (target.action.command == Command::kInsert)
     RETURN_IF_ERROR(BindMergeInsert(clause, &scope, &target));
   return FinishWrite({}, &scope, &target).status();

@@ -61,6 +61,29 @@ uint32_t GetEvent(Command command) {
   return command == Command::kUpdate ? catalog::TRIGGER_UPDATE : catalog::TRIGGER_DELETE;
 }
 
+// Adds the generated columns that PostgreSQL computes again, and so counts for UPDATE OF.
+void AddGeneratedColumns(const catalog::Table& table, std::vector<catalog::ColumnId>* column_ids) {
+  const bool has_before_trigger = std::ranges::any_of(table.triggers(), [](const Trigger& trigger) {
+    constexpr uint32_t kFlags = kBeforeRow | catalog::TRIGGER_UPDATE;
+    return (trigger.flags() & kFlags) == kFlags;
+  });
+  for (const catalog::Column& column : table.columns()) {
+    const auto& source_ids = column.generation().column_ids();
+    if (column.has_generation() &&
+        (has_before_trigger ||
+         std::ranges::find_first_of(source_ids, *column_ids) != source_ids.end())) {
+      column_ids->push_back(column.id());
+    }
+  }
+}
+
+// A generated column is computed after the BEFORE triggers, which see NULL.
+void HideGeneratedValues(const catalog::Table& table, ExpressionList* values) {
+  for (int i = 0; i < table.columns_size(); ++i) {
+    if (table.columns(i).has_generation()) (*values)[i] = MakeNull(GetColumnType(table.columns(i)));
+  }
+}
+
 // Fails with 0A000 unless `node` consists of constants and immutable calls.
 Result<types::Value> EvaluateConstantTree(const Expression& node) {
   if (node.kind == Expression::Kind::kConstant) return node.value;
@@ -273,6 +296,8 @@ Status Binder::ApplyConflictTriggers(const catalog::Table& table, ConflictClause
     row.new_values[GetColumnIndex(table, column_id)] = value;
     is_repeatable &= !IsVolatile(*value) && !ContainsSubquery(*value);
   }
+  AddGeneratedColumns(table, &event.assigned_column_ids);
+  HideGeneratedValues(table, &row.new_values);
   const std::vector<const Trigger*> triggers = RecordEvent(table, event);
   if (triggers.empty()) return {};
   const ExpressionList proposed_values = row.new_values;
@@ -299,7 +324,8 @@ Status Binder::ApplyTriggers(WriteTarget* target) {
   WriteAction& action = target->action;
   if (table.triggers().empty() || options_.names.path().skips_triggers) return {};
   TriggeredRow row{.table = table, .event = GetEvent(action.command)};
-  TriggerEvent event{.table_id = table.id(), .event = row.event};
+  TriggerEvent event{
+      .table_id = table.id(), .event = row.event, .assigned_column_ids = target->merge_column_ids};
   for (int i = 0; i < table.columns_size(); ++i) {
     if (action.command != Command::kInsert) {
       row.old_values.push_back(context_->MakeReference(action.target_variables[i]));
@@ -311,6 +337,10 @@ Status Binder::ApplyTriggers(WriteTarget* target) {
     } else if (action.command == Command::kUpdate) {
       row.new_values.push_back(row.old_values.back());
     }
+  }
+  if (action.command == Command::kUpdate) {
+    AddGeneratedColumns(table, &event.assigned_column_ids);
+    HideGeneratedValues(table, &row.new_values);
   }
   const std::vector<const Trigger*> triggers = RecordEvent(table, event);
   const ExpressionList proposed_values = row.new_values;

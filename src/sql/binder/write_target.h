@@ -17,6 +17,7 @@ struct Binder::WriteTarget {
   std::vector<const catalog::Column*> columns;  // The column list of an INSERT.
   RelationPtr source;
   WriteAction action;
+  std::vector<catalog::ColumnId> merge_column_ids;  // Those that any clause of its MERGE assigns.
   bool has_joined_source = false;
   bool has_value_row = false;  // `source` computes the only row of INSERT ... VALUES.
 };
