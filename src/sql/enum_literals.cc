@@ -15,6 +15,12 @@ bool HasValue(const EnumLiteral& literal, std::string_view text) {
 
 }  // namespace
 
+bool HasEnumValue(const catalog::NameResolver& names, const EnumLiteral& literal) {
+  const CatalogTypeScope scope(names);
+  return types::FindEnumLabels(literal.type) &&
+         HasValue(literal, types::FormatText(literal.type, literal.value, {}));
+}
+
 std::shared_ptr<const pg_query::Node> UpdateEnumLabels(const pg_query::Node& statement,
                                                        const Plan& plan,
                                                        const catalog::NameResolver& names) {
@@ -26,11 +32,8 @@ std::shared_ptr<const pg_query::Node> UpdateEnumLabels(const pg_query::Node& sta
     const auto entry = plan.enum_literals.find(constant.location());
     if (entry == plan.enum_literals.end() || !constant.has_sval()) return;
     const EnumLiteral& literal = entry->second;
-    if (!types::FindEnumLabels(literal.type) || HasValue(literal, constant.sval().sval())) return;
-    // The value is gone if its ADD VALUE was rolled back.
-    std::string text = types::FormatText(literal.type, literal.value, {});
-    if (!HasValue(literal, text)) return;
-    constant.mutable_sval()->set_sval(std::move(text));
+    if (!HasEnumValue(names, literal) || HasValue(literal, constant.sval().sval())) return;
+    constant.mutable_sval()->set_sval(types::FormatText(literal.type, literal.value, {}));
     is_changed = true;
   });
   return is_changed ? copy : nullptr;

@@ -38,6 +38,32 @@ Task<std::invoke_result_t<Work&>> RunBeforeExecution(SessionContext& session, Wo
   co_return *std::move(outcome);
 }
 
+// After a rollback, another label may get an uncommitted enum value's encoding. So the literals of
+// such values do not follow a renaming.
+Result<CompiledStatementPtr> ForgetUncommittedEnumValues(const SessionContext& session,
+                                                         Result<CompiledStatementPtr> compiled) {
+  if (!compiled.ok()) return compiled;
+  const CompiledStatement& original = **compiled;
+  const catalog::NameResolver published(session.context.snapshot()->catalog->definitions(),
+                                        *session.search_path);
+  const auto is_uncommitted = [&](const auto& entry) {
+    return !sql::HasEnumValue(published, entry.second);
+  };
+  if (std::ranges::none_of(original.plan().enum_literals, is_uncommitted)) return compiled;
+  const auto copy = std::make_shared<CompiledStatement>();
+  copy->kind = original.kind;
+  copy->parsed = original.parsed;
+  copy->is_whole_query = original.is_whole_query;
+  copy->catalog_version = original.catalog_version;
+  copy->search_path_key = original.search_path_key;
+  copy->body = original.body;
+  copy->direct_expression = original.direct_expression;
+  copy->write_name = original.write_name;
+  copy->calls_routine = original.calls_routine;
+  std::erase_if(copy->body.plan.enum_literals, is_uncommitted);
+  return CompiledStatementPtr(copy);
+}
+
 // `preparation_context` is null for a statement that sessions may share.
 Task<Result<CompiledStatementPtr>> CompileParsed(
     SessionContext& session, sql::ParsedStatement parsed, bool is_whole_query,
@@ -53,7 +79,8 @@ Task<Result<CompiledStatementPtr>> CompileParsed(
                                          session.GetCatalogs())
             : CompileStatement(parsed, is_whole_query, parameter_types, session.GetCatalogs(),
                                kInlineCompilationBudget, preparation_context.get());
-    if (!compiled.status().HasCode(kWorkBudgetExceededCode)) co_return compiled;
+    if (!compiled.status().HasCode(kWorkBudgetExceededCode))
+      co_return ForgetUncommittedEnumValues(session, std::move(compiled));
   }
   KINTSUGI_PROBE("coordinator.compiled_in_background");
   auto compile = [=, catalog = session.catalog, path = session.search_path,
@@ -62,7 +89,7 @@ Task<Result<CompiledStatementPtr>> CompileParsed(
                             /*work_budget=*/0, preparation_context.get());
   };
   auto task = RunBeforeExecution(session, std::move(compile));
-  co_return co_await task;
+  co_return ForgetUncommittedEnumValues(session, co_await task);
 }
 
 }  // namespace

@@ -22,6 +22,8 @@ namespace oid = types::oid;
 constexpr int kMaxParameterCount = 65535;
 // BETWEEN and the like repeat an operand, so nesting them grows an expression exponentially.
 constexpr uint32_t kMaxExpressionWeight = 1'000'000;
+// Of a table's expression with the bodies of its functions, whose shared nodes are all copied.
+constexpr uint32_t kMaxExpandedWeight = 20'000;
 
 constexpr size_t kMaxBoundNodeCount = 2'000'000;
 
@@ -50,10 +52,16 @@ Result<ExpressionPtr> Binder::BindExpression(const Node& node, const Clause& cla
   if ((*expression)->type.oid == oid::kRecord && !may_be_composite) {
     return MakeUnsupportedError("a composite value in this position");
   }
-  if ((*expression)->weight > kMaxExpressionWeight) {
+  const bool calls_user_function = !context_->user_code.function_ids.empty();
+  const uint32_t max_weight = calls_user_function && options_.catalog == nullptr
+                                  ? kMaxExpandedWeight
+                                  : kMaxExpressionWeight;
+  if ((*expression)->weight > max_weight) {
     return MakeError(sqlstate::kStatementTooComplex, "expression has more than {} nodes",
-                     kMaxExpressionWeight);
+                     max_weight);
   }
+  // The parser limits the depth of each text, but inlining adds those up.
+  if (calls_user_function) RETURN_IF_ERROR(CheckTreeDepth((*expression)->depth));
   return expression;
 }
 

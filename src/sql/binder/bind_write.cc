@@ -1,7 +1,9 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/write_order.h"
 #include "sql/binder/write_target.h"
+#include "sql/ddl/sqlite_text.h"
 #include "sql/view_query.h"
 
 namespace kintsugi::sql {
@@ -15,6 +17,23 @@ bool IsDefault(const Node& value) {
   const NodeList& fields = value.multi_assign_ref().source().row_expr().args();
   const int index = value.multi_assign_ref().colno() - 1;
   return index < fields.size() && fields[index].has_set_to_default();
+}
+
+// Adds the functions that shards evaluate for `write`, in checks and indexes.
+void AddTableFunctions(const Relation& write, std::set<uint32_t>* function_ids) {
+  const Command command = write.write->command;
+  const auto add = [&](const catalog::Expression& expression, bool is_always_evaluated) {
+    if (command == Command::kInsert || is_always_evaluated ||
+        AssignsAny(write, ddl::GetSpan(expression.column_ids()))) {
+      function_ids->insert(expression.function_ids().begin(), expression.function_ids().end());
+    }
+  };
+  for (const catalog::Constraint& constraint : write.table->constraints())
+    add(constraint.check(), command == Command::kUpdate && !constraint.has_domain_rule());
+  for (const catalog::Index& index : write.table->indexes()) {
+    add(index.predicate(), false);
+    for (const catalog::IndexKey& key : index.keys()) add(key.expression(), false);
+  }
 }
 
 }  // namespace
@@ -271,6 +290,7 @@ Result<BoundQuery> Binder::FinishWrite(const NodeList& returning, Scope* scope,
   target->action.is_read = !result.outputs.empty();
   write->children = {target->source};
   write->write = std::move(target->action);
+  AddTableFunctions(*write, &context_->user_code.function_ids);
   last_write_ = write;
   if (returns_source_columns) {
     if (table.kind() == catalog::TABLE_REFERENCE) {

@@ -123,7 +123,9 @@ Status PlanConversion(Editor& editor, const OriginalTable& original, const catal
   } else if (operand.type_cast().arg().has_column_ref()) {
     ASSIGN_OR_RETURN(const types::Type cast_type,
                      editor.ResolveType(operand.type_cast().type_name()));
-    if (cast_type == type) {
+    // The cast to another domain must stay, for its constraints.
+    if (cast_type == type &&
+        (cast_type.domain == types::oid::kInvalid || cast_type.domain == type.domain)) {
       operand = definition.raw_default().type_cast().arg();
       context = types::CoercionContext::kExplicit;
     }

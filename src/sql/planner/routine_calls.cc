@@ -153,6 +153,11 @@ class CallRestrictor {
         break;
       case Kind::kSequence:
       case Kind::kRoutine:
+        // A guard on the outer rows would hide the correlation from the distributor.
+        if (IsCorrelated(*relation->children[0])) {
+          return MakeUnsupportedError(
+              "nextval, or a function that is not inlined, in a correlated subquery");
+        }
         RETURN_IF_ERROR(RestrictInput(relation, &demand));
         break;
       case Kind::kOrder:

@@ -44,10 +44,15 @@ ExpressionPtr MakeExpression(Expression expression) {
   CheckWork(kWorkPerNode);
   uint64_t weight = expression.relation == nullptr ? 1 : 1 + GetWeight(*expression.relation);
   for (const ExpressionPtr& argument : expression.arguments) weight += argument->weight;
-  expression.weight = std::min(weight, kMaxWeight);
   uint32_t depth = expression.relation == nullptr ? 0 : GetDepth(*expression.relation);
   for (const ExpressionPtr& argument : expression.arguments)
     depth = std::max(depth, argument->depth);
+  // The body of a user function will replace its call.
+  if (expression.kind == Kind::kHostCall && expression.guard != nullptr) {
+    weight = std::max<uint64_t>(weight, expression.guard->weight);
+    depth = std::max(depth, expression.guard->depth);
+  }
+  expression.weight = std::min(weight, kMaxWeight);
   expression.depth = depth + 1;
   return std::make_shared<const Expression>(std::move(expression));
 }
