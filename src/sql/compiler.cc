@@ -85,9 +85,10 @@ Plan DescribeStatement(const BoundStatement& statement, const StatementContext& 
           .user_code = context.user_code};
 }
 
-Status DescribeWrite(const Relation& write, const catalog::NameResolver& names,
-                     StepBuilder* builder, Plan* plan) {
-  AddIndexZones(write, names, &plan->index_zones);
+Status DescribeWrite(const Relation& write, const BoundStatement& statement, StepBuilder* builder,
+                     Plan* plan) {
+  AddIndexZones(write, statement.names, &plan->index_zones);
+  AddForeignKeyScans(write, *statement.catalog, &plan->locked_scans);
   const WriteAction& action = *write.write;
   const bool is_insert = action.command == Command::kInsert;
   if (is_insert && (!action.conflict || action.conflict->assignments.empty())) return {};
@@ -175,12 +176,12 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   StepBuilder builder(context, &distributor, &plan);
   for (const RelationPtr& write : statement.modifying_tables) {
     RETURN_IF_ERROR(RefuseFormerRules(*write, statement.has_former_triggers));
-    RETURN_IF_ERROR(DescribeWrite(*write, statement.names, &builder, &plan));
+    RETURN_IF_ERROR(DescribeWrite(*write, statement, &builder, &plan));
     RETURN_IF_ERROR(AddIndexMaintenance(*write, *statement.catalog, &plan));
   }
   if (statement.write != nullptr) {
     RETURN_IF_ERROR(RefuseFormerRules(*statement.write, statement.has_former_triggers));
-    RETURN_IF_ERROR(DescribeWrite(*statement.write, statement.names, &builder, &plan));
+    RETURN_IF_ERROR(DescribeWrite(*statement.write, statement, &builder, &plan));
     RETURN_IF_ERROR(AddIndexMaintenance(*statement.write, *statement.catalog, &plan));
   }
   std::vector<RelationPtr> early_reads;

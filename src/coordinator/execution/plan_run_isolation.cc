@@ -121,6 +121,10 @@ void PlanRun::AddReadLocks(const sql::Step& step, rpc::Request& request) {
 }
 
 void PlanRun::AddReadLocks(const sql::Step& step, std::span<ShardTarget> targets) {
+  if (session_.read_set != nullptr && step.IsWrite()) {
+    for (const ShardTarget& target : targets)
+      session_.read_set->RecordChecks(plan_, step, target.shard_id, target.key_hashes);
+  }
   // Only an INSERT is known to find no rows without a scan: the steps of a global index list none.
   const bool is_insert = step.is_splittable || step.conflict_action != sql::ConflictAction::kNone;
   if (step.scans.empty() && !is_insert) return;
@@ -145,7 +149,7 @@ void PlanRun::AddReadLocks(const sql::Step& step, std::span<ShardTarget> targets
     read_locks = storage::MakeKeyLocks(target.key_hashes, lock_mode::kRead);
     locks.AppendLocks(&read_locks);
     if (session_.read_set != nullptr)
-      session_.read_set->AddLocks(target.shard_id, step, read_locks);
+      session_.read_set->AddLocks(target.shard_id, step.scans, read_locks);
   }
 }
 

@@ -36,6 +36,7 @@ Status ReadSet::AddPlan(const sql::Plan& plan) {
     read_ids.insert(step.reference_table_ids.begin(), step.reference_table_ids.end());
     reads_shards |= step.scans_shard_tables;
     if (step.route != sql::Route::kReferenceWrite) continue;
+    RecordChecks(plan, step, /*shard_id=*/0, /*key_hashes=*/{});
     locked_ids.merge(
         FindConnectedReferenceTables(*context_.snapshot()->catalog, step.written_table_id));
   }
@@ -49,9 +50,54 @@ Status ReadSet::AddPlan(const sql::Plan& plan) {
   return {};
 }
 
-void ReadSet::AddLocks(ShardId shard_id, const sql::Step& step, std::span<const ShardLock> locks) {
+void ReadSet::RecordChecks(const sql::Plan& plan, const sql::Step& write, ShardId shard_id,
+                           std::span<const uint64_t> key_hashes) {
+  constexpr size_t kMaxKeyCount = 1000;
+  const metadata::Snapshot& state = snapshot_->metadata();
+  const auto record = [&](TableId table_id, ShardId id) {
+    CheckedRows& rows = checked_rows_[{table_id, id}];
+    rows.last_check_number = ++check_count_;
+    rows.has_all_keys |=
+        key_hashes.empty() || rows.key_hashes.size() + key_hashes.size() > kMaxKeyCount;
+    if (!rows.has_all_keys) rows.key_hashes.insert(key_hashes.begin(), key_hashes.end());
+  };
+  for (const sql::LockedScan& scan : plan.locked_scans) {
+    const catalog::Table* table = state.catalog->FindTable(scan.table_id);
+    if (table == nullptr) continue;
+    if (table->kind() == catalog::TABLE_REFERENCE) {
+      reference_check_numbers_[table->id()] = ++check_count_;
+    } else if (write.RunsOnShards()) {
+      if (table->colocation_id() == write.colocation_id) record(table->id(), shard_id);
+    } else if (const metadata::Group* group = state.FindGroup(table->colocation_id())) {
+      for (uint32_t i = 0; i < group->shard_map.shard_count(); ++i)
+        record(table->id(), group->shard_map.GetSortedShardId(i));
+    }
+  }
+}
+
+void ReadSet::RollBackChecks(uint64_t retained_count) {
+  for (const auto& [table_id, number] : reference_check_numbers_) {
+    if (number > retained_count) reference_table_ids_.insert(table_id);
+  }
+  std::erase_if(checked_rows_, [&](const auto& entry) {
+    const auto& [key, rows] = entry;
+    if (rows.last_check_number <= retained_count) return false;
+    const sql::TableScan scan{.table_id = key.first};
+    std::vector<uint64_t> key_hashes;
+    if (!rows.has_all_keys) key_hashes.assign(rows.key_hashes.begin(), rows.key_hashes.end());
+    storage::RowLockSet row_locks(/*max_value_count=*/0);
+    row_locks.LockKeys(scan.table_id, key_hashes, lock_mode::kRead);
+    std::vector<ShardLock> locks = storage::MakeKeyLocks(key_hashes, lock_mode::kRead);
+    row_locks.AppendLocks(&locks);
+    AddLocks(key.second, {&scan, 1}, locks);
+    return true;
+  });
+}
+
+void ReadSet::AddLocks(ShardId shard_id, std::span<const sql::TableScan> scans,
+                       std::span<const ShardLock> locks) {
   Shard& shard = shards_[shard_id];
-  for (const sql::TableScan& scan : step.scans) shard.table_ids.insert(scan.table_id);
+  for (const sql::TableScan& scan : scans) shard.table_ids.insert(scan.table_id);
   std::vector<ShardLock> escalated_locks;
   if (shard.locks.size() + locks.size() > kMaxLockCount) {
     storage::RowLockSet tables(/*max_value_count=*/0);

@@ -30,8 +30,17 @@ class ReadSet {
 
   // Adds the plan's reference tables. Fails if the transaction could not be validated with it.
   Status AddPlan(const sql::Plan& plan);
-  // `locks` cover what `step` scans on the shard.
-  void AddLocks(ShardId shard_id, const sql::Step& step, std::span<const ShardLock> locks);
+  // `locks` cover what `scans` read on the shard.
+  void AddLocks(ShardId shard_id, std::span<const sql::TableScan> scans,
+                std::span<const ShardLock> locks);
+
+  // The row locks of a write protect the outcome of its foreign key checks, until a rollback to a
+  // savepoint makes those reads. Empty `key_hashes` stand for the whole shard.
+  void RecordChecks(const sql::Plan& plan, const sql::Step& write, ShardId shard_id,
+                    std::span<const uint64_t> key_hashes);
+  uint64_t check_count() const { return check_count_; }
+  // Adds the reads of the checks that were recorded after the first `retained_count`.
+  void RollBackChecks(uint64_t retained_count);
 
   const std::map<ShardId, Shard>& shards() const { return shards_; }
   // Makes `request`, a PREPARE or COMMIT, validate the reads of its shard.
@@ -40,11 +49,20 @@ class ReadSet {
   Task<Result<metadata::LogIndex>> ValidateReferenceTables(Cancellation* cancellation) const;
 
  private:
+  struct CheckedRows {
+    std::set<uint64_t> key_hashes;
+    bool has_all_keys = false;
+    uint64_t last_check_number = 0;
+  };
+
   LoopContext& context_;
   const std::shared_ptr<const ClusterSnapshot> snapshot_;
   std::map<ShardId, Shard> shards_;
   std::set<TableId> reference_table_ids_;
   std::set<TableId> locked_reference_table_ids_;  // By its writes.
+  std::map<std::pair<TableId, ShardId>, CheckedRows> checked_rows_;
+  std::map<TableId, uint64_t> reference_check_numbers_;  // The last one for each table.
+  uint64_t check_count_ = 0;
 };
 
 }  // namespace kintsugi::coordinator

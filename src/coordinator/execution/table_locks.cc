@@ -22,7 +22,7 @@ bool WaitsFor(const metadata::Lock& lock, bool uses_snapshot) {
 
 bool WaitsFor(const catalog::SchemaJob& job, const TableLocks::Holder& holder) {
   return std::ranges::any_of(holder, [&](TableLocks::HeldTable held) {
-    return absl::c_linear_search(job.draining_table_ids(), held.table_id);
+    return !held.is_indirect && absl::c_linear_search(job.draining_table_ids(), held.table_id);
   });
 }
 
@@ -50,12 +50,24 @@ TableLockMode GetMode(const sql::Plan* plan, const sql::TableAccess& access) {
   return plan != nullptr ? GetTableLockMode(*plan, access) : TableLockMode::kRowExclusive;
 }
 
+// Visits the tables that `plan`, which may be null, uses only through foreign keys.
+void VisitIndirectTables(const sql::Plan* plan, const auto& visit) {
+  if (plan == nullptr) return;
+  const auto visit_table = [&](TableId id) {
+    if (std::ranges::count(plan->tables, id, &sql::TableAccess::table_id) == 0)
+      visit(sql::TableAccess{.table_id = id});
+  };
+  for (const sql::RowChange& change : plan->row_changes) visit_table(change.table_id);
+  for (const sql::LockedScan& scan : plan->locked_scans) visit_table(scan.table_id);
+}
+
 // Returns how many of the tables of `holder` an exclusive or explicit `lock` conflicts with.
 uint32_t CountConflicts(const metadata::Lock& lock, const TableLocks::Holder& holder) {
   return static_cast<uint32_t>(std::ranges::count_if(holder, [&lock](TableLocks::HeldTable held) {
     return Includes(lock, held.table_id) &&
-           (lock.mode == metadata::LOCK_TABLE ? HaveConflict(GetExplicitMode(lock), held.mode)
-                                              : WaitsFor(lock, held.uses_snapshot));
+           (lock.mode == metadata::LOCK_TABLE
+                ? HaveConflict(GetExplicitMode(lock), held.mode)
+                : !held.is_indirect && WaitsFor(lock, held.uses_snapshot));
   }));
 }
 
@@ -69,12 +81,15 @@ bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& ho
     for (const sql::TableAccess& access : tables) {
       if (IsBlocked(access, holder, plan)) return false;
     }
+    for (const auto& lock : snapshot.draining_locks) {
+      if (AreIndirectTablesBlockedBy(*lock, holder, plan)) return false;
+    }
   }
   for (const sql::TableAccess& access : tables) {
     const TableLockMode mode = GetMode(plan, access);
     const auto is_same = [&](HeldTable held) {
       return held.table_id == access.table_id && held.uses_snapshot == uses_snapshot &&
-             held.mode >= mode;
+             held.mode >= mode && !held.is_indirect;
     };
     if (std::ranges::any_of(holder, is_same)) continue;
     holder.push_back(
@@ -84,6 +99,15 @@ bool TableLocks::TryAcquire(std::span<const sql::TableAccess> tables, Holder& ho
     ++counts.by_mode.at(static_cast<size_t>(mode));
     if (uses_snapshot) ++counts.with_snapshot;
   }
+  VisitIndirectTables(plan, [&](const sql::TableAccess& access) {
+    const TableLockMode mode = GetMode(plan, access);
+    const auto is_same = [&](HeldTable held) {
+      return held.table_id == access.table_id && held.mode >= mode && held.is_indirect;
+    };
+    if (std::ranges::any_of(holder, is_same)) return;
+    holder.push_back({.table_id = access.table_id, .mode = mode, .is_indirect = true});
+    ++counts_[access.table_id].by_mode.at(static_cast<size_t>(mode));
+  });
   return true;
 }
 
@@ -107,7 +131,8 @@ std::vector<metadata::LockId> TableLocks::ListBlockingLocks(
     const auto is_blocked = [&](const sql::TableAccess& access) {
       return IsBlockedBy(*lock, access, holder, plan);
     };
-    if (std::ranges::any_of(tables, is_blocked)) lock_ids.push_back(lock->id);
+    if (std::ranges::any_of(tables, is_blocked) || AreIndirectTablesBlockedBy(*lock, holder, plan))
+      lock_ids.push_back(lock->id);
   }
   return lock_ids;
 }
@@ -144,6 +169,15 @@ bool TableLocks::IsBlockedBy(const metadata::Lock& lock, const sql::TableAccess&
   return has_conflict && Includes(lock, access.table_id) && CountConflicts(lock, holder) == 0;
 }
 
+bool TableLocks::AreIndirectTablesBlockedBy(const metadata::Lock& lock, const Holder& holder,
+                                            const sql::Plan* plan) const {
+  bool is_blocked = false;
+  VisitIndirectTables(plan, [&](const sql::TableAccess& access) {
+    is_blocked |= lock.mode == metadata::LOCK_TABLE && IsBlockedBy(lock, access, holder, plan);
+  });
+  return is_blocked;
+}
+
 bool TableLocks::IsBlocked(const sql::TableAccess& access, const Holder& holder,
                            const sql::Plan* plan) const {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
@@ -155,14 +189,15 @@ bool TableLocks::IsBlocked(const sql::TableAccess& access, const Holder& holder,
 
 bool TableLocks::IsCounted(const metadata::Lock& lock, HeldTable held) const {
   const auto drain = drains_.find(lock.id);
-  return drain != drains_.end() && held.generation < drain->second.generation &&
-         WaitsFor(lock, held.uses_snapshot) && Includes(lock, held.table_id);
+  return !held.is_indirect && drain != drains_.end() &&
+         held.generation < drain->second.generation && WaitsFor(lock, held.uses_snapshot) &&
+         Includes(lock, held.table_id);
 }
 
 void TableLocks::AdmitRowChanges(Holder& holder, size_t count) {
   const auto& locks = metadata_.snapshot()->draining_locks;
   for (HeldTable& held : std::span(holder).first(count)) {
-    if (held.uses_snapshot) continue;
+    if (held.uses_snapshot || held.is_indirect) continue;
     for (const auto& lock : locks) {
       if (GetLockPurpose(*lock) == LockPurpose::kRows && IsCounted(*lock, held)) {
         --drains_.at(lock->id).remaining_count;
@@ -179,7 +214,7 @@ void TableLocks::Release(Holder& holder, size_t retained_count) {
   const auto& locks = metadata_.snapshot()->draining_locks;
   for (const HeldTable held : std::span(holder).subspan(retained_count)) {
     Counts& counts = counts_[held.table_id];
-    --counts.total;
+    if (!held.is_indirect) --counts.total;
     --counts.by_mode.at(static_cast<size_t>(held.mode));
     if (held.uses_snapshot) --counts.with_snapshot;
     for (const auto& lock : locks) {
@@ -188,6 +223,11 @@ void TableLocks::Release(Holder& holder, size_t retained_count) {
   }
   holder.resize(retained_count);
   if (!locks.empty()) AcknowledgeExclusiveLocks();
+}
+
+void TableLocks::ReleaseDirectTables(Holder& holder) {
+  const auto is_indirect = [](HeldTable held) { return held.is_indirect; };
+  Release(holder, std::partition(holder.begin(), holder.end(), is_indirect) - holder.begin());
 }
 
 uint32_t TableLocks::CountAwaitedTables(const metadata::Lock& lock) const {
@@ -215,7 +255,8 @@ void TableLocks::AcknowledgeExclusiveLocks() {
   absl::erase_if(drains_, [&](const auto& entry) { return !snapshot.FindLock(entry.first); });
   if (snapshot.draining_locks.empty()) return;
   // Dropping a table takes an exclusive lock, so this bounds the map.
-  absl::erase_if(counts_, [](const auto& entry) { return entry.second.total == 0; });
+  absl::erase_if(counts_,
+                 [](const auto& entry) { return std::ranges::max(entry.second.by_mode) == 0; });
   for (const auto& lock : snapshot.draining_locks) {
     uint32_t held_count = CountAwaitedTables(*lock);
     if (lock->mode == metadata::LOCK_DRAIN) {

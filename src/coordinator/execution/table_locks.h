@@ -31,6 +31,8 @@ class TableLocks {
     bool uses_snapshot;
     bool is_repeatable_read;
     TableLockMode mode;
+    // The plan uses it only through a foreign key, so only LOCK TABLE waits for it.
+    bool is_indirect = false;
   };
   // The tables that one transaction holds, in the order of acquisition.
   using Holder = absl::InlinedVector<HeldTable, 4>;
@@ -58,13 +60,15 @@ class TableLocks {
   void AdmitRowChanges(Holder& holder, size_t count);
   // Releases all but the first `retained_count` tables.
   void Release(Holder& holder, size_t retained_count);
+  // Releases all but the indirect tables.
+  void ReleaseDirectTables(Holder& holder);
 
   // Must follow every change of the metadata.
   void AcknowledgeExclusiveLocks();
 
  private:
   struct Counts {
-    uint32_t total = 0;
+    uint32_t total = 0;  // Without the indirect ones, which only `by_mode` counts.
     uint32_t with_snapshot = 0;
     std::array<uint32_t, static_cast<size_t>(TableLockMode::kRowExclusive) + 1> by_mode{};
   };
@@ -76,6 +80,8 @@ class TableLocks {
   bool IsBlocked(const sql::TableAccess& access, const Holder& holder, const sql::Plan* plan) const;
   bool IsBlockedBy(const metadata::Lock& lock, const sql::TableAccess& access, const Holder& holder,
                    const sql::Plan* plan) const;
+  bool AreIndirectTablesBlockedBy(const metadata::Lock& lock, const Holder& holder,
+                                  const sql::Plan* plan) const;
   // Returns null unless `lock` is an explicit lock of a session of this loop.
   const Holder* FindOwner(const metadata::Lock& lock) const;
   // Returns how many HeldTables of this loop `lock` waits for.

@@ -9,6 +9,7 @@
 #include "coordinator/execution/advisory_lock_guard.h"
 #include "coordinator/execution/deferred_constraints.h"
 #include "coordinator/execution/plan_run.h"
+#include "coordinator/execution/read_set.h"
 #include "coordinator/schema/schema_service.h"
 #include "io/future.h"
 
@@ -162,7 +163,7 @@ Task<Status> TransactionControl::CommitTransaction() {
   }
   if (!session_.schema_transaction.is_active()) co_return Status();
   CO_RETURN_IF_ERROR(session_.statement.cancellation().reason());
-  if (!is_joint_commit) ReleaseTables(0);
+  if (!is_joint_commit) ReleaseDirectTables();
   AdvisoryLockGuard guard(session_);
   session_.sequences.DiscardStaleBlocks();
   Task<Status> commit = session_.statement.RunMetadataCommit(session_.schema_transaction.Commit());
@@ -186,9 +187,15 @@ Task<Status> TransactionControl::SetConstraints(std::vector<catalog::ObjectId> c
 
 Status TransactionControl::ReleaseAllTables() {
   RETURN_IF_ERROR(CheckTableLocks());
-  ReleaseTables(0);
-  for (Savepoint& savepoint : savepoints_) savepoint.table_count = 0;
+  ReleaseDirectTables();
   return {};
+}
+
+// The others must keep LOCK TABLE waiting until the cascades of reference writes have committed.
+void TransactionControl::ReleaseDirectTables() {
+  session_.context.table_locks().ReleaseDirectTables(tables_);
+  RetainTables();
+  for (Savepoint& savepoint : savepoints_) savepoint.table_count = tables_.size();
 }
 
 void TransactionControl::DescribeWaits(rpc::WaitGraph& graph) const {
@@ -287,6 +294,7 @@ size_t TransactionControl::CreateSavepoint() {
   savepoint.queued_checks = session_.queued_checks;
   savepoint.table_count = retained_table_count_;
   savepoint.explicit_lock_count = explicit_locks_.size();
+  if (session_.read_set != nullptr) savepoint.check_count = session_.read_set->check_count();
   return savepoints_.size() - 1;
 }
 
@@ -303,6 +311,7 @@ Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
   session_.settings.statement_timeout_ms = timeout_ms;
   savepoints_.resize(index + 1);
   const Savepoint& savepoint = savepoints_.back();
+  if (session_.read_set != nullptr) session_.read_set->RollBackChecks(savepoint.check_count);
   if (savepoint.shards.empty()) {
     AbortShardTransaction();
     co_await WaitForAbort();

@@ -90,10 +90,12 @@ class TransactionControl {
     SchemaTransaction::Savepoint schema;
     size_t table_count = 0;
     size_t explicit_lock_count = 0;
+    uint64_t check_count = 0;  // See ReadSet::RollBackChecks.
     std::shared_ptr<const rpc::TransactionState> constraint_modes;
     QueuedChecks queued_checks;
   };
 
+  void ReleaseDirectTables();
   void BeginStatement();
   void EndStatement();
   void AbortShardTransaction();

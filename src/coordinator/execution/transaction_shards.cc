@@ -144,7 +144,9 @@ void TransactionShards::AdmitRowChanges() { control_.AdmitRowChanges(); }
 
 std::set<TableId> TransactionShards::ListLockedTables() const {
   std::set<TableId> table_ids;
-  for (const TableLocks::HeldTable held : control_.held_tables()) table_ids.insert(held.table_id);
+  for (const TableLocks::HeldTable held : control_.held_tables()) {
+    if (!held.is_indirect) table_ids.insert(held.table_id);
+  }
   return table_ids;
 }
 

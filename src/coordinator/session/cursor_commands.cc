@@ -89,7 +89,7 @@ Task<Result<std::shared_ptr<PendingRows>>> SpoolQuery(SessionContext& session,
 void SuspendPortal(SessionContext& session, const sql::Plan& plan,
                    std::shared_ptr<PendingRows> rows, Portal& portal) {
   portal.state = Portal::State::kSuspended;
-  if (!plan.locked_scans.empty()) {
+  if (!plan.locked_scans.empty() && std::ranges::none_of(plan.steps, &sql::Step::IsWrite)) {
     rows->locked_rows = std::make_unique<LockedRowTracker>(plan, session.memory);
   }
   portal.pending_rows = std::move(rows);

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "catalog/catalog.h"
+#include "sql/binder/write_order.h"
+#include "sql/ddl/sqlite_text.h"
 #include "sql/planner/key_restriction.h"
 #include "sql/tree/table_layout.h"
 
@@ -41,6 +42,30 @@ std::vector<LockedScan> ListLockedScans(Relation* query, const std::vector<Varia
     }
   }
   return scans;
+}
+
+void AddForeignKeyScans(const Relation& write, const catalog::Catalog& catalog,
+                        std::vector<LockedScan>* scans) {
+  const auto add_scan = [&](TableId id) {
+    if (std::ranges::count(*scans, id, &LockedScan::table_id) == 0) scans->push_back({id});
+  };
+  const WriteAction& action = *write.write;
+  for (const catalog::Constraint& key : write.table->constraints()) {
+    if (key.kind() == catalog::CONSTRAINT_FOREIGN_KEY &&
+        (action.command == Command::kInsert || AssignsAny(write, ddl::GetSpan(key.column_ids())))) {
+      add_scan(key.referenced_table_id());
+    }
+  }
+  for (const auto [child, key] : catalog.GetReferencingConstraints(write.table->id())) {
+    if (action.command == Command::kDelete ||
+        AssignsAny(write, ddl::GetSpan(key->referenced_column_ids()))) {
+      add_scan(child->id());
+    }
+  }
+  for (const catalog::Table* table : action.cascade_targets) {
+    for (const auto [child, key] : catalog.GetReferencingConstraints(table->id()))
+      add_scan(child->id());
+  }
 }
 
 std::map<uint32_t, std::vector<ShardKey>> FindChangedValues(const Relation& write) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "sql/plan.h"
 #include "sql/tree/relation.h"
 
@@ -12,6 +13,10 @@ namespace kintsugi::sql {
 
 // `columns` are the variables of the result of `query`.
 std::vector<LockedScan> ListLockedScans(Relation* query, const std::vector<VariableId>& columns);
+
+// Adds the tables in which the foreign key checks of `write` may search.
+void AddForeignKeyScans(const Relation& write, const catalog::Catalog& catalog,
+                        std::vector<LockedScan>* scans);
 
 // Returns, by column id, constants and parameters of which each row that the UPDATE or DELETE
 // `write` changes has one.
