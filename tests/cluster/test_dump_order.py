@@ -61,3 +61,30 @@ def test_dump_with_a_subscription_loads(create_database):
                                 "FROM pg_subscription") == "mover|f\n" * 2
     with psycopg.connect(url) as connection, pytest.raises(psycopg.errors.InsufficientPrivilege):
         connection.execute("SET ROLE visitor; ALTER SUBSCRIPTION move_in OWNER TO visitor")
+
+
+def test_a_restored_view_calls_its_original_overload(create_database, postgres_url):
+    url = create_database("source")
+    run_psql(url, """
+        CREATE TYPE mood AS ENUM ('ok');
+        CREATE FUNCTION pick(a numeric, b bpchar DEFAULT '') RETURNS text LANGUAGE sql
+          AS $$SELECT $1 || $2$$;
+        CREATE FUNCTION name_mood(mood) RETURNS text LANGUAGE sql AS $$SELECT 'enum'$$;
+        CREATE TABLE parcels (weight int); INSERT INTO parcels VALUES (5);
+        CREATE VIEW fees AS SELECT pick(weight)AS a, public.pick( weight + (ARRAY[1, 2])[2],'xy') b,
+          pick(b=>'z', a := length(pick(weight, NULL::bpchar)) ) c, name_mood('ok') d,
+          pick(1.5, 'xy' -- A comment.
+          ) e, (TABLE parcels) f, g FROM parcels, pick((SELECT * FROM parcels)) g
+          GROUP BY weight, g;
+        CREATE FUNCTION pick(a int, b text DEFAULT '') RETURNS text LANGUAGE sql
+          AS $$SELECT 'int'$$;
+        CREATE FUNCTION pick(a numeric, b text) RETURNS text LANGUAGE sql AS $$SELECT 'text'$$;
+        CREATE FUNCTION name_mood(text) RETURNS text LANGUAGE sql AS $$SELECT 'text'$$""")
+    dump = run_pg_dump(url, "--no-owner")
+    target_url = create_database("target")
+    for restored_url in [target_url, postgres_url]:
+        run_psql(restored_url, dump)
+    for queried_url in [url, target_url, postgres_url]:
+        assert run_psql(queried_url, "TABLE fees") == "5|7xy||enum|1.5xy|5|5\n"
+    definition = "SELECT pg_get_viewdef('fees')"
+    assert run_psql(target_url, definition).count("::") == run_psql(url, definition).count("::")

@@ -10,6 +10,7 @@
 #include "sql/binder/literal_constraints.h"
 #include "sql/binder/view_recorder.h"
 #include "sql/function_result.h"
+#include "sql/generator/deparse.h"
 #include "sql/plpgsql/program_parser.h"
 #include "sql/stored_names.h"
 #include "types/overloads.h"
@@ -183,6 +184,13 @@ Result<const Function*> Binder::ResolveUserFunction(const pg_query::FuncCall& no
     recorder->RecordName(
         node.location(), node.funcname_size(),
         StoredName{StoredName::Kind::kFunction, std::to_string(function.id())}.Format());
+    // A dump has the function's name, for which a later overload may fit the arguments better.
+    std::vector<std::string> type_names(argument_types.size());
+    for (size_t i = 0; i < type_names.size(); ++i) {
+      if (argument_types[i] != chosen->parameter_types[i])
+        type_names[i] = FormatCastType(chosen->parameter_types[i]);
+    }
+    recorder->RecordArgumentCasts(node, type_names);
   }
   return &function;
 }

@@ -104,6 +104,36 @@ void ViewRecorder::RecordName(int location, int part_count, std::string stored_n
   ReplaceTokens(FindTokenIndex(location), 2 * part_count - 1).text = std::move(stored_name);
 }
 
+// The casts extend the call's delimiters, since an argument's own tokens may have replacements.
+void ViewRecorder::RecordArgumentCasts(const pg_query::FuncCall& call,
+                                       std::span<const std::string> type_names) {
+  size_t index = FindTokenIndex(call.location()) + 2 * call.funcname_size() - 1;
+  if (index >= tokens_.size() || !tokens_[index].IsSymbol('(')) return;
+  const auto replace_delimiter = [&](size_t first_index, size_t count, std::string text) {
+    Replacement& replacement = ReplaceTokens(first_index, count);
+    replacement.text = std::move(text);
+    if (!replacement.text.ends_with(')'))
+      replacement.end_offset = tokens_.at(first_index + count).offset;
+  };
+  std::string suffix;  // Of the previous argument.
+  for (int i = 0; i < call.args_size(); ++i) {
+    const bool is_cast = !type_names[i].empty();
+    const bool has_name = call.args(i).has_named_arg_expr();
+    const std::string_view prefix = is_cast && !has_name ? "(" : "";
+    if (!suffix.empty() || !prefix.empty())
+      replace_delimiter(index, 1, fmt::format("{}{}{}", suffix, i == 0 ? "(" : ", ", prefix));
+    if (is_cast && has_name) replace_delimiter(index + 2, 2, "=> (");
+    suffix = is_cast ? ")::" + type_names[i] : "";
+    for (int depth = 0;;) {
+      const Token& token = tokens_.at(++index);
+      if (depth == 0 && (token.IsSymbol(',') || token.IsSymbol(')'))) break;
+      if (token.IsSymbol('(') || token.IsSymbol('[')) ++depth;
+      if (token.IsSymbol(')') || token.IsSymbol(']')) --depth;
+    }
+  }
+  if (!suffix.empty()) replace_delimiter(index, 1, suffix + ")");
+}
+
 void ViewRecorder::RecordGroupedPrimaryKey(const catalog::Table& table) {
   constraint_ids_.insert(catalog::FindDeclaredPrimaryKey(table)->constraint_id());
 }
@@ -132,7 +162,7 @@ catalog::ViewQuery ViewRecorder::MakeQuery() const {
   size_t copied_offset = 0;
   for (const auto& [offset, replacement] : replacements_) {
     text += query_.substr(copied_offset, offset - copied_offset);
-    separate_from(offset - 1);
+    if (replacement.text.find_first_of(kSeparators) != 0) separate_from(offset - 1);
     text += replacement.text;
     if (replacement.source) {
       catalog::ViewSource& source = *query.add_sources() = *replacement.source;
@@ -144,7 +174,10 @@ catalog::ViewQuery ViewRecorder::MakeQuery() const {
       source.mutable_used_column_ids()->Add(used_ids.begin(), used_ids.end());
     }
     copied_offset = replacement.end_offset;
-    if (replacement.source || !replacement.text.empty()) separate_from(copied_offset);
+    if (replacement.source ||
+        (!replacement.text.empty() && kSeparators.find(text.back()) == std::string_view::npos)) {
+      separate_from(copied_offset);
+    }
   }
   text += query_.substr(copied_offset);
   query.mutable_constraint_ids()->Add(constraint_ids_.begin(), constraint_ids_.end());

@@ -38,6 +38,8 @@ class ViewRecorder {
   void RecordLiteralValue(const ExpressionPtr& constant, const Expression& value);
   // Replaces the dotted name of `part_count` parts at `location`.
   void RecordName(int location, int part_count, std::string stored_name);
+  // Casts each argument of `call` to its element of `type_names`, unless that is empty.
+  void RecordArgumentCasts(const pg_query::FuncCall& call, std::span<const std::string> type_names);
   void RecordGroupedPrimaryKey(const catalog::Table& table);
   // `location` is that of OPERATOR(schema.symbol).
   void RecordOperatorSchema(int location, std::string stored_name);

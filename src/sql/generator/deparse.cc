@@ -16,10 +16,6 @@ namespace {
 using Kind = Expression::Kind;
 namespace oid = types::oid;
 
-std::string FormatCastType(types::Type type) {
-  return HasStoredName(type) ? FormatStoredType(type) : FormatExactType(type);
-}
-
 // An operator of citext is in the extension's schema, and a dump must name that.
 std::string FormatOperator(std::string_view symbol, types::Oid left_type) {
   if (left_type != oid::kCitext) return std::string(symbol);
@@ -179,6 +175,10 @@ class Deparser {
 };
 
 }  // namespace
+
+std::string FormatCastType(types::Type type) {
+  return HasStoredName(type) ? FormatStoredType(type) : FormatExactType(type);
+}
 
 std::string FormatExactType(types::Type type) {
   if (type == types::Type(oid::kBpchar)) return "bpchar";

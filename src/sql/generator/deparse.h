@@ -7,6 +7,9 @@
 
 namespace kintsugi::sql {
 
+// Returns the stored text of `type` as the target of a cast.
+std::string FormatCastType(types::Type type);
+
 // Prints a table expression in PostgreSQL's dialect, in the style of pg_get_expr. The casts that
 // assign the value to its column are left out.
 std::string DeparseExpression(const Expression& expression,
