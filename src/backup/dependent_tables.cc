@@ -153,4 +153,18 @@ std::string DescribeTablesAtRisk(const catalog::Catalog& catalog, ColocationId c
                     absl::StrJoin(names, "\", \""));
 }
 
+std::string DescribeInvalidatedIndexes(const catalog::Catalog& catalog, ColocationId group_id) {
+  std::vector<std::string> names;
+  for (const catalog::Table* table : catalog.GetGroupTables(group_id)) {
+    for (const catalog::Index& index : table->indexes()) {
+      if (index.has_global()) names.push_back(index.name());
+    }
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      " These global indexes become invalid until REINDEX INDEX has rebuilt them, and the unique "
+      "ones refuse new keys meanwhile: {}.",
+      fmt::join(names, ", "));
+}
+
 }  // namespace kintsugi::backup

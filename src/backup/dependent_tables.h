@@ -39,4 +39,7 @@ DependentTables FindDependentTables(const metadata::ClusterContent& archived,
 // table of the group that has a constraint which nothing checks again.
 std::string DescribeTablesAtRisk(const catalog::Catalog& catalog, ColocationId colocation_id);
 
+// A sentence with a leading space for the report of a loss in the group, or "".
+std::string DescribeInvalidatedIndexes(const catalog::Catalog& catalog, ColocationId group_id);
+
 }  // namespace kintsugi::backup

@@ -72,10 +72,12 @@ Status LogSegmentWriter::WriteRound(std::vector<ShardIncrement>& increments,
     if (increment.position.lsn() >= increment.closing_lsn) {
       increment.closed_index = std::max(increment.closed_index, increment.next_closed_index);
     }
-    if (increment.closed_index == closed_index) continue;
+    const uint64_t stored_index =
+        increment.closed_index >= increment.min_complete_index ? increment.closed_index : 0;
+    if (stored_index == closed_index) continue;
     LogBatch::Closure& closure = *batch.add_closures();
     closure.set_shard_id(increment.position.shard_id());
-    closure.set_closed_index(increment.closed_index);
+    closure.set_closed_index(stored_index);
   }
   ++round_count_;
   return WriteBatch(batch, payload);

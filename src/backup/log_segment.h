@@ -27,6 +27,8 @@ struct ShardIncrement {
   uint64_t closed_index = 0;
   uint64_t next_closed_index = 0;
   Lsn closing_lsn = 0;
+  // At a lower index, a split's child lacks rows of its parent, so the segment has zero instead.
+  uint64_t min_complete_index = 0;
   bool is_read = false;  // Whether the writer has called `read_entries`.
   Status read_status;
 };

@@ -110,11 +110,13 @@ Result<std::string> MetadataHistory::AddIncompleteShards(RestorePoint& point) co
   closed_index = std::max(closed_index, points_.front().index);
   point.time_us = std::min(point.time_us, GetTimeUs(closed_index));
   ASSIGN_OR_RETURN(const metadata::ClusterContent archived, ReadContentAt(closed_index));
+  std::string effects = FindDependentTables(archived, point.content, colocation_ids).Describe();
+  const catalog::Catalog catalog(point.content.catalog());
+  for (const ColocationId id : colocation_ids) effects += DescribeInvalidatedIndexes(catalog, id);
   return fmt::format(
       "With confirm_shards => true, the restore lacks the writes to {} that were acknowledged "
       "after {}, also those of transactions that stay committed on other shards.{}",
-      FormatShardIds(point.cut.incomplete_shard_ids()), FormatTime(point.time_us),
-      FindDependentTables(archived, point.content, colocation_ids).Describe());
+      FormatShardIds(point.cut.incomplete_shard_ids()), FormatTime(point.time_us), effects);
 }
 
 std::string MetadataHistory::DescribeNearestTimes(int64_t time_us, PointIterator after) const {

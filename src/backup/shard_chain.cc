@@ -42,7 +42,8 @@ ShardChain::ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> write
     : leader_epoch_(config.leader_epoch()),
       writer_node_ids_(std::move(writer_node_ids)),
       has_predecessor_(has_predecessor),
-      preceding_index_(preceding_index) {
+      preceding_index_(preceding_index),
+      min_complete_index_(config.split_parent_shard_id() == 0 ? 0 : UINT64_MAX) {
   position_.set_shard_id(config.shard_id());
 }
 
@@ -103,6 +104,8 @@ void ShardChain::BeginClosure(shard::Placement& placement, shard::Placement* par
     closure.parent_lsn = parent->store().last_lsn();
     closure.awaits_import = true;
   }
+  if (closure.awaits_import || placement.config().split_parent_shard_id() == 0)
+    min_complete_index_ = std::min(min_complete_index_, metadata_index);
   closure_ = std::move(closure);
 }
 
@@ -207,7 +210,8 @@ ShardIncrement ShardChain::SelectEntries(replication::Host& host, Lsn last_lsn,
   ShardIncrement increment{.position = position_,
                            .has_new_image = position_.backup_id() != recorded_backup_id_,
                            .last_lsn = last_lsn,
-                           .closed_index = closed_index_};
+                           .closed_index = closed_index_,
+                           .min_complete_index = min_complete_index_};
   if (last_lsn > position_.lsn()) {
     increment.last_epoch = host.log().GetEpoch(position_.shard_id(), last_lsn).value_or(0);
     increment.read_entries =

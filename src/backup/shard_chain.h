@@ -105,6 +105,7 @@ class ShardChain {
   std::optional<Closure> closure_;
   std::optional<Lsn> imported_parent_lsn_;
   bool has_closed_import_ = false;
+  uint64_t min_complete_index_;  // See ShardIncrement.
   // The backup that receives the entries after `first_backup_lsn_`.
   BackupId current_backup_id_ = 0;
   Lsn first_backup_lsn_ = 0;

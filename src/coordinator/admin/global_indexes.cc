@@ -116,20 +116,6 @@ Task<Result<std::set<ShardId>>> FindShardsWithWrongEntries(AdminCall& call) {
   co_return shard_ids;
 }
 
-std::string DescribeInvalidatedIndexes(const catalog::Catalog& catalog, ColocationId group_id) {
-  std::vector<std::string> names;
-  for (const catalog::Table* table : catalog.GetGroupTables(group_id)) {
-    for (const catalog::Index& index : table->indexes()) {
-      if (index.has_global()) names.push_back(index.name());
-    }
-  }
-  if (names.empty()) return "";
-  return fmt::format(
-      " These global indexes become invalid until REINDEX INDEX has rebuilt them, and the unique "
-      "ones refuse new keys meanwhile: {}.",
-      fmt::join(names, ", "));
-}
-
 Task<Status> InvalidateGlobalIndexes(AdminCall& call, ColocationId group_id) {
   while (true) {
     const catalog::CatalogPtr catalog = call.context.snapshot()->catalog;

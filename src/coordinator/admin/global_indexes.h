@@ -1,7 +1,6 @@
 #pragma once
 
 #include <set>
-#include <string>
 
 #include "coordinator/admin/functions.h"
 
@@ -10,9 +9,6 @@ namespace kintsugi::coordinator::admin {
 // Compares each global index with its table, at one snapshot. Returns the shards whose entries
 // differ, and all those of a group with an invalid index.
 Task<Result<std::set<ShardId>>> FindShardsWithWrongEntries(AdminCall& call);
-
-// A sentence with a leading space for the report of a loss in the group, or "".
-std::string DescribeInvalidatedIndexes(const catalog::Catalog& catalog, ColocationId group_id);
 
 // Must precede any command that lets a shard of the group serve without all its writes.
 Task<Status> InvalidateGlobalIndexes(AdminCall& call, ColocationId group_id);

@@ -279,7 +279,8 @@ Task<Result<RowBatch>> AcceptDataLoss(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[1], NodeRole::kWorker));
   CO_ASSIGN_OR_RETURN(std::string loss, DescribeLoss(*call.context.snapshot(), shard, node));
   loss += backup::DescribeTablesAtRisk(*call.context.snapshot()->catalog, shard.colocation_id);
-  loss += DescribeInvalidatedIndexes(*call.context.snapshot()->catalog, shard.colocation_id);
+  loss +=
+      backup::DescribeInvalidatedIndexes(*call.context.snapshot()->catalog, shard.colocation_id);
   loss += co_await DescribeUndecidedTransactions(call, shard.id);
   if (call.arguments[2].integer() == 0) co_return MakeUnconfirmedResult(loss);
   LOG_WARNING("an operator is accepting a loss of data", "effect", loss);

@@ -86,6 +86,22 @@ Status ReplaceAdmin(const catalog::Role& admin, catalog::CatalogData& restored) 
   return {};
 }
 
+// The restored initial database takes the name `initial_name`.
+Status CheckDatabaseNames(const catalog::CatalogData& restored, const std::string& initial_name) {
+  if (std::ranges::count(restored.databases(), initial_name, &catalog::Database::name) > 0) {
+    return MakeError(sqlstate::kDuplicateDatabase,
+                     "the backup has a database \"{}\", which is also this cluster's "
+                     "database_name: restore into a cluster with another database_name",
+                     initial_name);
+  }
+  for (const catalog::SchemaJob& job : restored.schema_jobs()) {
+    catalog::CatalogData pending;
+    if (pending.ParseFromString(job.commit().catalog()))
+      RETURN_IF_ERROR(CheckDatabaseNames(pending, initial_name));
+  }
+  return {};
+}
+
 // Blocking.
 Result<PreparedRestore> PrepareClusterRestore(const backup::Archive& archive,
                                               std::optional<int64_t> time_us,
@@ -192,6 +208,8 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
     return PrepareClusterRestore(archive, time_us, allows_incomplete_shards, admin);
   };
   CO_ASSIGN_OR_RETURN(PreparedRestore prepared, co_await AccessArchive(call, std::move(prepare)));
+  CO_RETURN_IF_ERROR(
+      CheckDatabaseNames(prepared.content.catalog(), call.context.config().database_name));
   metadata::ClusterRestore& restore = *prepared.command.mutable_cluster_restore();
   const auto& incomplete_shard_ids = restore.order().cut().incomplete_shard_ids();
   CO_RETURN_IF_ERROR(co_await CheckConfirmations(*hold, prepared.clock_warning,
@@ -212,10 +230,16 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
       co_await UploadContent(call, restore.upload_id(), prepared.serialized_content));
   release_delay_us = kHoldHandoverDelayUs;
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, prepared.command));
+  std::set<ColocationId> incomplete_group_ids;
   for (const ShardId id : incomplete_shard_ids) {
     const metadata::Shard* shard = call.context.snapshot()->FindShard(id);
-    if (shard == nullptr) continue;
-    CO_RETURN_IF_ERROR(co_await InvalidateGlobalIndexes(call, shard->colocation_id));
+    if (shard != nullptr) incomplete_group_ids.insert(shard->colocation_id);
+  }
+  for (const ColocationId id : incomplete_group_ids) {
+    CO_RETURN_IF_ERROR(co_await InvalidateGlobalIndexes(call, id));
+    const std::string text =
+        backup::DescribeInvalidatedIndexes(*call.context.snapshot()->catalog, id);
+    if (!text.empty()) call.warnings->emplace_back("a restored shard lacks writes." + text);
   }
   if (restore.pauses_expiry()) {
     LOG_WARNING("expiry is paused after the restore");
@@ -271,12 +295,14 @@ Result<PreparedRestore> PrepareShardRestore(const backup::Archive& archive,
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
   const Result<backup::RestorePlans> plans =
       backup::PlanRestore(archive, {{shard.id, shard.colocation_id}}, nullptr);
-  if (plans.status().HasCode(sqlstate::kDataCorrupted)) {
+  if (plans.ok() ? plans->at(shard.id).closed_index == 0
+                 : plans.status().HasCode(sqlstate::kDataCorrupted)) {
     const Result<backup::RestorePoint> latest = history.FindRestorePoint(std::nullopt);
     if (latest.ok() && !latest->ListShards().contains(shard.id)) {
       return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                        "the backup has nothing of shard {}, which was created after {}: call "
-                       "kintsugi.accept_data_loss instead",
+                       "kintsugi.accept_data_loss instead. If a split created it, "
+                       "kintsugi.restore_cluster on a new cluster has its parent's rows",
                        shard.id, backup::FormatTime(latest->time_us));
     }
   }
@@ -385,7 +411,7 @@ Task<Result<RowBatch>> RestoreShard(AdminCall call) {
       "shards.{}{}{}{}",
       call.context.snapshot()->GetNodeName(node_id), shard.id, backup::FormatTime(prepared.time_us),
       DescribeWitness(*call.context.snapshot(), shard), tables.Describe(),
-      DescribeInvalidatedIndexes(*call.context.snapshot()->catalog, shard.colocation_id),
+      backup::DescribeInvalidatedIndexes(*call.context.snapshot()->catalog, shard.colocation_id),
       undecided_text);
   if (call.arguments[1].integer() == 0) co_return MakeUnconfirmedResult(loss);
   CO_RETURN_IF_ERROR(CheckShardIsNamed(call, shard));

@@ -204,6 +204,14 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
     co_return MakeError(sqlstate::kInvalidCatalogName, "database \"{}\" does not exist",
                         request.database_name);
   }
+  if (request.database_name == config.database_name &&
+      std::ranges::count(catalog.data().databases(), config.database_name,
+                         &catalog::Database::name) > 0) {
+    co_return MakeError(sqlstate::kDuplicateDatabase,
+                        "the setting database_name gives the initial database the name of the "
+                        "database \"{}\": change that setting",
+                        request.database_name);
+  }
   if (!catalog.HasPrivileges(login.role.id(), database->access(), catalog::PRIVILEGE_CONNECT)) {
     co_return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for database \"{}\"",
                         request.database_name);

@@ -1,0 +1,77 @@
+"""What a restore must refuse or report, because its result would mislead."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from harness import wait_until
+from test_backup import (create_notes, destroy_placements, query_with_timeout, restore_cluster,
+                         start_backup, wait_for_backup)
+from test_backup_coverage import SMALL, get_current_time, verify_time
+from test_splits import count_worker_placements, split_shard
+
+
+def test_a_child_whose_copy_was_not_archived_is_not_restored(start_cluster, tmp_path):
+    row_count = 12000
+    cluster = start_cluster(workers=4, racks=4)
+    # The index makes the split's copy slow.
+    cluster.query("""CREATE TABLE parcels (id int PRIMARY KEY, note text);
+        SELECT create_distributed_table('parcels', 'id', shard_count => 1);
+        CREATE INDEX ON parcels (md5(repeat(note, 400)))""")
+    cluster.query(f"INSERT INTO parcels SELECT n, repeat('x', 500) "
+                  f"FROM generate_series(1, {row_count}) n")
+    start_backup(cluster, tmp_path)
+    with ThreadPoolExecutor(1) as pool:
+        split = pool.submit(split_shard, cluster, "parcels", 1)
+        wait_until(lambda: split.done() or count_worker_placements(cluster) == 2 * (1 + 1 + 2))
+        wait_for_backup(cluster)
+        cluster.query("SELECT kintsugi.stop_backup()")
+        split.result()
+    child_ids = [shard_id for shard_id, in cluster.query(
+        "SELECT shard_id FROM kintsugi.shards JOIN kintsugi.tables USING (colocation_id) "
+        "WHERE table_name = 'parcels'")]
+    destroy_placements(cluster, child_ids[0])
+
+    def restore_child(shard_id):
+        try:
+            return query_with_timeout(
+                cluster, "SELECT kintsugi.restore_shard(%s, confirm => true, directory => %s)",
+                [shard_id, str(tmp_path)])
+        except errors.ObjectNotInPrerequisiteState as error:
+            return "needs no restore" not in str(error) and str(error)
+
+    for shard_id in child_ids:
+        outcome = wait_until(lambda: restore_child(shard_id))
+        if "the backup has nothing of shard" in outcome:
+            return
+    assert cluster.query_value("SELECT count(*) FROM parcels") == row_count
+
+
+def test_two_databases_cannot_share_the_name_of_the_initial_one(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    source.query("CREATE DATABASE billing")
+    start_backup(source, tmp_path)
+    with pytest.raises(errors.DuplicateDatabase):
+        restore_cluster(start_cluster(**SMALL, database_name="billing"), tmp_path)
+
+
+def test_a_restore_of_incomplete_shards_names_the_invalid_indexes(start_cluster, tmp_path):
+    source = start_cluster(workers=4, racks=4)
+    create_notes(source, shard_count=8)
+    source.query("CREATE UNIQUE INDEX by_body ON notes (body)")
+    start_backup(source, tmp_path)
+    destroy_placements(source, source.query_value("SELECT max(shard_id) FROM kintsugi.shards"))
+    target_time = get_current_time()
+    wait_until(lambda: "lacks the writes" in verify_time(tmp_path, target_time).stderr)
+    call = "SELECT kintsugi.restore_cluster(%s, %s, confirm => true, confirm_shards => %s)"
+    report = "global indexes become invalid.*: by_body"
+    with start_cluster(**SMALL).connect() as connection:
+        with pytest.raises(psycopg.Error, match=report):
+            connection.execute(call, [str(tmp_path), target_time, False])
+        warnings = []
+        connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        connection.execute(call, [str(tmp_path), target_time, True])
+    assert re.search(report, " ".join(warnings))
