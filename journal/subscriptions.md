@@ -27,6 +27,8 @@ PostgreSQL's worker turns them off. Here they are SQLite triggers that every pla
 | A scheduler that knows which changes commute | Needs rules for unique indexes, cascades and cycles. A missing rule is a silent loss. |
 | Merge per key; inserts and updates before deletes; halve the batch on a violation | Chosen. A wrong order is an error, and the smallest batch is the source's order. |
 
+Since [three bugs](bugs/subscription-repeats-referential-actions.md), the keys of subscribed tables run no actions, and are checked at the commit. Before that:
+
 Two orders would have lost rows silently, and were rejected on paper. With deletes first, a cascade removes a child that the batch moves to another parent. And a changed key
 cannot become a delete and an insert if the table is referenced: `ON DELETE CASCADE` would remove grandchildren, for which the source sends nothing.
 

@@ -1,4 +1,4 @@
-# A subscription stopped at a row that precedes its parent (cycles open)
+# A subscription stopped at a row that precedes its parent
 
 A model that had not written the code found it. One statement of the source may write a row before the row that it references, since the key is checked at the
 statement's end. The stream has no statement boundaries, so each place that divided the rows could separate the two, and then failed with `23503` on every attempt. Nothing was lost.
@@ -11,6 +11,8 @@ statement's end. The stream has no statement boundaries, so each place that divi
 | Every 8 MiB of the first copy | After a `23503`, the rest of the table is one `COPY`. A table whose parents come first still commits in parts. |
 
 Moving a failed half's boundary forward by one change was rejected: a real conflict would cost a quadratic number of rows in each retry.
-Cycles of several tables remain open, as do changes of keys. They need checks that are deferred to the commit, which is a new log format.
+Cycles of several tables and changes of keys still stopped it. [Checks at the commit](subscription-repeats-referential-actions.md) ended that, and replaced the first three fixes.
+The first copy's one transaction now lasts to the end of the cycle's last table.
 
 Test: `test_one_statement_may_write_a_tree_in_any_order` in `test_subscriptions.py`, with a case for each row above.
+For cycles: `test_two_tables_may_reference_each_other`.

@@ -120,21 +120,12 @@ Result<QueryResult> BlockingClient::Execute(const std::string& sql,
 }
 
 Status BlockingClient::CopyIn(const std::string& sql, std::string_view data) {
-  return CopyIn(sql, [&]() -> Result<std::string_view> { return std::exchange(data, {}); });
-}
-
-Status BlockingClient::CopyIn(const std::string& sql,
-                              const std::function<Result<std::string_view>()>& read_part) {
   constexpr size_t kMessageSizeBytes = 256 << 10;
   RETURN_IF_ERROR(Execute(sql).status());
   // After the server's error, libpq refuses further data, and the results have the cause.
   bool is_accepted = true;
-  while (is_accepted) {
-    ASSIGN_OR_RETURN(const std::string_view data, read_part());
-    if (data.empty()) break;
-    for (size_t offset = 0; is_accepted && offset < data.size(); offset += kMessageSizeBytes) {
-      is_accepted = WriteCopyData(data.substr(offset, kMessageSizeBytes)).ok();
-    }
+  for (size_t offset = 0; is_accepted && offset < data.size(); offset += kMessageSizeBytes) {
+    is_accepted = WriteCopyData(data.substr(offset, kMessageSizeBytes)).ok();
   }
   is_accepted = is_accepted && PQputCopyEnd(connection_.get(), nullptr) == 1;
   RETURN_IF_ERROR(ReadResults().status());

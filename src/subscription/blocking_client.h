@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -36,9 +35,6 @@ class BlockingClient {
   Result<QueryResult> Execute(const std::string& sql, std::span<const char* const> parameters = {});
   // Runs a COPY FROM STDIN.
   Status CopyIn(const std::string& sql, std::string_view data);
-  // Likewise with the parts that `read_part` returns, up to an empty one. After its error, the
-  // connection is unusable.
-  Status CopyIn(const std::string& sql, const std::function<Result<std::string_view>()>& read_part);
 
   // Returns the next message of the running copy, or "" if none arrives within `timeout_ms`, or
   // nullopt at the copy's end.

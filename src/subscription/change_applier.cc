@@ -45,7 +45,8 @@ Tuple GetNewRow(const Change& change) {
 
 bool ChangesKey(const TargetTable& table, const Change& change) {
   return change.kind == Kind::kUpdate && !change.old_row.empty() &&
-         EncodeKey(table, change.old_row) != EncodeKey(table, GetNewRow(change));
+         (table.key_indexes.empty() ||
+          EncodeKey(table, change.old_row) != EncodeKey(table, GetNewRow(change)));
 }
 
 // The merged changes of one table, in the order of their first changes.
@@ -71,7 +72,7 @@ class TableChanges {
       // The key may have been new in these changes. Its old row must also lose its other columns.
       row.kind = kind;
       replaced_rows_.push_back(row.values);
-      if (table_->is_referenced) return false;
+      if (table_->has_unsubscribed_child) return false;
     }
     FillUnchangedValues(row.values, /*has_only_key=*/false, &values);
     row.values = std::move(values);
@@ -107,23 +108,6 @@ class TableChanges {
   std::unordered_map<std::string, size_t> indexes_;
 };
 
-bool AreInOneSeries(const Change& left, const Change& right) {
-  return left.kind == right.kind && left.tables == right.tables;
-}
-
-// Returns the boundary of series that is nearest to the middle, or the middle if there is none.
-size_t FindSplitIndex(std::span<const Change> changes) {
-  const size_t middle = changes.size() / 2;
-  for (size_t distance = 0; distance <= middle; ++distance) {
-    for (const size_t index : {middle - distance, middle + distance}) {
-      if (index > 0 && index < changes.size() &&
-          !AreInOneSeries(changes[index - 1], changes[index]))
-        return index;
-    }
-  }
-  return middle;
-}
-
 // Class 23 has the violations of constraints.
 bool MayDependOnOrder(const Status& status) {
   return status.HasCode(sqlstate::kNoDataFound) || status.error().sqlstate.starts_with("23");
@@ -154,12 +138,15 @@ bool ChangeApplier::CanMerge(const Change& change) const {
 
 Status ChangeApplier::Apply(std::span<const Change> changes) {
   for (const Change& change : changes) {
-    for (const SourceTablePtr& table : change.tables) RETURN_IF_ERROR(AddTable(table));
+    for (const SourceTablePtr& source : change.tables) RETURN_IF_ERROR(AddTable(source));
+    const TargetTable& table = GetTable(change);
     if ((change.kind == Kind::kUpdate || change.kind == Kind::kDelete) &&
-        GetTable(change).key_indexes.empty()) {
+        table.key_indexes.empty() &&
+        (!table.source->has_full_identity ||
+         (change.kind == Kind::kUpdate && table.has_unsubscribed_child))) {
       return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                        "table {} needs a primary key for the source's UPDATE or DELETE",
-                       GetTable(change).quoted_name);
+                       table.quoted_name);
     }
   }
   while (!changes.empty()) {
@@ -176,15 +163,6 @@ Status ChangeApplier::Apply(std::span<const Change> changes) {
     changes = changes.subspan(count);
   }
   return {};
-}
-
-Result<size_t> ChangeApplier::CountUnfinishedChanges(std::span<const Change> changes) {
-  const Change& last = changes.back();
-  if (last.kind != Kind::kInsert && last.kind != Kind::kDelete) return 0;
-  RETURN_IF_ERROR(AddTable(last.tables[0]));
-  if (!GetTable(last).references_itself) return 0;
-  const auto is_in_series = [&](const Change& change) { return AreInOneSeries(change, last); };
-  return std::find_if_not(changes.rbegin(), changes.rend(), is_in_series) - changes.rbegin();
 }
 
 Status ChangeApplier::ApplyAlone(const Change& change) {
@@ -220,7 +198,7 @@ Status ChangeApplier::ApplyInHalves(std::span<const Change> changes) {
   if (status.ok()) return client_.Execute("RELEASE merged").status();
   if (!MayDependOnOrder(status) || changes.size() == 1) return status;
   RETURN_IF_ERROR(client_.Execute("ROLLBACK TO merged; RELEASE merged").status());
-  const size_t index = FindSplitIndex(changes);
+  const size_t index = changes.size() / 2;
   RETURN_IF_ERROR(ApplyInHalves(changes.first(index)));
   return ApplyInHalves(changes.subspan(index));
 }

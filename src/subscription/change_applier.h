@@ -16,8 +16,8 @@ namespace kintsugi::subscription {
 // it writes each half of the sequence in the same way, down to single changes. So the subscriber's
 // constraints stay enforced, and only a change that conflicts in the source's order fails.
 //
-// The source checks foreign keys after each statement, but sends no statement boundaries. So a
-// series, which is consecutive changes of one kind in one table, is split only if it fails alone.
+// The foreign keys of subscribed tables run no actions, and are checked at the commit: see
+// coordinator::DeferSubscribedKeys.
 class ChangeApplier {
  public:
   // The arguments outlive it.
@@ -26,9 +26,6 @@ class ChangeApplier {
       : client_(client), catalog_(catalog), subscription_(subscription) {}
 
   Status Apply(std::span<const Change> changes);
-  // Returns the size of the last series if later changes may be needed to satisfy its foreign keys,
-  // or else 0. Requires a change.
-  Result<size_t> CountUnfinishedChanges(std::span<const Change> changes);
 
  private:
   Status AddTable(const SourceTablePtr& source);

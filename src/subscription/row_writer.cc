@@ -7,7 +7,9 @@
 #include <array>
 #include <bit>
 #include <functional>
+#include <map>
 #include <numeric>
+#include <tuple>
 
 #include "subscription/source.h"
 
@@ -86,9 +88,30 @@ Status UpsertRows(BlockingClient& client, const TargetTable& table, TupleList ro
   });
 }
 
+// Unlike an equality, this distinguishes 1.0 from 1.00, and accepts NULL and types such as json.
+std::string RenderExactMatch(const TargetTable& table, const Tuple& row, size_t index,
+                             ParameterList& parameters) {
+  const std::string name = QuoteName(table.source->column_names[index]);
+  if (row[index].kind == Field::Kind::kNull) return name + " IS NULL";
+  const std::string value = parameters.Add(row[index]);
+  const std::string equality = name + " = " + value;
+  if (table.is_canonical[index]) return equality;
+  // The equality selects the shard, and coalesce() gives the parameter the column's type.
+  return fmt::format("{0} AND concat({1}) = concat(coalesce({2}, {1}))",
+                     Contains(table.fixed_indexes, index) ? equality : name + " IS NOT NULL", name,
+                     value);
+}
+
 std::string RenderKeyMatch(const TargetTable& table, const Tuple& row, ParameterList& parameters) {
-  return fmt::format("({}) = {}", QuoteColumns(table, table.key_indexes),
-                     parameters.AddRows(std::array{&row}, table.key_indexes));
+  if (!table.key_indexes.empty()) {
+    return fmt::format("({}) = {}", QuoteColumns(table, table.key_indexes),
+                       parameters.AddRows(std::array{&row}, table.key_indexes));
+  }
+  std::string condition = "true";
+  for (size_t index = 0; index < row.size(); ++index) {
+    condition += " AND " + RenderExactMatch(table, row, index, parameters);
+  }
+  return condition;
 }
 
 // Returns how many rows have the key of `old_row`, and the fixed values of `new_row`.
@@ -99,17 +122,11 @@ Result<uint64_t> AssignValues(BlockingClient& client, const TargetTable& table,
   std::vector<std::string> assignments;
   for (size_t index = 0; index < new_row.size(); ++index) {
     if (new_row[index].kind == Field::Kind::kUnchanged) continue;
-    const std::string name = QuoteName(table.source->column_names[index]);
-    const std::string equality = name + " = " + parameters.Add(new_row[index]);
-    if (!Contains(table.fixed_indexes, index)) {
-      assignments.push_back(equality);
-      continue;
-    }
-    condition += " AND " + equality;
-    // A value that is equal, but has other text, can be changed only by a move.
-    if (!table.has_canonical_key && old_row[index].kind == Field::Kind::kText &&
-        old_row[index] != new_row[index]) {
-      return 0;
+    if (Contains(table.fixed_indexes, index)) {
+      condition += " AND " + RenderExactMatch(table, new_row, index, parameters);
+    } else {
+      assignments.push_back(QuoteName(table.source->column_names[index]) + " = " +
+                            parameters.Add(new_row[index]));
     }
   }
   const std::string sql = assignments.empty()
@@ -120,10 +137,9 @@ Result<uint64_t> AssignValues(BlockingClient& client, const TargetTable& table,
   return result.changed_row_count;
 }
 
-// Deletes the row, and inserts it with the new values and all its others. Returns how many rows
-// have its key.
-Result<uint64_t> MoveRow(BlockingClient& client, const TargetTable& table, const Tuple& old_row,
-                         const Tuple& new_row) {
+// Deletes the rows that have the key of `old_row`, and returns their stored columns.
+Result<std::vector<Tuple>> TakeRows(BlockingClient& client, const TargetTable& table,
+                                    const Tuple& old_row) {
   ParameterList key;
   std::string sql = fmt::format("DELETE FROM {} WHERE {} RETURNING ", table.quoted_name,
                                 RenderKeyMatch(table, old_row, key));
@@ -132,49 +148,78 @@ Result<uint64_t> MoveRow(BlockingClient& client, const TargetTable& table, const
   }
   sql.pop_back();
   ASSIGN_OR_RETURN(const QueryResult deleted, client.Execute(sql, key.values()));
-  if (deleted.rows.size() != 1) return deleted.rows.size();
-  Tuple row;
-  for (const std::string& name : table.stored_column_names) {
-    const std::vector<std::string>& names = table.source->column_names;
-    const size_t index = std::ranges::find(names, name) - names.begin();
-    const auto cells = deleted.rows[0].begin() + 2 * std::ssize(row);
-    row.push_back(index < names.size() && new_row[index].kind != Field::Kind::kUnchanged
-                      ? new_row[index]
-                      : Field{cells[0] == "t" ? Field::Kind::kNull : Field::Kind::kText, cells[1]});
+  std::vector<Tuple> rows;
+  for (const std::vector<std::string>& cells : deleted.rows) {
+    Tuple& row = rows.emplace_back();
+    for (size_t index = 0; index < cells.size(); index += 2) {
+      row.push_back(
+          {cells[index] == "t" ? Field::Kind::kNull : Field::Kind::kText, cells[index + 1]});
+    }
   }
-  ParameterList values;
-  std::vector<std::string> placeholders;
-  for (const Field& field : row) placeholders.push_back(values.Add(field));
-  sql = fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})", table.quoted_name,
-                    QuoteNames(table.stored_column_names), fmt::join(placeholders, ","));
-  RETURN_IF_ERROR(client.Execute(sql, values.values()).status());
+  return rows;
+}
+
+// The inverse of TakeRows.
+Status InsertStoredRows(BlockingClient& client, const TargetTable& table,
+                        std::span<const Tuple> stored_rows) {
+  std::vector<size_t> indexes(table.stored_column_names.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::vector<const Tuple*> rows;
+  for (const Tuple& row : stored_rows) rows.push_back(&row);
+  return ExecuteInParts(client, rows, indexes.size(), [&](TupleList part, ParameterList& values) {
+    return fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES {}", table.quoted_name,
+                       QuoteNames(table.stored_column_names), values.AddRows(part, indexes));
+  });
+}
+
+// Deletes the row, and inserts it with the new values and all its others. Returns how many rows
+// have its key, or at most 1 if the table has none.
+Result<uint64_t> MoveRow(BlockingClient& client, const TargetTable& table, const Tuple& old_row,
+                         const Tuple& new_row) {
+  ASSIGN_OR_RETURN(std::vector<Tuple> rows, TakeRows(client, table, old_row));
+  if (rows.empty() || (rows.size() > 1 && !table.key_indexes.empty())) return rows.size();
+  const std::vector<std::string>& names = table.source->column_names;
+  for (size_t stored_index = 0; stored_index < rows[0].size(); ++stored_index) {
+    const size_t index =
+        std::ranges::find(names, table.stored_column_names[stored_index]) - names.begin();
+    if (index < names.size() && new_row[index].kind != Field::Kind::kUnchanged)
+      rows[0][stored_index] = new_row[index];
+  }
+  RETURN_IF_ERROR(InsertStoredRows(client, table, rows));
   return 1;
 }
 
-// The keys are one array for each column, so their number has no limit.
-Status DeleteInOneStatement(BlockingClient& client, const TargetTable& table, TupleList rows) {
-  std::vector<Field> arrays;
-  arrays.reserve(table.key_indexes.size());
-  ParameterList parameters;
-  std::vector<std::string> arguments;
-  for (const size_t index : table.key_indexes) {
-    std::string text = "{";
-    for (const Tuple* row : rows) {
-      const Field& field = (*row)[index];
-      text += field.kind == Field::Kind::kText
-                  ? '"' + absl::StrReplaceAll(field.text, {{"\\", "\\\\"}, {"\"", "\\\""}}) + "\","
-                  : "NULL,";
-    }
-    text.back() = '}';
-    // The empty array gives the parameter its type.
-    arguments.push_back(fmt::format(
-        "ARRAY(SELECT {} FROM {} WHERE false) || {}", QuoteName(table.source->column_names[index]),
-        table.quoted_name, parameters.Add(arrays.emplace_back(Field{Field::Kind::kText, text}))));
+std::string DescribeRow(const TargetTable& table, const Tuple& row) {
+  std::vector<size_t> indexes = table.key_indexes;
+  if (indexes.empty()) {
+    indexes.resize(row.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
   }
-  const std::string sql =
-      fmt::format("DELETE FROM {} WHERE ({}) IN (SELECT * FROM unnest({}))", table.quoted_name,
-                  QuoteColumns(table, table.key_indexes), fmt::join(arguments, ","));
-  return client.Execute(sql, parameters.values()).status();
+  std::vector<std::string_view> values;
+  values.reserve(indexes.size());
+  for (const size_t index : indexes) values.push_back(row[index].text);
+  return fmt::format("Key ({})=({}).", QuoteColumns(table, indexes), fmt::join(values, ", "));
+}
+
+// No condition selects only some of several equal rows, so the others are inserted again.
+Status DeleteRowsWithoutKey(BlockingClient& client, const TargetTable& table, TupleList rows) {
+  const auto is_less = [](const Tuple& left, const Tuple& right) {
+    const auto tie = [](const Field& field) { return std::tie(field.kind, field.text); };
+    return std::ranges::lexicographical_compare(left, right, {}, tie, tie);
+  };
+  std::map<Tuple, size_t, decltype(is_less)> counts;
+  for (const Tuple* row : rows) ++counts[*row];
+  for (const auto& [row, count] : counts) {
+    ASSIGN_OR_RETURN(const std::vector<Tuple> equal_rows, TakeRows(client, table, row));
+    if (equal_rows.size() < count) {
+      return Error{.sqlstate = std::string(sqlstate::kNoDataFound),
+                   .message = fmt::format("a DELETE matches {} rows instead of {}",
+                                          equal_rows.size(), count),
+                   .detail = DescribeRow(table, row)};
+    }
+    RETURN_IF_ERROR(InsertStoredRows(client, table, std::span(equal_rows).subspan(count)));
+  }
+  return {};
 }
 
 }  // namespace
@@ -220,34 +265,28 @@ Status UpdateRows(BlockingClient& client, const TargetTable& table, TupleList ro
 
 Status UpdateRow(BlockingClient& client, const TargetTable& table, const Tuple& old_row,
                  const Tuple& new_row) {
-  if (table.has_cascaded_key && &old_row != &new_row) {
-    ASSIGN_OR_RETURN(const uint64_t count, AssignValues(client, table, new_row, new_row));
-    if (count == 1) return {};
+  uint64_t count = 0;
+  if (!table.key_indexes.empty()) {
+    ASSIGN_OR_RETURN(count, AssignValues(client, table, old_row, new_row));
   }
-  ASSIGN_OR_RETURN(uint64_t count, AssignValues(client, table, old_row, new_row));
   // A deletion would run the wrong action of a foreign key.
-  if (count == 0 && !table.is_referenced) {
+  if (count == 0 && !table.has_unsubscribed_child) {
     ASSIGN_OR_RETURN(count, MoveRow(client, table, old_row, new_row));
   }
   if (count == 1) return {};
-  std::vector<std::string_view> key;
-  key.reserve(table.key_indexes.size());
-  for (const size_t index : table.key_indexes) key.push_back(old_row[index].text);
   return Error{
       .sqlstate = std::string(sqlstate::kNoDataFound),
       .message = fmt::format(
           "an UPDATE matches {} rows instead of one{}", count,
-          table.is_referenced
+          table.has_unsubscribed_child
               ? ", or changes the distribution column or an identity that is GENERATED ALWAYS"
               : ""),
-      .detail = fmt::format("Key ({})=({}).", QuoteColumns(table, table.key_indexes),
-                            fmt::join(key, ", "))};
+      .detail = DescribeRow(table, old_row)};
 }
 
 Status DeleteRows(BlockingClient& client, const TargetTable& table, TupleList rows) {
   if (rows.empty()) return {};
-  if (table.references_itself && table.has_canonical_key && rows.size() > 1)
-    return DeleteInOneStatement(client, table, rows);
+  if (table.key_indexes.empty()) return DeleteRowsWithoutKey(client, table, rows);
   const std::vector<size_t>& key = table.key_indexes;
   return ExecuteInParts(client, rows, key.size(), [&](TupleList part, ParameterList& values) {
     return fmt::format("DELETE FROM {} WHERE ({}) IN ({})", table.quoted_name,

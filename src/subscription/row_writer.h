@@ -5,7 +5,7 @@
 #include "subscription/blocking_client.h"
 #include "subscription/target_table.h"
 
-// The statements that write changes to one table. All but InsertRows require that it has a key.
+// The statements that write changes to one table.
 namespace kintsugi::subscription {
 
 using TupleList = std::span<const Tuple* const>;
@@ -14,10 +14,12 @@ Status InsertRows(BlockingClient& client, const TargetTable& table, TupleList ro
 // Each row keeps its key, and no two have the same. Fails as UpdateRow does, but may instead insert
 // a missing row whose values are all known.
 Status UpdateRows(BlockingClient& client, const TargetTable& table, TupleList rows);
-// Fails with P0002 unless exactly one row has the key.
+// Fails with P0002 unless exactly one row has the key. Without a key, it changes one of the rows
+// that equal `old_row`.
 Status UpdateRow(BlockingClient& client, const TargetTable& table, const Tuple& old_row,
                  const Tuple& new_row);
-// A row may be missing, since the subscriber's own foreign key may have deleted it.
+// A key may be missing, since its insert may have been merged. Without a key, it deletes one equal
+// row for each of `rows`, or fails with P0002.
 Status DeleteRows(BlockingClient& client, const TargetTable& table, TupleList rows);
 
 bool HasAllValues(const Tuple& row);

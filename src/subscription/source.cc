@@ -30,6 +30,17 @@ constexpr const char* kColumnQuery = R"(
     WHERE coalesce(j -> 'attnames' ? attname, true)
     GROUP BY 1, 2, 3, 4, attnum ORDER BY 1, 2, attnum)";
 
+// Returns a row unless the table's name and the files of its partitions are as in the snapshot.
+// Queries of pg_class use the snapshot, whereas regclass and the two functions use the latest
+// catalog.
+constexpr const char* kRewriteQuery = R"(
+    SELECT FROM (SELECT {0}::regclass AS id) t
+    WHERE NOT EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                      WHERE c.oid = id AND nspname = {1} AND relname = {2})
+       OR EXISTS (SELECT FROM pg_class
+                  WHERE oid IN (SELECT id UNION SELECT relid FROM pg_partition_tree(id))
+                    AND relfilenode <> pg_relation_filenode(oid)))";
+
 std::string QuoteText(const std::string& text) {
   return "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
 }
@@ -99,7 +110,7 @@ Status Source::CreateSlot() {
 }
 
 Status Source::DropSlot() {
-  ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, TakeOverSlot());
+  ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, WaitForInactiveSlot(/*ends_stream=*/false));
   if (!lsn) return {};
   return client_
       .Execute(fmt::format("DROP_REPLICATION_SLOT {} WAIT", QuoteName(subscription_->slot_name())))
@@ -115,13 +126,32 @@ Result<Lsn> Source::BeginSnapshot(const std::string& temporary_slot_name) {
   return ParseLsn(slot.rows.at(0).at(1));
 }
 
+Status Source::LockTable(const PublishedTable& published) {
+  // Unlike LOCK TABLE, this needs only the privileges of the copy.
+  RETURN_IF_ERROR(client_.Execute(published.copy_query + " LIMIT 0").status());
+  const SourceTable& table = *published.table;
+  const std::string name = QuoteTableName(table);
+  ASSIGN_OR_RETURN(
+      const QueryResult rewritten,
+      client_.Execute(fmt::format(fmt::runtime(kRewriteQuery), QuoteText(name),
+                                  QuoteText(table.schema_name), QuoteText(table.name))));
+  if (rewritten.rows.empty()) return {};
+  return MakeError(sqlstate::kSerializationFailure,
+                   "the publisher has rewritten table {} since the first copy's snapshot", name);
+}
+
 // The source takes wal_sender_timeout to notice that a previous primary has gone silent.
 Result<std::optional<Lsn>> Source::TakeOverSlot() {
-  constexpr int kMaxAttemptCount = 100;
-  const std::string query =
-      "SELECT confirmed_flush_lsn, pg_terminate_backend(active_pid) FROM pg_replication_slots "
-      "WHERE database = current_database() AND slot_name = " +
-      QuoteText(subscription_->slot_name());
+  return WaitForInactiveSlot(/*ends_stream=*/true);
+}
+
+Result<std::optional<Lsn>> Source::WaitForInactiveSlot(bool ends_stream) {
+  constexpr int kMaxAttemptCount = 200;
+  const std::string query = fmt::format(
+      "SELECT confirmed_flush_lsn, {} FROM pg_replication_slots "
+      "WHERE database = current_database() AND slot_name = {}",
+      ends_stream ? "pg_terminate_backend(active_pid)" : "active_pid",
+      QuoteText(subscription_->slot_name()));
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     ASSIGN_OR_RETURN(const QueryResult slot, client_.Execute(query));
     if (slot.rows.empty()) return std::optional<Lsn>();

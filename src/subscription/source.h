@@ -25,10 +25,14 @@ class Source {
   // Fails with 42704 if a publication does not exist.
   Result<std::vector<PublishedTable>> ListTables();
   Status CreateSlot();
-  // Succeeds if the slot does not exist.
+  // Succeeds if the slot does not exist. Fails with 55006 if it keeps a stream, which may be that
+  // of the cluster from which this one was restored.
   Status DropSlot();
   // Begins a transaction that sees exactly the commits up to the returned position.
   Result<Lsn> BeginSnapshot(const std::string& temporary_slot_name);
+  // Holds the table against schema changes until that transaction ends. Fails with 40001 if one has
+  // replaced its rows since the snapshot, which then sees none of them.
+  Status LockTable(const PublishedTable& published);
   // Ends the slot's current stream, if it has one. Returns the position before which the slot has
   // discarded changes, or nullopt if it does not exist.
   Result<std::optional<Lsn>> TakeOverSlot();
@@ -38,6 +42,9 @@ class Source {
  private:
   Source(const catalog::Subscription& subscription, BlockingClient client)
       : subscription_(&subscription), client_(std::move(client)) {}
+
+  // Returns as TakeOverSlot does, once the slot has no stream.
+  Result<std::optional<Lsn>> WaitForInactiveSlot(bool ends_stream);
 
   const catalog::Subscription* subscription_;
   BlockingClient client_;

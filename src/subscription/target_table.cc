@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 
+#include "catalog/global_indexes.h"
 #include "catalog/names.h"
 #include "subscription/source.h"
 #include "types/type.h"
@@ -31,31 +32,18 @@ bool HasCanonicalText(types::Oid type) {
              type) > 0;
 }
 
-void DescribeKey(const catalog::Table& table, const SourceTable& source, TargetTable* target) {
-  target->has_canonical_key = true;
-  for (const size_t index : target->key_indexes) {
-    const catalog::Column& column = *catalog::FindColumn(table, source.column_names[index]);
-    target->has_canonical_key &= HasCanonicalText(column.type_oid());
-    for (const catalog::Constraint& key : table.constraints()) {
-      target->has_cascaded_key |= key.on_update() == catalog::ACTION_CASCADE &&
-                                  std::ranges::count(key.column_ids(), column.id()) > 0;
-    }
-  }
-}
-
 // Returns the sorted source columns of a unique index, or none unless they identify every row.
 std::vector<size_t> ListKeyIndexes(const catalog::Table& table, const catalog::Index& index,
                                    const SourceTable& source) {
   if (!index.is_unique() || index.has_predicate()) return {};
   std::vector<size_t> indexes;
-  for (const catalog::IndexKey& key : index.keys()) {
-    const catalog::Column* column = catalog::FindColumn(table, key.column_id());
+  for (const catalog::IndexKey* key : catalog::GetDeclaredKeys(index)) {
+    const catalog::Column* column = catalog::FindColumn(table, key->column_id());
     if (column == nullptr || !column->is_not_null()) return {};
     const auto name = std::ranges::find(source.column_names, column->name());
     if (name == source.column_names.end()) return {};
     indexes.push_back(name - source.column_names.begin());
   }
-  if (index.global().has_appended_key()) indexes.pop_back();
   std::ranges::sort(indexes);
   return indexes;
 }
@@ -75,18 +63,22 @@ Result<TargetTable> TargetTable::Resolve(const catalog::Catalog& catalog, uint32
                      source->schema_name, source->name);
   }
   std::map<uint32_t, int> ranks;
-  TargetTable target{
-      .quoted_name = QuoteTableName(*source),
-      .is_referenced = !catalog.GetReferencingConstraints(table->id()).empty(),
-      .references_itself = std::ranges::count(table->constraints(), table->id(),
-                                              &catalog::Constraint::referenced_table_id) > 0,
-      .rank = ComputeRank(catalog, *table, &ranks)};
+  TargetTable target{.quoted_name = QuoteTableName(*source),
+                     .id = table->id(),
+                     .rank = ComputeRank(catalog, *table, &ranks)};
+  for (const catalog::TableConstraint& key : catalog.GetReferencingConstraints(table->id())) {
+    target.has_unsubscribed_child |= !ShareSubscription(catalog, *table, *key.table);
+  }
+  for (const catalog::Constraint& key : table->constraints()) {
+    if (key.referenced_table_id() != 0) target.parent_ids.push_back(key.referenced_table_id());
+  }
   for (size_t index = 0; index < source->column_names.size(); ++index) {
     const catalog::Column* column = catalog::FindColumn(*table, source->column_names[index]);
     if (column == nullptr) {
       return MakeError(sqlstate::kUndefinedColumn, "table \"{}\" lacks the published column \"{}\"",
                        source->name, source->column_names[index]);
     }
+    target.is_canonical.push_back(HasCanonicalText(column->type_oid()));
     if (column->identity() == catalog::IDENTITY_ALWAYS ||
         (table->kind() == catalog::TABLE_DISTRIBUTED &&
          column->id() == table->distribution_column_id())) {
@@ -103,7 +95,8 @@ Result<TargetTable> TargetTable::Resolve(const catalog::Catalog& catalog, uint32
     }
     target.has_unique_key |= !key.empty() && key == target.key_indexes;
   }
-  DescribeKey(*table, *source, &target);
+  target.has_canonical_key = std::ranges::all_of(
+      target.key_indexes, [&](size_t index) -> bool { return target.is_canonical[index]; });
   for (const catalog::Column& column : table->columns()) {
     if (!column.has_generation()) target.stored_column_names.push_back(column.name());
   }
@@ -125,6 +118,21 @@ Status TargetTable::AddNameToError(const Status& status) const {
 bool IsSubscribed(const catalog::Subscription& subscription, const SourceTable& table) {
   return std::ranges::any_of(subscription.relations(), [&](const auto& relation) {
     return relation.schema_name() == table.schema_name && relation.name() == table.name;
+  });
+}
+
+bool ShareSubscription(const catalog::Catalog& catalog, const catalog::Table& left,
+                       const catalog::Table& right) {
+  return std::ranges::any_of(catalog.data().subscriptions(), [&](const auto& subscription) {
+    const catalog::SearchPath path{.database_id = subscription.database_id()};
+    const catalog::NameResolver names(catalog.definitions(), path);
+    const auto has_table = [&](const catalog::Table& table) {
+      return names.IsInDatabase(table.schema_id()) &&
+             IsSubscribed(subscription,
+                          {.schema_name = std::string(names.GetSchemaName(table.schema_id())),
+                           .name = table.name()});
+    };
+    return has_table(left) && has_table(right);
   });
 }
 

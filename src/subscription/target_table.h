@@ -20,24 +20,27 @@ struct TargetTable {
 
   SourceTablePtr source;
   std::string quoted_name;
-  // The columns that identify a row in the source's changes. Empty if none are known to.
+  // The columns that identify a row in the source's changes. If it is empty, all values do.
   std::vector<size_t> key_indexes;
   // Whether the subscriber has a unique index of exactly the key.
   bool has_unique_key = false;
   // Whether equal keys have equal text, unlike 1.0 and 1.00.
   bool has_canonical_key = false;
-  // Whether the subscriber's own ON UPDATE CASCADE may change a key before the source's change.
-  bool has_cascaded_key = false;
+  std::vector<bool> is_canonical;                // Likewise for the values of each column.
   std::vector<std::string> stored_column_names;  // The subscriber's, except generated ones.
   // No UPDATE may assign these: the distribution column, and GENERATED ALWAYS identities.
   std::vector<size_t> fixed_indexes;
-  bool is_referenced = false;  // By a foreign key.
-  // Then one statement of the source may write a row before the one that it references.
-  bool references_itself = false;
+  // Whether a table outside the subscription references it. Only such a key runs its actions.
+  bool has_unsubscribed_child = false;
+  TableId id = 0;
+  std::vector<TableId> parent_ids;  // The tables that it references.
   // Higher than that of each table that it references, unless the references form a cycle.
   int rank = 0;
 };
 
 bool IsSubscribed(const catalog::Subscription& subscription, const SourceTable& table);
+// Whether one subscription has both tables.
+bool ShareSubscription(const catalog::Catalog& catalog, const catalog::Table& left,
+                       const catalog::Table& right);
 
 }  // namespace kintsugi::subscription

@@ -16,8 +16,6 @@ namespace kintsugi::subscription {
 namespace {
 
 constexpr size_t kBatchSizeBytes = 2 << 20;
-// Bounds the changes that wait for the end of their series: see ChangeApplier.
-constexpr size_t kMaxRetainedSizeBytes = 64 << 20;
 constexpr int kIdleTimeoutMs = 100;
 constexpr absl::Duration kStatusInterval = absl::Seconds(1);
 // It answers each status update, unless it is decoding a large transaction.
@@ -27,10 +25,9 @@ constexpr auto kMaxRetryDelay = std::chrono::milliseconds(5000);
 
 // What has arrived, and is not committed yet.
 struct Batch {
-  std::vector<Change> changes;     // Not written yet.
-  size_t size_bytes = 0;           // Of the messages since the last WriteBatch.
-  size_t retained_size_bytes = 0;  // At least that of the other changes' messages.
-  uint64_t written_count = 0;      // If there are any, the target is in a transaction.
+  std::vector<Change> changes;  // Not written yet.
+  size_t size_bytes = 0;        // Of the messages since the last WriteBatch.
+  uint64_t written_count = 0;   // If there are any, the target is in a transaction.
 };
 
 }  // namespace
@@ -133,24 +130,11 @@ class Worker::Thread {
     return FollowStream(source.client(), target);
   }
 
-  // `is_in_transaction` says that the source will send more changes of the last transaction.
-  Status WriteBatch(Batch& batch, Target& target, bool is_in_transaction) {
+  Status WriteBatch(Batch& batch, Target& target) {
     const catalog::CatalogPtr catalog = GetCatalog();
-    ChangeApplier applier(target.client(), *catalog, subscription_);
-    const size_t last_size_bytes = std::exchange(batch.size_bytes, 0);
-    batch.retained_size_bytes += last_size_bytes;
-    size_t retained_count = 0;
-    if (is_in_transaction && batch.retained_size_bytes < kMaxRetainedSizeBytes) {
-      ASSIGN_OR_RETURN(retained_count, applier.CountUnfinishedChanges(batch.changes));
-      if (retained_count == batch.changes.size()) return {};
-    }
     if (batch.written_count == 0) RETURN_IF_ERROR(target.Begin());
-    const size_t count = batch.changes.size() - retained_count;
-    RETURN_IF_ERROR(applier.Apply(std::span(batch.changes).first(count)));
-    batch.changes.erase(batch.changes.begin(),
-                        batch.changes.begin() + static_cast<ptrdiff_t>(count));
-    batch.retained_size_bytes = retained_count == 0 ? 0 : last_size_bytes;
-    batch.written_count += count;
+    RETURN_IF_ERROR(ChangeApplier(target.client(), *catalog, subscription_).Apply(batch.changes));
+    batch = {.written_count = batch.written_count + batch.changes.size()};
     return {};
   }
 
@@ -177,10 +161,10 @@ class Worker::Thread {
       const bool is_full = !batch.changes.empty() && batch.size_bytes >= kBatchSizeBytes;
       bool is_status_due = now - status_time >= kStatusInterval;
       if (decoder.is_in_transaction()) {
-        if (is_full) RETURN_IF_ERROR(WriteBatch(batch, target, /*is_in_transaction=*/true));
+        if (is_full) RETURN_IF_ERROR(WriteBatch(batch, target));
       } else if (is_full || batch.written_count > 0 || (can_commit && message->empty()) ||
                  (is_status_due && decoder.complete_lsn() > target.progress().lsn)) {
-        RETURN_IF_ERROR(WriteBatch(batch, target, /*is_in_transaction=*/false));
+        RETURN_IF_ERROR(WriteBatch(batch, target));
         RETURN_IF_ERROR(target.Commit({Progress::Phase::kStreaming, decoder.complete_lsn()}));
         // Passing an empty part of the log does not end a conflict that follows it.
         const uint64_t row_count = std::exchange(batch, {}).written_count;

@@ -9,7 +9,6 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from open_bugs import expect_fixed, mark_open_bug
 
 SCHEMA = """
     CREATE TABLE depots (id int PRIMARY KEY, name text UNIQUE);
@@ -327,7 +326,6 @@ def test_truncate_may_follow_a_write_with_a_deferrable_key(link):
         link.cluster.query("DROP TABLE notes")
 
 
-@mark_open_bug("subscription-row-order", is_strict=True)
 def test_two_tables_may_reference_each_other(link):
     schema = """CREATE TABLE teams (id int PRIMARY KEY, leader_id int);
         CREATE TABLE members (id int PRIMARY KEY, team_id int REFERENCES teams);
@@ -338,6 +336,7 @@ def test_two_tables_may_reference_each_other(link):
     link.subscribe()
     try:
         wait_until(lambda: link.get_status("last_error") or link.get_status("phase") == "streaming")
-        expect_fixed(link.get_status("last_error") is None, "the subscription has stopped")
+        assert link.get_status("last_error") is None
+        assert link.cluster.query("SELECT * FROM teams, members") == [(1, 1, 1, 1)]
     finally:
         link.cluster.query("DROP TABLE teams, members")

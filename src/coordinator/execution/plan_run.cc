@@ -9,6 +9,7 @@
 #include "common/shrinkable_limit.h"
 #include "coordinator/execution/local_engine.h"
 #include "coordinator/execution/reference_visibility.h"
+#include "coordinator/execution/subscribed_keys.h"
 #include "io/future.h"
 #include "sql/deferred_error.h"
 #include "types/row.h"
@@ -320,6 +321,11 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
     QueuedChecks::TrackRows(step.written_table_id, catalog, runs_on_all_shards, statement);
     for (const sql::RowChange& change : plan_.row_changes) {
       QueuedChecks::TrackRows(change.table_id, catalog, runs_on_all_shards, statement);
+    }
+    if (const auto& path = session_.settings.search_path; path && path->skips_triggers) {
+      const bool only_inserts = plan_.command == sql::Command::kInsert &&
+                                step.conflict_action == sql::ConflictAction::kNone;
+      DeferSubscribedKeys(catalog, step.written_table_id, only_inserts, statement);
     }
   }
   if (catalog_ != nullptr) RequestCapturedRows(plan_, step, *catalog_, statement);

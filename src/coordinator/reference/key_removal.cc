@@ -118,6 +118,7 @@ rpc::Statement QueueActions(const catalog::Catalog& catalog,
 }  // namespace
 
 catalog::ReferentialAction GetAction(const catalog::Catalog& catalog, const KeyRemoval& removal) {
+  if (removal.is_deferred) return catalog::ACTION_NO_ACTION;
   const catalog::Constraint& constraint = *catalog.FindConstraint(removal.constraint_id).constraint;
   return removal.is_update ? constraint.on_update() : constraint.on_delete();
 }

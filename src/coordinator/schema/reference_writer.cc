@@ -14,6 +14,10 @@ namespace {
 
 bool IsDeferred(const catalog::Catalog& catalog, const rpc::TransactionState& modes,
                 const KeyRemoval& removal) {
+  if (std::ranges::count(modes.check_substitutions(), removal.constraint_id,
+                         &rpc::CheckSubstitution::constraint_id) > 0) {
+    return true;
+  }
   const catalog::Constraint& constraint = *catalog.FindConstraint(removal.constraint_id).constraint;
   return constraint.is_deferrable() && GetAction(catalog, removal) == catalog::ACTION_NO_ACTION &&
          rpc::IsDeferred(modes, constraint.id(), constraint.is_initially_deferred());

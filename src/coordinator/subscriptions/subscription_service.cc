@@ -28,7 +28,7 @@ subscription::BlockingClient::Parameters MakeLogin(const NodeConfig& config,
            "-c transaction_timeout=0 "
            "-c idle_in_transaction_session_timeout=0 -c default_transaction_read_only=off "
            "-c default_transaction_isolation=read\\ committed -c search_path=pg_catalog "
-           "-c client_encoding=UTF8"}};
+           "-c client_encoding=UTF8 -c extra_float_digits=3"}};
 }
 
 metadata::Command MakeStatusCommand(uint32_t id, const subscription::WorkerStatus& status) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -206,17 +207,22 @@ std::string RenderReferenceLookUp(const ForeignKey& foreign_key, const Key& key,
       RenderRaise(retiring_error), if_missing);
 }
 
-// With `may_change_again`, a later action of the same statement may replace the child's key.
-std::string RenderReferenceCheck(const ForeignKey& foreign_key, const Key& key,
-                                 bool may_change_again) {
-  const Key parameters = RenderParameters(key.size());
-  std::string recheck = foreign_key.RenderMissingParentError(parameters);
-  if (foreign_key.constraint.is_deferrable() || may_change_again) {
-    recheck = fmt::format("{} WHERE {}", RenderReferenceLookUp(foreign_key, parameters, recheck),
-                          RenderChildRemains(foreign_key, parameters));
+// The statement that a child's write queues if it finds no parent. With `may_change_again`, a later
+// action of the same statement may replace the child's key.
+std::string RenderQueuedCheck(const ForeignKey& foreign_key, bool may_change_again) {
+  const Key parameters = RenderParameters(foreign_key.column_count());
+  std::string check = foreign_key.RenderMissingParentError(parameters);
+  if (foreign_key.GetScope() == ForeignKey::Scope::kLocal) {
+    // The statement may yet insert the parent, or change the child again.
+    const std::string parent = catalog::GetPhysicalTableName(foreign_key.parent.id());
+    check = fmt::format("{} WHERE NOT {} AND {}", check,
+                        foreign_key.RenderParentExists(parent, parameters),
+                        RenderChildRemains(foreign_key, parameters));
+  } else if (foreign_key.constraint.is_deferrable() || may_change_again) {
+    check = fmt::format("{} WHERE {}", RenderReferenceLookUp(foreign_key, parameters, check),
+                        RenderChildRemains(foreign_key, parameters));
   }
-  return RenderReferenceLookUp(
-      foreign_key, key, RenderDeferral(MarkDeferrable(foreign_key, "SELECT " + recheck), key));
+  return MarkDeferrable(foreign_key, "SELECT " + check);
 }
 
 // The statement that checks a written child `key`. `conditions` restrict it to changed keys.
@@ -224,60 +230,63 @@ std::string RenderChildCheck(const ForeignKey& foreign_key, const Key& key,
                              std::vector<std::string> conditions, bool may_change_again = false) {
   const std::string has_key =
       foreign_key.constraint.is_match_full() ? RenderAnyNotNull(key) : RenderAllNotNull(key);
-  std::string action;
+  std::string action = RenderDeferral(RenderQueuedCheck(foreign_key, may_change_again), key);
   if (foreign_key.GetScope() == ForeignKey::Scope::kLocal) {
-    // The statement may yet insert the parent, or change the child again.
-    const std::string parent = catalog::GetPhysicalTableName(foreign_key.parent.id());
-    const Key parameters = RenderParameters(key.size());
-    const std::string recheck = fmt::format("SELECT {} WHERE NOT {} AND {}",
-                                            foreign_key.RenderMissingParentError(parameters),
-                                            foreign_key.RenderParentExists(parent, parameters),
-                                            RenderChildRemains(foreign_key, parameters));
-    conditions.push_back(foreign_key.RenderIsOrphan(parent, key));
-    action = RenderDeferral(MarkDeferrable(foreign_key, recheck), key);
+    conditions.push_back(
+        foreign_key.RenderIsOrphan(catalog::GetPhysicalTableName(foreign_key.parent.id()), key));
   } else {
     conditions.push_back(has_key);
     action = foreign_key.GetScope() == ForeignKey::Scope::kReference
-                 ? RenderReferenceCheck(foreign_key, key, may_change_again)
+                 ? RenderReferenceLookUp(foreign_key, key, action)
                  : foreign_key.RenderUnenforceableError();
   }
   return fmt::format("SELECT {} WHERE {}", action, Join(conditions, " AND "));
 }
 
-// The statement that applies the referential action for a deleted or updated parent row.
-std::string RenderParentAction(const ForeignKey& foreign_key, bool is_update) {
+// Whether the parameters of RenderQueuedAction() have the parent's new key after its old one.
+bool NeedsNewKey(const ForeignKey& foreign_key, bool is_update) {
+  return is_update && foreign_key.constraint.on_update() == catalog::ACTION_CASCADE;
+}
+
+// The referential action for a deleted or updated parent row.
+std::string RenderQueuedAction(const ForeignKey& foreign_key, bool is_update) {
   const std::string child = catalog::GetPhysicalTableName(foreign_key.child.id());
   const size_t column_count = foreign_key.column_count();
-  const Key old_key = RenderColumns(foreign_key.parent_column_ids(), "OLD.");
-  const Key new_key = RenderColumns(foreign_key.parent_column_ids(), "NEW.");
   const Key parameters = RenderParameters(column_count);
   const std::string is_child =
       RenderKeyEquality(foreign_key.child, foreign_key.child_column_ids(),
                         RenderColumns(foreign_key.child_column_ids()), parameters);
   const catalog::ReferentialAction action =
       is_update ? foreign_key.constraint.on_update() : foreign_key.constraint.on_delete();
-
-  Key arguments = old_key;
-  std::string sql;
   if (action == catalog::ACTION_SET_NULL) {
-    sql = fmt::format("UPDATE {} SET {} WHERE {}", child, foreign_key.RenderAssignments({}),
-                      is_child);
-  } else if (action == catalog::ACTION_CASCADE && is_update) {
-    arguments.insert(arguments.end(), new_key.begin(), new_key.end());
-    sql = fmt::format(
+    return fmt::format("UPDATE {} SET {} WHERE {}", child, foreign_key.RenderAssignments({}),
+                       is_child);
+  }
+  if (NeedsNewKey(foreign_key, is_update)) {
+    return fmt::format(
         "UPDATE {} SET {} WHERE {}", child,
         foreign_key.RenderAssignments(RenderParameters(column_count, column_count + 1)), is_child);
-  } else if (action == catalog::ACTION_CASCADE) {
-    sql = fmt::format("DELETE FROM {} WHERE {}", child, is_child);
-  } else {
-    sql = fmt::format("SELECT {} WHERE {}", foreign_key.RenderStillReferencedError(parameters),
-                      foreign_key.RenderChildExists(child, parameters));
-    if (action == catalog::ACTION_NO_ACTION) {
-      sql += " AND NOT " + foreign_key.RenderParentExists(
-                               catalog::GetPhysicalTableName(foreign_key.parent.id()), parameters);
-      sql = MarkDeferrable(foreign_key, sql);
-    }
   }
+  if (action == catalog::ACTION_CASCADE)
+    return fmt::format("DELETE FROM {} WHERE {}", child, is_child);
+  std::string sql =
+      fmt::format("SELECT {} WHERE {}", foreign_key.RenderStillReferencedError(parameters),
+                  foreign_key.RenderChildExists(child, parameters));
+  if (action != catalog::ACTION_NO_ACTION) return sql;
+  sql += " AND NOT " + foreign_key.RenderParentExists(
+                           catalog::GetPhysicalTableName(foreign_key.parent.id()), parameters);
+  return MarkDeferrable(foreign_key, sql);
+}
+
+// The statement that queues that action.
+std::string RenderParentAction(const ForeignKey& foreign_key, bool is_update) {
+  const std::string child = catalog::GetPhysicalTableName(foreign_key.child.id());
+  const Key old_key = RenderColumns(foreign_key.parent_column_ids(), "OLD.");
+  const Key new_key = RenderColumns(foreign_key.parent_column_ids(), "NEW.");
+  const std::string sql = RenderQueuedAction(foreign_key, is_update);
+  Key arguments = old_key;
+  if (NeedsNewKey(foreign_key, is_update))
+    arguments.insert(arguments.end(), new_key.begin(), new_key.end());
   std::string condition = is_update && MayGetChildLater(foreign_key)
                               ? RenderAllNotNull(old_key)
                               : foreign_key.RenderChildExists(child, old_key);
@@ -397,6 +406,37 @@ void AddParentEvent(const ForeignKey& foreign_key, bool is_update, std::vector<s
   if (!is_update) return;
   body->back() += " AND " + RenderKeyChange(foreign_key.parent, column_ids, old_key,
                                             RenderColumns(column_ids, "NEW."));
+}
+
+void DeferForeignKey(const catalog::Catalog& catalog, const ForeignKey& foreign_key,
+                     bool is_parent_write, rpc::TransactionState* state) {
+  catalog::Constraint constraint = foreign_key.constraint;
+  constraint.set_is_deferrable(true);
+  constraint.set_is_initially_deferred(true);
+  constraint.set_on_delete(catalog::ACTION_NO_ACTION);
+  constraint.set_on_update(catalog::ACTION_NO_ACTION);
+  const ForeignKey deferred_key(catalog, foreign_key.child, constraint);
+  std::map<std::string, std::string> checks;  // By the statement that each replaces.
+  for (const bool is_update : {false, true}) {
+    if (!is_parent_write) {
+      checks[RenderQueuedCheck(foreign_key, /*may_change_again=*/is_update)] =
+          RenderQueuedCheck(deferred_key, /*may_change_again=*/true);
+    } else if (foreign_key.GetScope() == ForeignKey::Scope::kLocal) {
+      std::string& check = checks[RenderQueuedAction(foreign_key, is_update)] =
+          RenderQueuedAction(deferred_key, is_update);
+      // It must have as many parameters as the action.
+      if (NeedsNewKey(foreign_key, is_update))
+        check += fmt::format(" AND coalesce(1, ?{})", 2 * foreign_key.column_count());
+    } else {
+      checks.try_emplace("");
+    }
+  }
+  for (const auto& [sql, check] : checks) {
+    rpc::CheckSubstitution& substitution = *state->add_check_substitutions();
+    substitution.set_constraint_id(constraint.id());
+    substitution.set_replaced_sql(sql);
+    substitution.set_check_sql(check);
+  }
 }
 
 SchemaObject MakeTrigger(std::string name, TableId table_id, std::string_view event,

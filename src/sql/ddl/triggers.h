@@ -33,6 +33,10 @@ SchemaObject MakeTrigger(std::string name, TableId table_id, std::string_view ev
 // Appends the trigger statement, if any, that reports the rpc::KeyEvent of a referenced row.
 void AddParentEvent(const ForeignKey& foreign_key, bool is_update, std::vector<std::string>* body);
 
+// Makes a write of the key's parent or child treat it as NO ACTION DEFERRABLE INITIALLY DEFERRED.
+void DeferForeignKey(const catalog::Catalog& catalog, const ForeignKey& foreign_key,
+                     bool is_parent_write, rpc::TransactionState* state);
+
 // The triggers that enforce the table's constraints, and the foreign keys that reference it from
 // the same database.
 std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,

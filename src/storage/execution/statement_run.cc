@@ -357,14 +357,22 @@ Status StatementRun::DeferStatement(std::span<sqlite3_value*> arguments) {
   if (arguments.empty() || !is_writing_) {
     return MakeError(sqlstate::kInternalError, "kintsugi_defer needs SQL text and a write");
   }
-  DeferredStatement& deferred = deferred_statements_.emplace_back();
-  deferred.sql = types::GetValue(arguments[0]).bytes();
-  for (sqlite3_value* argument : arguments.subspan(1)) {
-    types::AppendValue(types::GetValue(argument), &deferred.parameters);
+  const auto enqueue = [&](std::string_view sql) {
+    DeferredStatement& deferred = deferred_statements_.emplace_back();
+    deferred.sql = sql;
+    for (sqlite3_value* argument : arguments.subspan(1)) {
+      types::AppendValue(types::GetValue(argument), &deferred.parameters);
+    }
+    // The total is never lowered, so that it also ends an endless cascade.
+    deferred_bytes_ += sql.size() + deferred.parameters.size() + kDeferredStatementOverheadBytes;
+  };
+  const std::string_view sql = types::GetValue(arguments[0]).bytes();
+  const size_t old_count = deferred_statements_.size();
+  // Two foreign keys on the same columns may have the same action.
+  for (const auto& substitution : statement_.transaction_state().check_substitutions()) {
+    if (substitution.replaced_sql() == sql) enqueue(substitution.check_sql());
   }
-  // The total is never lowered, so that it also ends an endless cascade.
-  deferred_bytes_ +=
-      deferred.sql.size() + deferred.parameters.size() + kDeferredStatementOverheadBytes;
+  if (deferred_statements_.size() == old_count) enqueue(sql);
   if (deferred_bytes_ <= kMaxDeferredBytes) return {};
   return MakeError(sqlstate::kProgramLimitExceeded,
                    "the statement's foreign key checks and actions exceed {} bytes",
