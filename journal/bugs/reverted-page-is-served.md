@@ -16,7 +16,8 @@ those of checkpoints. That costs one read of each file. Tests: `test_a_file_with
 
 Left:
 
-- A page that was reverted before the backfill reached it. A disk that loses both the page's write and the entry's.
+- A page that was reverted before the backfill reached it.
+- A disk that loses both the page's write and the entry's is now [detected](page-reverted-with-its-checksum.md).
 - A digest mismatch that no checksum explains replaced the follower. It now [stops the shard](digest-mismatch-replaces-follower.md).
 
 **Tried in vain: finding the wrong placement.** We reverted one page of a leader, and removed both checksum files. `verify_placements()` reported the difference, but

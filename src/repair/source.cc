@@ -272,7 +272,7 @@ void Source::ProposeActivation() {
   proposal.set_cutover_wait_us(host_.loop().GetMonotonicTimeUs() - cutover_start_time_us_);
   if (lost_pages_) {
     proposal.set_is_damaged(lost_pages_->are_in_image);
-  } else if (store_.health().is_damaged()) {
+  } else if (store_.health().is_damaged() && target_position_.has_lost_pages()) {
     // An abandoned repair may have installed the target's file.
     proposal.set_is_damaged(true);
   }

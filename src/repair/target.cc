@@ -87,6 +87,8 @@ void Target::ReplaceFile(shard::Placement& placement) {
       }
       placement.FollowAsTarget(request_.repair_id());
       reply.set_base_size_bytes(GetBaseSizeBytes(placement.store()));
+      reply.set_has_lost_pages(
+          placement.store().connection().directory().HasLostPages(request_.shard_id()));
       reply.set_last_lsn(placement.store().last_lsn());
       reply.set_last_epoch(placement.store().log().last_epoch());
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/shard_probe.h"
+#include "storage/pages/checksum_sums.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -45,6 +46,7 @@ void ImageWriter::ReadBasePages(uint64_t offset, std::span<char> pages) {
   ReadOrZero(file_.get(), offset, pages.first(stored_bytes), ReadMode::kUncached);
   ReadOrZero(base_.shard_file.get(), offset + stored_bytes, pages.subspan(stored_bytes),
              ReadMode::kOnce);
+  EraseDigest(offset / kPageSize + 1, pages);
 }
 
 Status ImageWriter::Append(std::string_view pages, bool should_cache,
@@ -99,7 +101,7 @@ Status ImageWriter::WritePages(std::string_view pages, bool should_cache,
   return file_->Sync();
 }
 
-Status ImageWriter::Finish() {
+Status ImageWriter::Finish(const std::string& database_path) {
   is_reusable_ = false;
   base_.shard_file.reset();
   if (size_bytes_ == 0 || size_bytes_ != expected_size_bytes_) {
@@ -107,6 +109,9 @@ Status ImageWriter::Finish() {
                      expected_size_bytes_);
   }
   if (base_.stored_bytes > size_bytes_) RETURN_IF_ERROR(file_->Truncate(size_bytes_));
+  ASSIGN_OR_RETURN(const ChecksumSums sums,
+                   ChecksumSums::Read(checksums_, size_bytes_ / kPageSize));
+  RETURN_IF_ERROR(WriteDigest(*file_, sums.ComputeDigest(database_path)));
   return file_->Sync();
 }
 

@@ -42,8 +42,8 @@ class ImageWriter {
 
   Status WritePages(std::string_view pages, bool should_cache,
                     const std::vector<bool>& is_from_base);
-  // Verifies that the image is complete, and makes it durable.
-  Status Finish();
+  // Verifies that the image is complete, and makes it durable with the digest of that database.
+  Status Finish(const std::string& database_path);
 
   std::shared_ptr<PagePool> pool_;
   std::string path_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/log.h"
 #include "common/probe.h"
 #include "common/shard_probe.h"
 #include "common/shrinkable_limit.h"
@@ -129,6 +130,8 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
       directory->initial_shard_ids_.push_back(shard_id);
     } else if (shard_id != 0 && std::string_view(suffix) == ".damaged") {
       directory->damaged_shard_ids_.insert(shard_id);
+    } else if (shard_id != 0 && std::string_view(suffix) == ".lost") {
+      directory->SetHasLostPages(shard_id, true);
     } else if (shard_id != 0 && name.ends_with(PartialImages::kSuffix)) {
       RETURN_IF_ERROR(directory->AdoptPartialImage(shard_id, name));
     }
@@ -194,6 +197,20 @@ void ShardDirectory::SetChecksumFileIncomplete(ShardId shard_id, bool is_incompl
     incomplete_checksum_shard_ids_.insert(shard_id);
   } else {
     incomplete_checksum_shard_ids_.erase(shard_id);
+  }
+}
+
+bool ShardDirectory::HasLostPages(ShardId shard_id) const {
+  const std::lock_guard lock(mutex_);
+  return lost_page_shard_ids_.contains(shard_id);
+}
+
+void ShardDirectory::SetHasLostPages(ShardId shard_id, bool has_lost_pages) {
+  const std::lock_guard lock(mutex_);
+  if (has_lost_pages) {
+    lost_page_shard_ids_.insert(shard_id);
+  } else {
+    lost_page_shard_ids_.erase(shard_id);
   }
 }
 
@@ -611,6 +628,7 @@ Status ShardFile::BackfillChecksums(uint64_t size_bytes) {
   ASSIGN_OR_RETURN(
       const size_t read_bytes,
       ReadWithMode(*file, GetPageOffset(next_backfill_page_number_), pages, ReadMode::kOnce));
+  EraseDigest(next_backfill_page_number_, pages);
   RETURN_IF_ERROR(checksums.StoreMissing(next_backfill_page_number_, {pages.data(), read_bytes}));
   if (read_bytes == size_bytes) {
     next_backfill_page_number_ += size_bytes / kPageSize;
@@ -633,7 +651,8 @@ Status ShardFile::MarkDamaged() {
   return file_system.SyncDirectory(paths.GetDirectory());
 }
 
-Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change) {
+Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change,
+                              bool has_lost_pages) {
   const std::lock_guard file_lock(file_mutex_);
   const ShardPaths paths(GetPathPrefix());
   const std::shared_ptr<PageStore> store = GetStore();  // Freed after mutex_ is released.
@@ -645,6 +664,10 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
   if (!status.ok()) needs_directory_sync_ = true;
   // A mark that reappears after a crash only costs another copy.
   if (status.ok()) status = directory_->file_system_->Remove(paths.GetDamageMark());
+  if (status.ok() && !has_lost_pages && directory_->HasLostPages(shard_id_)) {
+    status = directory_->file_system_->Remove(paths.GetLostPageMark());
+    directory_->SetHasLostPages(shard_id_, !status.ok());
+  }
   next_backfill_page_number_ = 1;
   directory_->SetChecksumFileIncomplete(shard_id_, false);
   const std::lock_guard lock(mutex_);
@@ -658,21 +681,31 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
 }
 
 Status ShardFile::Install(std::unique_ptr<ImageWriter> image, bool quarantines) {
-  RETURN_IF_ERROR(image->Finish());
+  RETURN_IF_ERROR(image->Finish(ShardPaths(GetPathPrefix()).GetDatabase()));
   // Delete() keeps it: a target's empty placement is removed between two attempts at a copy.
   directory_->partial_images_->Discard(shard_id_);
   quarantines |= image->has_lost_pages_;
   // After a digest mismatch the old file may be the correct one, so it keeps its last commits.
-  if (quarantines) std::ignore = Checkpoint();
-  return ChangeFiles([&](FileSystem* file_system, const ShardPaths& paths) -> Status {
-    KINTSUGI_SHARD_PROBE("storage.installation_began", shard_id_);
-    if (image->has_lost_pages_) {
-      ASSIGN_OR_RETURN(const bool has_original, file_system->Exists(paths.GetOriginal()));
-      if (!has_original) RETURN_IF_ERROR(PageFile::Remove(file_system, paths, paths.GetOriginal()));
-    }
-    if (quarantines) RETURN_IF_ERROR(QuarantineFile(file_system, paths));
-    return PageFile::Replace(file_system, paths, image->path_);
-  });
+  if (const Status status = quarantines ? Checkpoint() : Status(); !status.ok()) {
+    // Otherwise the image has every row, and a disk that is full or failing must not block it.
+    if (image->has_lost_pages_) return status;
+    LOG_WARNING("a quarantined shard file may lack its last commits", "shard_id", shard_id_,
+                "reason", status.ToString());
+  }
+  return ChangeFiles(
+      [&](FileSystem* file_system, const ShardPaths& paths) -> Status {
+        KINTSUGI_SHARD_PROBE("storage.installation_began", shard_id_);
+        if (image->has_lost_pages_) {
+          directory_->SetHasLostPages(shard_id_, true);
+          RETURN_IF_ERROR(file_system->Open(paths.GetLostPageMark(), OpenMode::kCreate).status());
+          ASSIGN_OR_RETURN(const bool has_original, file_system->Exists(paths.GetOriginal()));
+          if (!has_original)
+            RETURN_IF_ERROR(PageFile::Remove(file_system, paths, paths.GetOriginal()));
+        }
+        if (quarantines) RETURN_IF_ERROR(QuarantineFile(file_system, paths));
+        return PageFile::Replace(file_system, paths, image->path_);
+      },
+      image->has_lost_pages_);
 }
 
 Result<std::unique_ptr<ImageWriter>> ShardFile::ConvertToImage() {

@@ -60,6 +60,8 @@ class ShardDirectory {
   const std::vector<ShardId>& initial_shard_ids() const { return initial_shard_ids_; }
   // Whether the shard had a damage mark at Open: see ShardFile::MarkDamaged.
   bool WasDamaged(ShardId shard_id) const { return damaged_shard_ids_.contains(shard_id); }
+  // Whether the shard's file may have been installed from an image with lost pages.
+  bool HasLostPages(ShardId shard_id) const;
   // Returns the first shard after `previous_shard_id` that has been opened and needs
   // ShardFile::BackfillChecksums, or zero.
   ShardId FindIncompleteChecksumFile(ShardId previous_shard_id) const;
@@ -85,6 +87,7 @@ class ShardDirectory {
 
   Status AdoptPartialImage(ShardId shard_id, const std::string& name);
   void SetChecksumFileIncomplete(ShardId shard_id, bool is_incomplete);
+  void SetHasLostPages(ShardId shard_id, bool has_lost_pages);
   size_t GetExcessShardBytes(int64_t open_shard_count) const;
   void ReleaseOpenShard();
 
@@ -103,6 +106,7 @@ class ShardDirectory {
   mutable std::mutex mutex_;  // Guards the next fields.
   NodeMemoryCharge excess_shard_charge_;
   std::set<ShardId> incomplete_checksum_shard_ids_;
+  std::set<ShardId> lost_page_shard_ids_;
 };
 
 // One placement's data. Keep one object per shard, in a shared_ptr that background jobs hold too;
@@ -235,8 +239,9 @@ class ShardFile {
   Result<bool> ScanDamage(const std::shared_ptr<PageSnapshot>& snapshot, uint64_t generation);
   // Requires mutex_.
   void ForgetDamagedPages();
-  // Runs `change` on the shard's files, and drops the store.
-  Status ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change);
+  // Runs `change` on the shard's files, and drops the store. `has_lost_pages` describes the result.
+  Status ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change,
+                     bool has_lost_pages = false);
   // Requires mutex_.
   void DropStoreIfUnused();
 

@@ -5,10 +5,11 @@ import pytest
 
 from harness import wait_until
 from test_backup import query_with_timeout, start_backup
-from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, accept_data_loss, create_shard,
-                              get_shard_path, list_active_nodes, list_copy_targets, start_pair,
-                              trim_log, update_until_checkpoint, wait_for_file,
-                              wait_for_unavailability, write_page)
+from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, accept_data_loss,
+                              convert_to_version_0_4, create_shard, get_shard_path,
+                              list_active_nodes, list_copy_targets, start_pair, trim_log,
+                              update_until_checkpoint, wait_for_file, wait_for_unavailability,
+                              write_page)
 
 REASON = "its copies differ"
 
@@ -24,7 +25,7 @@ def start_with_reverted_page(start_cluster, wrong_role):
     trim_log(cluster, wrong)
     cluster.pause(*names)
     cluster.kill(*names)
-    path.with_suffix(".db-checksums").unlink()  # Versions 0.3 and 0.4 wrote none.
+    convert_to_version_0_4(path)
     write_page(path, offset, old_page)
     cluster.start_node(*names)
     cluster.query(SUM_QUERY)

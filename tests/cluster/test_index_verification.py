@@ -7,8 +7,8 @@ import sqlite3
 import pytest
 
 from harness import wait_until
-from test_shard_files import (PAGE_SIZE, create_shard, get_shard_path, list_active_nodes,
-                              start_pair, trim_log)
+from test_shard_files import (PAGE_SIZE, convert_to_version_0_4, create_shard, get_shard_path,
+                              list_active_nodes, start_pair, trim_log)
 
 
 def list_leaf_offsets(path, name_pattern):
@@ -43,7 +43,7 @@ def test_a_reverted_index_leaf_is_found(start_cluster, has_checksums):
         file.seek(offset)
         file.write(old_page)
     if not has_checksums:
-        path.with_suffix(".db-checksums").unlink()  # Versions 0.3 and 0.4 wrote none.
+        convert_to_version_0_4(path)
     cluster.start()
 
     def is_consistent():

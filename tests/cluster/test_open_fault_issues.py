@@ -5,8 +5,8 @@ import shutil
 from metadata_loss import try_query
 from open_bugs import expect_fixed, mark_open_bug
 from test_open_outages import does_hold_soon
-from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, start_pair,
-                              update_until_checkpoint, wait_for_file, write_page)
+from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, convert_to_version_0_4, create_shard,
+                              start_pair, update_until_checkpoint, wait_for_file, write_page)
 
 
 @mark_open_bug("rollback-of-both-disks-and-coordinators")
@@ -35,7 +35,7 @@ def test_a_reverted_page_of_an_earlier_version_is_not_served(start_cluster):
     old_page = update_until_checkpoint(cluster, path, offset)
     cluster.pause(leader, follower)
     cluster.kill(leader, follower)
-    path.with_suffix(".db-checksums").unlink()  # Versions 0.3 and 0.4 wrote none.
+    convert_to_version_0_4(path)
     write_page(path, offset, old_page)
     cluster.start_node(leader, follower)
     total = cluster.query_value(SUM_QUERY)

@@ -102,6 +102,12 @@ def write_page(path, offset, page):
         file.write(page)
 
 
+def convert_to_version_0_4(path):
+    """Removes the checksum file and the digest, which versions 0.3 and 0.4 did not write."""
+    path.with_suffix(".db-checksums").unlink()
+    write_page(path, 72, bytes(8))
+
+
 def update_until_checkpoint(cluster, path, offset):
     """Sets every amount to 2, waits until the file has it, and returns the page's old content."""
     old_page = read_page(path, offset)
@@ -183,6 +189,21 @@ def test_a_damaged_sole_leader_is_repaired_once_its_peer_returns(start_cluster):
     assert cluster.query_value(SUM_QUERY) == ROW_COUNT
 
 
+def test_a_shard_is_not_reported_as_damaged_after_an_intact_placement_has_returned(start_cluster):
+    cluster = start_pair(start_cluster, cache_size_bytes=1 << 20, repair_bytes_per_second=100_000)
+    shard_id, leader, follower = create_shard(cluster)
+    path = wait_for_file(cluster, leader, shard_id)
+    cluster.terminate(follower)
+    wait_until(lambda: list_active_nodes(cluster, shard_id) == [leader])
+    flip_bit(path)
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        cluster.query(SUM_QUERY)
+    cluster.start_node(follower)
+    wait_until(lambda: list_active_nodes(cluster, shard_id) == [follower], timeout=20)
+    assert cluster.query_value(SUM_QUERY) == ROW_COUNT
+    assert cluster.query("SELECT shard_id FROM kintsugi.shards WHERE is_damaged") == []
+
+
 @pytest.mark.parametrize("source", ["older version", "other shard"])
 def test_a_wrong_page_with_a_valid_checksum_is_not_served(start_cluster, source):
     cluster = start_pair(start_cluster)
@@ -204,6 +225,27 @@ def test_a_wrong_page_with_a_valid_checksum_is_not_served(start_cluster, source)
     assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
 
 
+@pytest.mark.parametrize("checksum_fault", ["reverted entry", "deleted file"])
+def test_a_reverted_page_that_no_checksum_entry_contradicts_is_not_served(start_cluster,
+                                                                          checksum_fault):
+    cluster = start_pair(start_cluster)
+    shard_id, leader, follower = create_shard(cluster)
+    path, offset = wait_for_file(cluster, leader, shard_id), 500 * PAGE_SIZE
+    old_page = update_until_checkpoint(cluster, path, offset)
+    cluster.pause(leader, follower)
+    cluster.kill(leader, follower)
+    write_page(path, offset, old_page)
+    if checksum_fault == "deleted file":
+        path.with_suffix(".db-checksums").unlink()
+    else:
+        write_page(path.with_suffix(".db-checksums"), 501 * 4,
+                   bytes([old_page[-8] | 1]) + old_page[-7:-4])
+    cluster.start_node(leader, follower)
+    assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+    wait_until(lambda: leader in list_copy_targets(cluster, shard_id, "done"))
+    cluster.assert_placements_match()
+
+
 def test_a_file_without_checksums_gets_them_before_it_is_written(start_cluster):
     cluster = start_pair(start_cluster)
     shard_id, leader, follower = create_shard(cluster)
@@ -212,7 +254,7 @@ def test_a_file_without_checksums_gets_them_before_it_is_written(start_cluster):
     cluster.pause(leader, follower)
     cluster.kill(leader, follower)
     checksum_path = path.with_suffix(".db-checksums")
-    checksum_path.unlink()  # Versions 0.3 and 0.4 wrote none.
+    convert_to_version_0_4(path)
     cluster.start_node(leader, follower)
     wait_until(lambda: checksum_path.exists() and any(checksum_path.read_bytes()[:4]),
                description="a complete checksum file")

@@ -1,21 +1,29 @@
 """Shards with three placements serve through the loss of two."""
 
+import os
 import shutil
+import signal
 
+import psycopg
 import pytest
 
 from acknowledged_inserts import AcknowledgedInserts
 from harness import wait_until
 from test_diverged_placements import REASON
-from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, get_shard_path,
-                              list_active_nodes, list_copy_targets, start_pair, trim_log,
-                              update_until_checkpoint, wait_for_file, wait_for_unavailability,
-                              write_page)
+from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, convert_to_version_0_4, create_shard,
+                              get_shard_path, list_active_nodes, list_copy_targets, start_pair,
+                              trim_log, update_until_checkpoint, wait_for_file,
+                              wait_for_unavailability, write_page)
 from test_zones import SPREAD_QUERY, wait_for_tolerance
 
 
 def list_workers(cluster, *racks):
     return [node["name"] for node in cluster.select_nodes(*racks) if node["role"] == "worker"]
+
+
+def wait_until_down(cluster, name):
+    wait_until(lambda: not cluster.query_value(
+        "SELECT is_up FROM kintsugi.nodes WHERE node_name = %s", [name]))
 
 
 def start_with_empty_disks(cluster, *names):
@@ -63,16 +71,47 @@ def test_a_disk_destroyed_during_the_restore_of_a_zone_loses_nothing(start_clust
     cluster.assert_placements_match()
 
 
-def test_two_restarted_placements_serve_without_the_third(start_cluster):
+def test_two_restarted_placements_serve_once_the_third_is_removed(start_cluster):
     cluster = start_pair(start_cluster, workers=3, racks=3, default_placement_count=3)
     shard_id, leader, *followers = create_shard(cluster, row_count=10)
     cluster.pause(leader, *followers)
     cluster.kill(leader, *followers)
     cluster.start_node(followers[0])
     wait_for_unavailability(cluster, shard_id, "has restarted")
+    wait_until_down(cluster, leader)
+    with pytest.raises(psycopg.errors.ObjectInUse):
+        cluster.query("SELECT kintsugi.remove_worker(%s)", [leader])
     cluster.start_node(followers[1])
-    wait_until(lambda: sorted(list_active_nodes(cluster, shard_id)) == sorted(followers))
+    cluster.query("SELECT kintsugi.remove_worker(%s)", [leader])
     assert cluster.query_value(SUM_QUERY) == 10
+    assert sorted(list_active_nodes(cluster, shard_id)) == sorted(followers)
+
+
+def test_two_old_disks_do_not_outvote_the_third_placement(start_cluster, tmp_path):
+    cluster = start_pair(start_cluster, workers=3, racks=3, default_placement_count=3,
+                         voter_count=3, failure_timeout_ms=20000)
+    shard_id, *old_names, third = create_shard(cluster, row_count=1)
+    names = cluster.get_node_names()
+    pids = [cluster.get_node(name)["pid"] for name in names]
+    with cluster.connect() as connection:
+        cluster.pause(*old_names)
+        for name in old_names:
+            shutil.copytree(cluster.get_node(name)["data_directory"], tmp_path / name)
+        cluster.resume(*old_names)
+        connection.execute("UPDATE items SET amount = 2")
+        # The next heartbeats would report the positions of that write.
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+    cluster.kill(*names)
+    for name in old_names:
+        shutil.rmtree(cluster.get_node(name)["data_directory"])
+        shutil.copytree(tmp_path / name, cluster.get_node(name)["data_directory"])
+    cluster.start_node(*(name for name in names if name != third))
+    wait_until_down(cluster, third)
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: third not in list_active_nodes(cluster, shard_id), timeout=2)
+    cluster.start_node(third)
+    assert cluster.query_value(SUM_QUERY) == 2
 
 
 @pytest.mark.parametrize("is_copied", [False, True], ids=["independent", "copied"])
@@ -91,7 +130,7 @@ def test_only_two_independent_files_outvote_a_third(start_cluster, is_copied):
     trim_log(cluster, wrong)
     cluster.pause(*names)
     cluster.kill(*names)
-    path.with_suffix(".db-checksums").unlink()  # Versions 0.3 and 0.4 wrote none.
+    convert_to_version_0_4(path)
     write_page(path, offset, old_page)
     cluster.start_node(wrong, *names[:2])
     cluster.query(SUM_QUERY)

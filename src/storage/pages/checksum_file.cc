@@ -9,17 +9,6 @@ namespace {
 
 constexpr PageNumber kOwnerIndex = 0;
 
-uint32_t MakePageEntry(const char* page) {
-  uint32_t low_half = 0;
-  std::memcpy(&low_half, page + kPageSize - kPageChecksumSize, sizeof(low_half));
-  return low_half | 1;
-}
-
-uint32_t MakeOwnerEntry(std::string_view database_path) {
-  const std::string_view name = database_path.substr(database_path.rfind('/') + 1);
-  return static_cast<uint32_t>(ComputeChecksum(name, 0)) | 1;
-}
-
 // Whether each byte of `entry` is zero or that of `expected_entry`.
 bool IsPartlyWritten(uint32_t entry, uint32_t expected_entry) {
   for (uint32_t mask = 0xff; mask != 0; mask <<= 8) {
@@ -29,6 +18,17 @@ bool IsPartlyWritten(uint32_t entry, uint32_t expected_entry) {
 }
 
 }  // namespace
+
+uint32_t ChecksumFile::MakePageEntry(const char* page) {
+  uint32_t low_half = 0;
+  std::memcpy(&low_half, page + kPageSize - kPageChecksumSize, sizeof(low_half));
+  return low_half | 1;
+}
+
+uint32_t ChecksumFile::MakeOwnerEntry(std::string_view database_path) {
+  const std::string_view name = database_path.substr(database_path.rfind('/') + 1);
+  return static_cast<uint32_t>(ComputeChecksum(name, 0)) | 1;
+}
 
 Result<ChecksumFile> ChecksumFile::Open(FileSystem* file_system, const std::string& database_path,
                                         OpenMode mode) {
@@ -64,17 +64,11 @@ Status ChecksumFile::StoreOwner(const std::string& database_path) {
   return WriteEntries(kOwnerIndex, {&entry, 1});
 }
 
-Status ChecksumFile::Verify(PageNumber page_number, const char* page, ReadMode mode) const {
-  uint32_t entry = 0;
-  RETURN_IF_ERROR(ReadEntries(page_number, {&entry, 1}, mode));
-  return VerifyEntry(page_number, page, entry);
-}
-
 Status ChecksumFile::VerifyOwner(const std::string& database_path) {
   uint32_t entry = 0;
   RETURN_IF_ERROR(ReadEntries(kOwnerIndex, {&entry, 1}, ReadMode::kCached));
-  is_incomplete_ = entry == 0;
-  if (entry == 0 || entry == MakeOwnerEntry(database_path)) return {};
+  is_incomplete_ = entry != MakeOwnerEntry(database_path);
+  if (IsPartlyWritten(entry, MakeOwnerEntry(database_path))) return {};
   return MakeError(sqlstate::kDataCorrupted, "{} belongs to another shard", path_);
 }
 

@@ -27,6 +27,8 @@ class ChecksumFile {
   static std::string FormatPath(const std::string& database_path) {
     return database_path + std::string(kSuffix);
   }
+  static uint32_t MakePageEntry(const char* page);
+  static uint32_t MakeOwnerEntry(std::string_view database_path);
   // `mode` must create the file if it is missing.
   static Result<ChecksumFile> Open(FileSystem* file_system, const std::string& database_path,
                                    OpenMode mode);
@@ -38,22 +40,21 @@ class ChecksumFile {
   Status StoreOwner(const std::string& database_path);
   Status Sync() { return file_->Sync(); }
 
-  // These fail with XX001. Verify() may fail with kNotCachedCode in ReadMode::kOnlyCached.
-  Status Verify(PageNumber page_number, const char* page, ReadMode mode) const;
+  // Fails with XX001.
   Status VerifyOwner(const std::string& database_path);
   // Whether VerifyOwner() has found no entry, so that pages may lack theirs too.
   bool is_incomplete() const { return is_incomplete_; }
 
-  // For verifying many pages with one read.
+  // May fail with kNotCachedCode in ReadMode::kOnlyCached.
   Status ReadEntries(PageNumber first_page_number, std::span<uint32_t> entries,
                      ReadMode mode) const;
+  Status WriteEntries(PageNumber first_page_number, std::span<const uint32_t> entries);
+  // Fails with XX001.
   Status VerifyEntry(PageNumber page_number, const char* page, uint32_t entry) const;
 
  private:
   ChecksumFile(std::string path, std::unique_ptr<File> file)
       : path_(std::move(path)), file_(std::move(file)) {}
-
-  Status WriteEntries(PageNumber first_page_number, std::span<const uint32_t> entries);
 
   std::string path_;
   std::unique_ptr<File> file_;

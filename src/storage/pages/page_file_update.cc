@@ -48,6 +48,8 @@ Status PageFileUpdate::RunStep(int64_t size_bytes) {
 
 Status PageFileUpdate::RunPhase() {
   switch (phase_) {
+    case Phase::kBegin:
+      return Begin();
     case Phase::kAppend:
       return AppendNewPages();
     case Phase::kWriteRedo:
@@ -57,6 +59,12 @@ Status PageFileUpdate::RunPhase() {
     default:
       return ShrinkRedoFile();
   }
+}
+
+Status PageFileUpdate::Begin() {
+  ASSIGN_OR_RETURN(sums_, file_.ExcludeFromSums(pages_, page_count_));
+  phase_ = Phase::kAppend;
+  return {};
 }
 
 Status PageFileUpdate::AppendNewPages() {
@@ -69,6 +77,7 @@ Status PageFileUpdate::AppendNewPages() {
   }
   RETURN_IF_ERROR(PageFile::Replace(file_.file_system_, file_.paths_, file_.paths_.GetTemporary()));
   file_.page_count_ = pages_.size();
+  PublishSums();
   phase_ = Phase::kFinished;
   return {};
 }
@@ -88,7 +97,9 @@ Status PageFileUpdate::WriteRedoFile() {
   for (; next_page_ != first_new_page_ && buffer_.size() < kMaxWriteSize; ++next_page_) {
     AppendNumber(next_page_->first, &buffer_);
     RETURN_IF_ERROR(AppendPage(*next_page_->second, &buffer_));
+    AddToSums(next_page_->first, &buffer_[buffer_.size() - kPageSize]);
   }
+  if (next_page_ == first_new_page_) AppendNumber(ComputeDigest(), &buffer_);
   RETURN_IF_ERROR(redo_file_->Write(redo_size_bytes_, buffer_));
   redo_size_bytes_ += std::ssize(buffer_);
   budget_bytes_ -= std::ssize(buffer_);
@@ -109,6 +120,7 @@ Status PageFileUpdate::OverwritePages() {
   RETURN_IF_ERROR(WritePages(first_new_page_));
   if (next_page_ != first_new_page_) return {};
   file_.page_count_ = page_count_;
+  PublishSums();
   const ShardPaths& paths = file_.paths_;
   const bool is_small = std::cmp_less(redo_size_bytes_ / kFreedBytesPerWrittenByte, kMaxWriteSize);
   // Recovery takes a short redo file for damage.
@@ -128,6 +140,9 @@ Status PageFileUpdate::ShrinkRedoFile() {
 Status PageFileUpdate::WritePages(PageMap::const_iterator end) {
   if (next_page_ == end) return {};
   while (next_page_ != end && budget_bytes_ > 0) RETURN_IF_ERROR(WriteRun(end));
+  if (next_page_ == end && (phase_ == Phase::kOverwrite || file_.page_count_ == 0)) {
+    RETURN_IF_ERROR(WriteDigest(*file_.file_, ComputeDigest()));
+  }
   RETURN_IF_ERROR(file_.file_->Sync());
   // PageFile::Replace syncs those of a new file.
   return file_.page_count_ == 0 ? Status() : file_.checksums_.Sync();
@@ -159,6 +174,7 @@ Status PageFileUpdate::WriteRun(PageMap::const_iterator end) {
   for (; next_page_ != run_end; ++next_page_) {
     char* page = &buffer_[GetPageOffset(next_page_->first) - run_offset];
     RETURN_IF_ERROR(next_page_->second->Read(page));
+    if (phase_ == Phase::kAppend) AddToSums(next_page_->first, page);
     // The pages in the gaps are not verified, so their checksums must stay.
     if (has_gaps) RETURN_IF_ERROR(file_.checksums_.Store(next_page_->first, {page, kPageSize}));
   }
@@ -170,6 +186,18 @@ Status PageFileUpdate::WriteRun(PageMap::const_iterator end) {
 Status PageFileUpdate::RenameDurably(const std::string& old_path, const std::string& new_path) {
   RETURN_IF_ERROR(file_.file_system_->Rename(old_path, new_path));
   return file_.file_system_->SyncDirectory(file_.paths_.GetDirectory());
+}
+
+void PageFileUpdate::AddToSums(PageNumber page_number, const char* page) {
+  if (sums_) sums_->AddEntry(page_number, ChecksumFile::MakePageEntry(page));
+}
+
+uint64_t PageFileUpdate::ComputeDigest() const {
+  return sums_ ? sums_->ComputeDigest(file_.paths_.GetDatabase()) : 0;
+}
+
+void PageFileUpdate::PublishSums() {
+  if (sums_) file_.SetSums(*std::move(sums_));
 }
 
 }  // namespace kintsugi::storage

@@ -23,10 +23,11 @@ class PageFileUpdate {
   bool is_finished() const { return phase_ == Phase::kFinished; }
 
  private:
-  enum class Phase { kAppend, kWriteRedo, kOverwrite, kShrinkRedo, kFinished };
+  enum class Phase { kBegin, kAppend, kWriteRedo, kOverwrite, kShrinkRedo, kFinished };
 
   // Each continues its phase until that ends or budget_bytes_ is used up.
   Status RunPhase();
+  Status Begin();
   Status AppendNewPages();
   Status WriteRedoFile();
   Status OverwritePages();
@@ -36,18 +37,23 @@ class PageFileUpdate {
   Status WritePages(PageMap::const_iterator end);
   Status WriteRun(PageMap::const_iterator end);
   Status RenameDurably(const std::string& old_path, const std::string& new_path);
+  void AddToSums(PageNumber page_number, const char* page);
+  // Requires that all pages were added. Returns zero if the ChecksumFile is incomplete.
+  uint64_t ComputeDigest() const;
+  void PublishSums();
 
   PageFile& file_;
   const PageMap& pages_;
   const PageNumber page_count_;
   const PageMap::const_iterator first_new_page_;
-  Phase phase_ = Phase::kAppend;
+  Phase phase_ = Phase::kBegin;
   PageMap::const_iterator next_page_;
   int64_t budget_bytes_ = 0;
   int gapless_run_count_ = 0;
   std::string buffer_;
   std::unique_ptr<File> redo_file_;
   int64_t redo_size_bytes_ = 0;
+  std::optional<ChecksumSums> sums_;
 };
 
 }  // namespace kintsugi::storage

@@ -102,8 +102,9 @@ Status PageStore::ReadFilePage(PageNumber page_number, char* output, ReadMode mo
   ASSIGN_OR_RETURN(const size_t size,
                    pool_->loader().ReadPage(file->file(), read_state_, page_number, output, mode));
   std::memset(output + size, 0, kPageSize - size);
+  EraseDigest(page_number, {output, kPageSize});
   RETURN_IF_ERROR(VerifyPageChecksum(page_number, output, path_));
-  RETURN_IF_ERROR(file->checksums().Verify(page_number, output, mode));
+  RETURN_IF_ERROR(file->VerifyVersion(page_number, output, mode));
   CachePage(page_number, output, mode, checkpoint_count);
   return {};
 }
@@ -369,7 +370,7 @@ Status PageSnapshot::ReadPages(PageNumber first_page_number, std::span<char> out
           page_number,
           file->ReadPages(page_number, output.subspan(index * kPageSize, kPageSize), mode)));
     }
-    RETURN_IF_ERROR(file->checksums().ReadEntries(first_page_number, entries, mode));
+    RETURN_IF_ERROR(file->ReadVerifiedEntries(first_page_number, entries, mode));
     // A checkpoint may have overwritten pages during the read, but only after preserving them.
     RETURN_IF_ERROR(FindPages(first_page_number, pages));
   }
@@ -459,7 +460,7 @@ Status PageSnapshot::PreservePage(PageNumber page_number) {
   char bytes[kPageSize];
   const PageFile* file = store_->GetFile();
   RETURN_IF_ERROR(file->ReadPages(page_number, bytes));
-  RETURN_IF_ERROR(file->checksums().Verify(page_number, bytes, ReadMode::kCached));
+  RETURN_IF_ERROR(file->VerifyVersion(page_number, bytes, ReadMode::kCached));
   ASSIGN_OR_RETURN(PageHandle page, store_->pool().Store(bytes, /*is_bulk=*/true));
   const std::lock_guard lock(store_->mutex_);
   replaced_pages_[page_number] = std::move(page);

@@ -19,7 +19,9 @@ class EvictionTest : public testing::Test {
   void CommitPages(PageNumber stride, char value) {
     PageWriter writer(store_);
     for (PageNumber page_number = stride; page_number <= kPageCount; page_number += stride) {
-      ASSERT_OK(writer.WritePage(page_number, std::string(kPageSize, value).data()));
+      std::string page(kPageSize, value);
+      EraseDigest(page_number, page);
+      ASSERT_OK(writer.WritePage(page_number, page.data()));
       expected_values_[page_number - 1] = value;
     }
     ASSERT_OK(writer.Commit(/*needs_checkpoint=*/true));

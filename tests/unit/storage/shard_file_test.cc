@@ -12,6 +12,7 @@
 #include "storage/execution/hidden_index.h"
 #include "storage/execution/schema_steps.h"
 #include "storage/execution/sqlite_connection.h"
+#include "storage/pages/checksum_sums.h"
 #include "types/hash.h"
 #include "unit/storage/shard_file_support.h"
 #include "unit/storage/test_support.h"
@@ -515,7 +516,9 @@ TEST_F(ShardFileTest, ChecksumBackfillBetweenCheckpointStepsCoversEveryPage) {
   ASSERT_OK(shard_.Commit("0"));
   ASSERT_OK(shard_.Checkpoint());
   shard_.Close();
+  // Versions 0.3 and 0.4 wrote neither.
   ASSERT_OK(node_.file_system.Remove("/shards/1.db-checksums"));
+  ASSERT_OK(WriteDigest(*Unwrap(node_.file_system.Open("/shards/1.db", OpenMode::kReadWrite)), 0));
   ASSERT_OK(shard_.Open());
   ASSERT_EQ(node_.directory->FindIncompleteChecksumFile(0), 1);
   bool is_finished = true;
@@ -545,10 +548,99 @@ TEST_F(ShardFileTest, FileThatACopyReplacesIsQuarantinedWithItsLastCommit) {
   ASSERT_OK(CommitRound(shard_, 1));
   shard_.Close();
   ASSERT_OK(shard_.Install(std::move(image), /*quarantines=*/true));
-  ASSERT_OK(node_.file_system.Rename("/shards/1.quarantined", "/shards/2.db"));
-  ShardFile old_file(node_.directory, 2);
+  ASSERT_OK(shard_.Delete());
+  ASSERT_OK(node_.file_system.Rename("/shards/1.quarantined", "/shards/1.db"));
+  ShardFile old_file(node_.directory, 1);
   ASSERT_OK(old_file.Open());
   EXPECT_TRUE(HoldsRound(old_file.database(), 1));
+}
+
+TEST_F(ShardFileTest, ImageWithLostPagesAwaitsTheCheckpointOfTheOldFile) {
+  std::string pages = Unwrap(shard_.CreateSnapshot()->ReadImage(0, shard_.GetSizeBytes()));
+  MarkPageAsLost(7, &pages[GetPageOffset(7)]);
+  const auto make_image = [&] {
+    auto image = Unwrap(node_.directory->CreateImageWriter());
+    EXPECT_TRUE(image->Append(pages).ok());
+    return image;
+  };
+  ASSERT_OK(shard_.Checkpoint());
+  ASSERT_OK(CommitRound(shard_, 1));
+  shard_.Close();
+  auto image = make_image();
+  node_.file_system.set_wait_observer([&](const std::string& path) {
+    node_.file_system.set_error_percent(path == "/shards/1.tmp" ? 100 : 0);
+  });
+  EXPECT_FALSE(shard_.Install(std::move(image)).ok());
+  node_.file_system.set_wait_observer(nullptr);
+  node_.file_system.set_error_percent(0);
+  EXPECT_FALSE(node_.directory->HasLostPages(1));
+  ASSERT_OK(shard_.Install(make_image()));
+  EXPECT_TRUE(Node(&disk_).directory->HasLostPages(1));
+  ASSERT_OK(shard_.Delete());
+  EXPECT_FALSE(Node(&disk_).directory->HasLostPages(1));
+  ASSERT_OK(node_.file_system.Rename("/shards/1.original", "/shards/1.db"));
+  ASSERT_OK(shard_.Open());
+  EXPECT_TRUE(HoldsRound(shard_.database(), 1));
+}
+
+class RevertedPageTest : public ShardFileTest {
+ protected:
+  static constexpr PageNumber kPageNumber = 7;
+
+  void SetUp() override {
+    ShardFileTest::SetUp();
+    ASSERT_OK(shard_.Checkpoint());
+    old_page_ = Unwrap(shard_.CreateSnapshot()->ReadImage(GetPageOffset(kPageNumber), kPageSize));
+    ASSERT_OK(CommitRound(shard_, 1));
+    ASSERT_OK(shard_.Checkpoint());
+  }
+  void RevertEntry() {
+    ASSERT_OK(Unwrap(ChecksumFile::Open(&node_.file_system, "/shards/1.db", OpenMode::kCreate))
+                  .Store(kPageNumber, old_page_));
+  }
+  void RevertPage() {
+    ASSERT_OK(Unwrap(node_.file_system.Open("/shards/1.db", OpenMode::kReadWrite))
+                  ->Write(GetPageOffset(kPageNumber), old_page_));
+  }
+  Status ReadPage(PageNumber page_number) {
+    return shard_.CreateSnapshot()->ReadImage(GetPageOffset(page_number), kPageSize).status();
+  }
+
+  std::string old_page_;
+};
+
+TEST_F(RevertedPageTest, PageThatIsRevertedWithItsEntryIsNotRead) {
+  ASSERT_OK(shard_.Commit("2"));
+  RevertEntry();
+  RevertPage();
+  EXPECT_TRUE(ReadPage(kPageNumber).HasCode("XX001"));
+  // A later checkpoint does not adopt it.
+  ASSERT_OK(shard_.Checkpoint());
+  EXPECT_TRUE(ReadPage(kPageNumber).HasCode("XX001"));
+  shard_.Close();
+  EXPECT_TRUE(shard_.Open().HasCode("XX001"));
+}
+
+TEST_F(RevertedPageTest, WrongEntryLeavesTheOtherPagesReadable) {
+  RevertEntry();
+  ASSERT_OK(shard_.Commit("2"));
+  ASSERT_OK(shard_.Checkpoint());
+  shard_.Close();
+  ASSERT_OK(shard_.Open());
+  EXPECT_TRUE(ReadPage(kPageNumber).HasCode("XX001"));
+  ASSERT_OK(ReadPage(kPageNumber + 1));
+}
+
+TEST_F(RevertedPageTest, MissingChecksumFileIsWrittenOnlyForCurrentPages) {
+  shard_.Close();
+  ASSERT_OK(node_.file_system.Remove("/shards/1.db-checksums"));
+  ASSERT_OK(shard_.Open());
+  EXPECT_EQ(node_.directory->CountIncompleteChecksumFiles(), 0);
+  EXPECT_TRUE(HoldsRound(shard_.database(), 1));
+  shard_.Close();
+  ASSERT_OK(node_.file_system.Remove("/shards/1.db-checksums"));
+  RevertPage();
+  EXPECT_TRUE(shard_.Open().HasCode("XX001"));
 }
 
 TEST_F(ShardFileTest, EveryPageOutsideATableIsRecovered) {
