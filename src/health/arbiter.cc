@@ -287,7 +287,11 @@ bool Arbiter::ShouldDeactivate(NodeId node_id, const Condition& condition,
       history.episode.slow_time_us -
               (history.needs_drain ? history.episode.tolerable_time_us : 0) >=
           kMaxTransientEpisode * failure_timeout_us_;
-  return is_over_budget && (condition.IsSilent() || !AreSurvivorsOverloaded(node_id));
+  if (!is_over_budget || condition.IsSilent()) return is_over_budget;
+  // A worker that answers is waited for if new writes would otherwise be in only one rack.
+  return !AreSurvivorsOverloaded(node_id) && ring_.HasWitnessCandidates(node_id, [this](NodeId id) {
+    return HasSymptom(id) || suspects_.contains(id);
+  });
 }
 
 std::optional<size_t> Arbiter::FindOtherRacksLoss(const std::string& rack) const {

@@ -193,6 +193,24 @@ bool ObserverRing::IsGeneralSilence(const std::set<NodeId>& node_ids) const {
   return ExceedsOneDomain(node_ids, up_counts_by_zone_.size() > 1 ? &Worker::zone : &Worker::rack);
 }
 
+// As in metadata::ChooseWitness(), the worker's own rack counts if most of its others are usable.
+bool ObserverRing::HasWitnessCandidates(NodeId node_id, WorkerPredicate is_suspected) const {
+  const std::string& own_rack = FindWorker(node_id)->rack;
+  std::set<std::string_view> other_racks;
+  int own_rack_balance = 0;
+  for (const auto& [id, member] : members_) {
+    if (id == node_id) continue;
+    const bool is_usable = member.worker.is_up && !is_suspected(id);
+    if (member.worker.rack == own_rack) {
+      own_rack_balance += is_usable ? 1 : -1;
+    } else if (is_usable && other_racks.insert(member.worker.rack).second &&
+               other_racks.size() > 1) {
+      return true;
+    }
+  }
+  return own_rack_balance > 0;
+}
+
 bool ObserverRing::IsLossLarge(const std::string& rack, size_t other_count) const {
   return down_count_ + up_counts_by_rack_.at(rack) + other_count >
          size() / kWorkersPerTolerableLoss;

@@ -61,6 +61,8 @@ class ObserverRing {
   // Whether that rack's workers and `other_count` workers outside it, with those that are down, are
   // so many that the rest could not carry their load.
   bool IsLossLarge(const std::string& rack, size_t other_count) const;
+  // Whether each peer of that worker can get a witness outside the peer's rack.
+  bool HasWitnessCandidates(NodeId node_id, WorkerPredicate is_suspected) const;
   bool HasDownWorkerOutside(const std::string& rack) const {
     return racks_with_down_workers_.size() > racks_with_down_workers_.count(rack);
   }

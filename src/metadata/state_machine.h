@@ -141,7 +141,7 @@ class StateMachine {
   // Call it when `node` has just registered a new incarnation.
   void RecordEndedProcess(Node& node, bool is_rolled_back);
   // Call it before a proposal of the placement on `proposer_id` is applied.
-  void RecordResumption(const Shard& shard, NodeId proposer_id, NodeId absent_node_id);
+  void RecordResumption(const Shard& shard, NodeId proposer_id);
   void ApplyPositionReport(const PositionReport& report);
   void StopRolledBackShards(const std::string& reason);
   EndedProcess& EditEndedProcess(NodeId node_id, Incarnation incarnation);

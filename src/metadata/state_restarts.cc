@@ -59,7 +59,7 @@ void StateMachine::RecordEndedProcess(Node& node, bool is_rolled_back) {
   node.ended_processes.push_back(std::make_shared<const EndedProcess>(std::move(process)));
 }
 
-void StateMachine::RecordResumption(const Shard& shard, NodeId proposer_id, NodeId absent_node_id) {
+void StateMachine::RecordResumption(const Shard& shard, NodeId proposer_id) {
   const Member* placement = shard.members.FindPlacement(proposer_id);
   if (placement == nullptr) return;
   const EndedProcess* process =
@@ -67,7 +67,7 @@ void StateMachine::RecordResumption(const Shard& shard, NodeId proposer_id, Node
   if (process == nullptr || process->awaited_coordinator_ids().empty()) return;
   auto& resumed = *EditEndedProcess(proposer_id, placement->incarnation).add_resumed_shards();
   resumed.set_shard_id(shard.id);
-  const Members peers = shard.members.ListPeers(proposer_id).ListPeers(absent_node_id);
+  const Members peers = shard.members.ListPeers(proposer_id);
   for (const Member& peer : peers.placements()) {
     resumed.add_peer_node_ids(peer.node_id);
     resumed.add_peer_incarnations(peer.incarnation);

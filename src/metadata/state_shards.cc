@@ -84,6 +84,16 @@ bool IsFailoverWithheld(const Snapshot& state, const Shard& shard, const Node& n
   });
 }
 
+// Two restarted placements wait for the log of a third that is down, until it is declared lost.
+bool IsAwaitedByTwoPeers(const Snapshot& state, const Shard& shard, const Node& node) {
+  const Members peers = shard.members.ListPeers(node.id);
+  return !node.is_up && !shard.is_unconfirmed && peers.HasFollower() &&
+         std::ranges::all_of(peers.placements(), [&](const Member& peer) {
+           const Node& peer_node = *state.FindNode(peer.node_id);
+           return peer_node.is_up && peer_node.incarnation != peer.incarnation;
+         });
+}
+
 Status MakeUndefinedShardError(ShardId id) {
   return MakeError(sqlstate::kUndefinedObject, "shard {} does not exist", id);
 }
@@ -296,7 +306,7 @@ Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {
 
 void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal) {
   const Shard& shard = *state_.FindShard(proposal.shard_id());
-  RecordResumption(shard, proposer_id, proposal.absent_node_id());
+  RecordResumption(shard, proposer_id);
   // Each branch may invalidate `shard`, since an edit copies its chunk of the table.
   if (ChangesOnlyWitness(state_, shard, proposal)) {
     Shard& edited = EditShard(shard.id);
@@ -403,7 +413,8 @@ Status StateMachine::ChangeMembership(const MembershipChange& change) {
   if (node->role == NodeRole::kWorker && change.membership() == REMOVED) {
     size_t active_count = 0;
     state_.shards.Visit([&](const Shard& shard) {
-      active_count += shard.IsActiveOn(node->id) && !IsFailoverWithheld(state_, shard, *node);
+      active_count += shard.IsActiveOn(node->id) && !IsFailoverWithheld(state_, shard, *node) &&
+                      !IsAwaitedByTwoPeers(state_, shard, *node);
     });
     if (active_count > 0) {
       return MakeError(sqlstate::kObjectInUse, "{} still has {} active placements", name,

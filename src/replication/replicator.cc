@@ -371,7 +371,7 @@ rpc::Append& Replicator::StartAppend(Replica& replica) {
     append.mutable_witness_start()->set_epoch(witness_start_.epoch);
     append.mutable_witness_start()->set_lsn(witness_start_.lsn);
   }
-  if (replica.role == Role::kFollower && !replica.is_stream_open) AddHistory(append);
+  if (replica.role != Role::kRepairTarget && !replica.is_stream_open) AddHistory(append);
   append.set_stream_id(replica.stream_id);
   append.set_first_lsn(replica.sent_lsn + 1);
   append.set_commit_lsn(replica.sent_commit_lsn = commit_lsn_);

@@ -39,7 +39,10 @@ void WitnessLog::HandleAppend(ConnectionId connection_id, const rpc::Append& app
   if (epoch_starts_.empty()) {
     epoch_starts_.push_back({append.witness_start().epoch(), append.witness_start().lsn()});
     log_.Reset(epoch_starts_[0].epoch, epoch_starts_[0].lsn);
+  } else if (append.leader_epoch() != leader_epoch_ && !MatchLog(append)) {
+    return;
   }
+  leader_epoch_ = append.leader_epoch();
   const Lsn next_lsn = log_.last_lsn() + 1;
   if (append.first_lsn() > next_lsn) return SendResult(rpc::AppendResult::MISSING_ENTRIES);
   const Status status =
@@ -47,6 +50,28 @@ void WitnessLog::HandleAppend(ConnectionId connection_id, const rpc::Append& app
   RecordEpochs(next_lsn);
   commit_lsn_ = std::max<Lsn>(commit_lsn_, append.commit_lsn());
   if (!status.ok()) SendResult(rpc::AppendResult::FAILED);
+}
+
+bool WitnessLog::MatchLog(const rpc::Append& append) {
+  if (append.history().empty()) {
+    EndStream();
+    return false;
+  }
+  // The history starts at a committed entry.
+  const Lsn common_lsn =
+      std::max<Lsn>(log_.FindCommonLsn(append.history()), append.history().rbegin()->first_lsn());
+  if (common_lsn >= log_.last_lsn()) return true;
+  if (!host_.log().GetEpoch(GetLogId(), common_lsn)) {
+    // That entry is trimmed, and an empty log would approve a placement that lacks writes.
+    SendResult(rpc::AppendResult::FAILED);
+    stream_id_ = 0;
+    return false;
+  }
+  KINTSUGI_PROBE("witness.truncates");
+  log_.set_checkpointed_lsn(common_lsn);
+  log_.Truncate(common_lsn);
+  std::erase_if(epoch_starts_, [&](const LogPosition& start) { return start.lsn > common_lsn; });
+  return true;
 }
 
 void WitnessLog::RecordEpochs(Lsn first_lsn) {

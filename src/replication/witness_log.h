@@ -34,6 +34,8 @@ class WitnessLog {
   void SendResult(rpc::AppendResult::Status status);
   // The leader hears REFUSED before any later confirmation.
   void EndStream();
+  // Drops the entries that a restarted leader lacks. Returns false after it has ended the stream.
+  bool MatchLog(const rpc::Append& append);
   void RecordEpochs(Lsn first_lsn);
   rpc::TakeoverMessage MakeAnswer() const;
   void SendEntries(NodeId node_id, Lsn first_lsn);
@@ -46,6 +48,7 @@ class WitnessLog {
   ShardLog log_;
 
   Epoch epoch_ = 0;
+  Epoch leader_epoch_ = 0;  // Of the leader whose log this one is a part of.
   bool is_sealed_ = false;
   bool is_reading_ = false;
   // The entry after which the log starts, and the first of each later epoch. Empty until it starts.

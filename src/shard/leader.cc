@@ -349,7 +349,8 @@ void Leader::RaiseReferenceVersion(rpc::Request& message) {
 
 Step Leader::Run(const RequestPointer& request) {
   if (split_.is_retired()) {
-    if (const auto step = split_.InterceptRequest(*request)) return *step;
+    const bool has_running_reads = reader_.GetSnapshotReadCount() != 0;
+    if (const auto step = split_.InterceptRequest(*request, has_running_reads)) return *step;
   }
   if (request->HasStaleReferences(host_.cluster()))
     return responder_.RefuseStaleRequest(*request, rpc::STALE_REFERENCES);

@@ -12,6 +12,8 @@ namespace {
 using Role = PlacementProtocol::Role;
 
 constexpr int64_t kFaultRetryIntervalUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kFaultReportIntervalUs = 250 * kMicrosecondsPerMillisecond;
+constexpr int64_t kFaultReportLifetimeUs = 2 * kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -40,6 +42,7 @@ void Placement::Configure(const rpc::ShardConfig& config) {
   if (is_new_epoch) {
     takeover_ = nullptr;
     known_commit_lsn_ = 0;
+    leader_fault_expiry_time_us_ = 0;
   }
   if (members().HasFollower()) witness_supervisor_ = {};
   // Without a shard id the worker is stopping, and keeps its data.
@@ -90,6 +93,10 @@ void Placement::HandleAppend(NodeId sender_node_id, ConnectionId connection_id,
 
 void Placement::HandleReport(NodeId sender_node_id, const rpc::PlacementReport& report) {
   protocol_.HandleReport(sender_node_id, report);
+  if (sender_node_id == members().leader().node_id && report.epoch() == config().epoch() &&
+      report.is_faulty()) {
+    leader_fault_expiry_time_us_ = host_.GetRunningTimeUs() + kFaultReportLifetimeUs;
+  }
 }
 
 void Placement::HandleTakeoverMessage(NodeId sender_node_id, const rpc::TakeoverMessage& message) {
@@ -146,7 +153,8 @@ NextPoll Placement::Poll() {
   needs_tick |= StepHandover();
   if (!members().HasFollower()) {
     // A worker may come up, or a backoff may end.
-    if (SuperviseWitness()) next_poll = std::max(next_poll, NextPoll::kOnHeartbeat);
+    if (SuperviseWitness() || ReportRecoveryFault())
+      next_poll = std::max(next_poll, NextPoll::kOnHeartbeat);
     next_poll = std::max(next_poll, StepTakeover());
   }
   return needs_tick ? NextPoll::kOnTick : next_poll;
@@ -165,11 +173,7 @@ void Placement::FollowAsTarget(RepairId repair_id) {
 
 bool Placement::FetchWitnessLog() {
   Witness witness = members().witness();
-  if (!members().HasWitness() || host_.cluster().IsNodeDown(witness.node_id) ||
-      host_.cluster().GetIncarnation(witness.node_id) != witness.incarnation ||
-      !store_.fault().ok()) {
-    return true;
-  }
+  if (!IsWitnessRunning() || !store_.fault().ok()) return true;
   witness.min_position = {};  // The operator has accepted a loss.
   if (!takeover_) {
     takeover_ = std::make_unique<WitnessTakeover>(host_, store_, config().epoch(), witness);
@@ -316,7 +320,6 @@ bool Placement::StepProtocol() {
     const Replica* replica = leader_ ? leader_->replicator().FindReplica(peer.node_id) : nullptr;
     input.peers[index++] = {
         .incarnation = host_.cluster().GetIncarnation(peer.node_id),
-        .is_down = !leader_ && !follower_ && host_.cluster().IsNodeDown(peer.node_id),
         .stream_failure = replica != nullptr ? replica->failure : std::string_view()};
   }
   PlacementProtocol::Output output = protocol_.Step(input);
@@ -337,8 +340,12 @@ bool Placement::StepProtocol() {
   // meanwhile.
   const bool may_be_held =
       leader_ && !output.proposal->is_cooperative() && host_.cluster().is_suspected;
-  if (leaves_one_placement && !may_be_held && HasWitnessCandidate())
+  if (leaves_one_placement && IsWitnessRunning()) {
+    // This sole placement has restarted. A new witness would lack the entries before its file's.
+    *output.proposal->mutable_members()->mutable_witness() = config().members().witness();
+  } else if (leaves_one_placement && !may_be_held && HasWitnessCandidate()) {
     RequestWitness(*output.proposal);
+  }
   host_.Propose(*std::move(output.proposal));
   return output.needs_tick;
 }
@@ -370,6 +377,12 @@ bool Placement::HasWitnessCandidate() const {
          cluster.worker_count > kMinPlacementCount;
 }
 
+bool Placement::IsWitnessRunning() const {
+  const Witness& witness = members().witness();
+  return members().HasWitness() && !host_.cluster().IsNodeDown(witness.node_id) &&
+         host_.cluster().GetIncarnation(witness.node_id) == witness.incarnation;
+}
+
 void Placement::RequestWitness(rpc::ShardProposal& proposal) {
   KINTSUGI_PROBE("witness.requested");
   const LogPosition position = leader_ ? leader_->replicator().Pause() : store_.log().GetEnd();
@@ -390,9 +403,14 @@ bool Placement::SuperviseWitness() {
   } else if (witness->is_established && witness->durable_lsn >= store_.log().GetDurableLsn()) {
     state = WitnessState::kCaughtUp;
   }
-  const WitnessSupervisor::Action action =
-      witness_supervisor_.Step(host_.GetRunningTimeUs(), state, HasWitnessCandidate());
-  if (action == WitnessSupervisor::Action::kNone) return witness == nullptr;
+  const bool is_former_placement_up =
+      absl::c_any_of(config().takeover_node_ids(),
+                     [this](NodeId node_id) { return !host_.cluster().IsNodeDown(node_id); });
+  const WitnessSupervisor::Action action = witness_supervisor_.Step(
+      host_.GetRunningTimeUs(), state, HasWitnessCandidate(), is_former_placement_up);
+  if (action == WitnessSupervisor::Action::kNone) {
+    return state == WitnessState::kAbsent || state == WitnessState::kFailed;
+  }
   rpc::ShardProposal proposal = protocol_.MakeProposal(
       {members().leader()},
       witness == nullptr ? "it has no witness" : "its witness failed: " + witness->failure);
@@ -405,12 +423,28 @@ bool Placement::IsTakeoverCandidate() const {
   return absl::c_linear_search(config().takeover_node_ids(), host_.cluster().own_node_id);
 }
 
+bool Placement::ReportRecoveryFault() {
+  if (!is_active() || store_.health().recovery_fault().ok()) return false;
+  const int64_t now_us = host_.GetRunningTimeUs();
+  if (now_us < next_fault_report_time_us_) return true;
+  next_fault_report_time_us_ = now_us + kFaultReportIntervalUs;
+  rpc::PlacementReport report;
+  report.set_shard_id(store_.shard_id());
+  report.set_epoch(config().epoch());
+  report.set_is_faulty(true);
+  for (const NodeId node_id : config().takeover_node_ids()) {
+    if (!host_.cluster().IsNodeDown(node_id)) host_.peers().SendReport(node_id, report);
+  }
+  return true;
+}
+
 NextPoll Placement::StepTakeover() {
   if (is_active() || !IsTakeoverCandidate() || protocol_.has_proposed()) return NextPoll::kNever;
   const bool is_healthy = store_.fault().ok() && !store_.health().is_damaged();
-  const bool is_leader_lost =
-      config().is_distrusted() || (host_.cluster().HasNodeFailed(members().leader().node_id) &&
-                                   !host_.cluster().HasNodeFailed(host_.cluster().own_node_id));
+  const bool is_leader_lost = config().is_distrusted() ||
+                              host_.GetRunningTimeUs() < leader_fault_expiry_time_us_ ||
+                              (host_.cluster().HasNodeFailed(members().leader().node_id) &&
+                               !host_.cluster().HasNodeFailed(host_.cluster().own_node_id));
   if (!is_healthy || (!IsTakingOver() && !is_leader_lost)) {
     takeover_ = nullptr;
     return NextPoll::kOnHeartbeat;

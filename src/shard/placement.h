@@ -95,11 +95,15 @@ class Placement {
   void ReportKnownDamage();
   void DispatchEarlyRequests();
   bool HasWitnessCandidate() const;
+  // Whether the witness still has its log, as far as this worker knows.
+  bool IsWitnessRunning() const;
   // Makes `proposal`, which leaves this placement as the only active one, ask for a new witness.
   void RequestWitness(rpc::ShardProposal& proposal);
-  // Returns whether this leader is left without a witness.
+  // Returns whether this leader is left without a working witness.
   bool SuperviseWitness();
   bool IsTakeoverCandidate() const;
+  // Lets the former placements replace this sole one. Returns whether it cannot recover.
+  bool ReportRecoveryFault();
   NextPoll StepTakeover();
   // These return whether they need a poll on every tick.
   bool StepDivergenceVote();
@@ -125,6 +129,8 @@ class Placement {
   int64_t fault_retry_time_us_ = 0;
   Status last_cleared_fault_;
   Epoch damage_report_epoch_ = 0;
+  int64_t next_fault_report_time_us_ = 0;
+  int64_t leader_fault_expiry_time_us_ = 0;  // Of the leader's last such report in this epoch.
 };
 
 }  // namespace kintsugi::shard

@@ -238,23 +238,8 @@ void PlacementProtocol::Reconcile(const Input& input, Output& output) {
   if (!has_proposed_ && !input.is_faulty && input.is_log_durable) CompareLogs(input, output);
 }
 
-// Two logs show one old disk, as they do for a shard with two placements. After a recovery of the
-// metadata, which sets the incarnations to 0, the third may have led alone in lost entries.
-NodeId PlacementProtocol::FindAbsentPeer(const Input& input) const {
-  if (peers_.placements().size() != 2 || input.peers[0].is_down == input.peers[1].is_down ||
-      GetOwnConfiguredIncarnation() == 0) {
-    return 0;
-  }
-  const size_t absent_index = input.peers[0].is_down ? 0 : 1;
-  const rpc::PlacementReport* report = FindReport(peers_.placements()[1 - absent_index].node_id);
-  // The log of a faulty placement may not count in the comparison.
-  if (report == nullptr || report->is_faulty()) return 0;
-  return peers_.placements()[absent_index].node_id;
-}
-
 // The first placement with the newest log proposes, and keeps those whose logs equal its own.
 void PlacementProtocol::CompareLogs(const Input& input, Output& output) {
-  const NodeId absent_node_id = FindAbsentPeer(input);
   const LogPosition own_position = GetLogPosition(MakeReport(input));
   Members members = {GetOwnMember()};
   std::string_view reason = "all placements restarted";
@@ -265,10 +250,9 @@ void PlacementProtocol::CompareLogs(const Input& input, Output& output) {
       continue;
     }
     const rpc::PlacementReport* report = FindReport(peer.node_id);
-    if (peer.node_id == absent_node_id) {
-      reason = "two placements restarted, and the third is down";
-    } else if (report == nullptr) {
-      if (peers_.placements().size() == 1 || KINTSUGI_SAFETY_RULE("two_logs_compared")) return;
+    if (report == nullptr) {
+      // The disks of all the others may be old.
+      if (peer_reports_.empty() || KINTSUGI_SAFETY_RULE("all_logs_compared")) return;
     } else if (report->incarnation() <= peer.incarnation) {
       if (!report->is_faulty() || own_position < GetLogPosition(*report)) return;
       KINTSUGI_PROBE("placement.replaces_faulty_peer");
@@ -287,9 +271,7 @@ void PlacementProtocol::CompareLogs(const Input& input, Output& output) {
   }
   HaveSameWorkers(members, members_) ? KINTSUGI_PROBE("placement.reconciled_equal")
                                      : KINTSUGI_PROBE("placement.reconciled_newer");
-  if (absent_node_id != 0) KINTSUGI_PROBE("placement.reconciled_without_third");
   output.proposal = Propose(members, reason);
-  output.proposal->set_absent_node_id(absent_node_id);
 }
 
 void PlacementProtocol::AddReport(const Input& input, Output& output) {

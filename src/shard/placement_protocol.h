@@ -24,7 +24,6 @@ class PlacementProtocol {
 
   struct PeerInput {
     Incarnation incarnation = 0;      // The latest that the primary has announced.
-    bool is_down = false;             // Needed only by a placement without a role.
     std::string_view stream_failure;  // Of a leader's replication stream.
   };
   struct Input {
@@ -105,8 +104,6 @@ class PlacementProtocol {
   std::optional<Removal> FindRemoval(const Member& peer, const PeerInput& observed,
                                      const Input& input) const;
   void Reconcile(const Input& input, Output& output);
-  // Returns the peer without whose report the logs may be compared, or zero.
-  NodeId FindAbsentPeer(const Input& input) const;
   void CompareLogs(const Input& input, Output& output);
   void AddReport(const Input& input, Output& output);
   rpc::PlacementReport MakeReport(const Input& input) const;

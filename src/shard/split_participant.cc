@@ -113,11 +113,13 @@ void SplitParticipant::Stop() {
   last_snapshot_number_ = host_.snapshots().last_number();
 }
 
-std::optional<Step> SplitParticipant::InterceptRequest(const PendingRequest& request) {
+std::optional<Step> SplitParticipant::InterceptRequest(const PendingRequest& request,
+                                                       bool has_running_reads) {
   const rpc::Request& message = request.request;
   // The state is unreadable while a job owns it.
   if (store_.frozen_commit() != nullptr) return Step::kBlocked;
-  if (message.has_get_unresolved() && host_.snapshots().HasSnapshotUpTo(last_snapshot_number_)) {
+  if (message.has_get_unresolved() &&
+      (has_running_reads || host_.snapshots().HasSnapshotUpTo(last_snapshot_number_))) {
     rpc::Response response = MakeResponse(message.sequence());
     response.set_may_decide(true);
     return context_.responder.Answer(request, std::move(response));

@@ -38,7 +38,8 @@ class SplitParticipant {
   bool is_retired() const { return retirement_index_ != 0; }
   // Returns a Step for a request that a retired shard does not run as usual. It keeps answering
   // repeated writes, questions about its decisions, and the reads of earlier snapshots.
-  std::optional<Step> InterceptRequest(const PendingRequest& request);
+  // `has_running_reads` keeps it from being erased.
+  std::optional<Step> InterceptRequest(const PendingRequest& request, bool has_running_reads);
 
  private:
   bool IsEarlierSnapshotRead(const PendingRequest& request) const;

@@ -15,15 +15,19 @@ constexpr int kMaxBackoffDoublings = 5;
 }  // namespace
 
 WitnessSupervisor::Action WitnessSupervisor::Step(int64_t now_us, WitnessState state,
-                                                  bool has_candidate) {
+                                                  bool has_candidate, bool is_former_placement_up) {
   if (state == WitnessState::kCaughtUp) *this = {};
   if (state == WitnessState::kCaughtUp || state == WitnessState::kBehind) return Action::kNone;
+  // Commits wait for the failed witness meanwhile, so the backoff does not grow.
+  const bool keeps_witness =
+      state == WitnessState::kFailed && has_candidate && is_former_placement_up;
+  if (keeps_witness) request_count_ = std::min(request_count_, kImmediateRequestCount);
   if (request_count_ >= kImmediateRequestCount && !std::exchange(has_backed_off_, true)) {
     retry_time_us_ = now_us + (kFirstBackoffUs << std::min(request_count_ - kImmediateRequestCount,
                                                            kMaxBackoffDoublings));
   }
   if (!has_candidate || now_us < retry_time_us_) {
-    return state == WitnessState::kFailed ? Action::kRemove : Action::kNone;
+    return state == WitnessState::kFailed && !keeps_witness ? Action::kRemove : Action::kNone;
   }
   ++request_count_;
   has_backed_off_ = false;

@@ -1,5 +1,6 @@
 """Slow machines and lossy links cost neither placements nor copies."""
 
+import collections
 import random
 import time
 from pathlib import Path
@@ -99,3 +100,33 @@ def test_a_slow_former_placement_replaces_a_silent_sole_one(cluster):
         wait_until(lambda: count_active_placements(cluster, sole_name) == 0, timeout=20,
                    description="the takeovers")
         assert cluster.query_value("SELECT sum(balance) FROM accounts") == 7 * ACCOUNT_COUNT
+
+
+def count_single_rack_shards(cluster):
+    """Counts the shards whose new writes go to only one rack."""
+    racks = dict(cluster.query("SELECT node_name, rack FROM kintsugi.nodes"))
+    shard_racks = collections.defaultdict(set)
+    for shard_id, name in cluster.query(
+            "SELECT shard_id, node_name FROM kintsugi.placements WHERE state = 'active' "
+            "UNION ALL SELECT shard_id, node_name FROM kintsugi.witnesses"):
+        shard_racks[shard_id].add(racks[name])
+    return sum(len(names) == 1 for names in shard_racks.values())
+
+
+@pytest.mark.parametrize("cluster", [{"workers": 6, "racks": 3}, {"workers": 4, "racks": 2}],
+                         indirect=True, ids=["three racks", "two racks"])
+def test_a_slow_worker_loses_its_placements_to_witnesses_in_other_racks(cluster):
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    links = list_links(["worker-1"], cluster.get_node_names(), is_one_way=True)
+    with cluster.network.apply_conditions(links, LinkConditions(delay_ms=120)):
+        wait_until(lambda: count_active_placements(cluster, "worker-1") == 0)
+        cluster.query("UPDATE accounts SET balance = 7")
+        assert count_single_rack_shards(cluster) == 0
+
+
+@pytest.mark.parametrize("cluster", [{"workers": 3, "racks": 2}], indirect=True)
+def test_a_slow_worker_keeps_its_placements_if_only_one_other_rack_is_left(cluster):
+    links = list_links(["worker-2"], cluster.get_node_names(), is_one_way=True)
+    with cluster.network.apply_conditions(links, LinkConditions(delay_ms=120)):
+        assert_never_holds(lambda: count_single_rack_shards(cluster), 8)
+        cluster.query("UPDATE accounts SET balance = 7")

@@ -2,13 +2,17 @@
 
 import shutil
 
+import psycopg
 import pytest
 
 from harness import wait_until
 from test_backup import query_with_timeout, start_backup
-from test_shard_files import SUM_QUERY, create_shard, list_active_nodes, wait_for_unavailability
+from test_page_recovery import wait_for_checkpoint
+from test_shard_files import (SUM_QUERY, create_shard, flip_bit, list_active_nodes,
+                              wait_for_unavailability)
 
 ROW_COUNT = 100
+LARGE_ROW_COUNT = 6000  # Enough for a checkpoint after two quiet seconds.
 
 
 def wait_for_witness(cluster, shard_id, min_epoch=0):
@@ -52,6 +56,46 @@ def test_a_former_placement_replaces_a_sole_one_with_an_empty_disk(start_cluster
     shutil.rmtree(cluster.get_node(sole)["data_directory"])
     cluster.start_node(sole)
     wait_for_unavailability(cluster, shard_id, "empty disk")
+    cluster.start_node(former)
+    wait_for_takeover(cluster, shard_id, former)
+    assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+
+
+def start_with_restart(start_cluster, has_damage=False):
+    """Restarts the sole placement from a file with a write that the former one lacks."""
+    cluster, shard_id, sole, former = start_degraded(start_cluster, row_count=LARGE_ROW_COUNT)
+    path = wait_for_checkpoint(cluster, sole, shard_id)
+    cluster.kill(sole)
+    if has_damage:
+        flip_bit(path, page_number=1)
+    cluster.start_node(sole)
+    return cluster, shard_id, sole, former
+
+
+def test_the_witness_keeps_its_log_when_the_sole_placement_restarts(start_cluster):
+    cluster, shard_id, sole, former = start_with_restart(start_cluster)
+    cluster.query("UPDATE items SET amount = amount + 1")
+    cluster.kill(sole)
+    cluster.start_node(former)
+    wait_for_takeover(cluster, shard_id, former)
+    assert cluster.query_value(SUM_QUERY) == 3 * LARGE_ROW_COUNT
+
+
+def test_a_former_placement_replaces_a_sole_one_that_cannot_recover(start_cluster):
+    cluster, shard_id, sole, former = start_with_restart(start_cluster, has_damage=True)
+    wait_for_unavailability(cluster, shard_id, "cannot recover its placement")
+    cluster.start_node(former)
+    wait_for_takeover(cluster, shard_id, former)
+    assert cluster.query_value(SUM_QUERY) == 2 * LARGE_ROW_COUNT
+
+
+def test_the_witness_of_an_unavailable_shard_is_not_removed(start_cluster):
+    cluster, shard_id, sole, former = start_degraded(start_cluster)
+    witness, _ = wait_for_witness(cluster, shard_id)
+    cluster.kill(sole)
+    wait_for_unavailability(cluster, shard_id, "is down")
+    with pytest.raises(psycopg.errors.ObjectInUse, match=f"witness of shard {shard_id}"):
+        cluster.query("SELECT kintsugi.remove_worker(%s)", [witness])
     cluster.start_node(former)
     wait_for_takeover(cluster, shard_id, former)
     assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT

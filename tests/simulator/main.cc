@@ -135,7 +135,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"mark_before_answers", "delay_epoch_mark"},
       {"follower_truncates", "three_take_over_with_shorter_log"},
       {"mark_with_followers", "three_revive_denied_write"},
-      {"two_logs_compared", "three_restart_without_third"},
+      {"all_logs_compared", "three_restart_without_third"},
       {"written_tables_locked", "interrupt_migrations"},
       {"write_follows_sender_clock", "delay_snapshot_reads"}};
   return scenarios;

@@ -132,6 +132,7 @@ class Simulation {
   void HideWitnessTakeover(const Cast& cast);
   void HideWitnessReplacement(const Cast& cast);
   void ReplaceWitnessWithEmptyOne(const Cast& cast);
+  void RestartBehindWitness(const Cast& cast);
   void RestartWitness(const Cast& cast);
   void ReappointLaggingWitness(const Cast& cast);
   void DelayEpochMark(const Cast& cast);

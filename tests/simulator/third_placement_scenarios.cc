@@ -75,8 +75,8 @@ void Simulation::ReviveDeniedWrite(const Cast& cast) {
   RequireSuccess("SELECT kintsugi.resume_repairs()");
 }
 
-// Every machine loses power before Raft stores the last write's position. One placement returns
-// without that write, one with it, and one stays down. That one does not vote, because after a
+// Every machine loses power before Raft stores the last write's position. One or two placements
+// return without that write, and the third returns late. That one does not vote, because after a
 // restart of all voters the metadata waits for each of them.
 void Simulation::RestartWithoutThird(const Cast& cast) {
   std::vector<Machine*> workers = ShuffleWorkers(cast, random_);
@@ -85,16 +85,23 @@ void Simulation::RestartWithoutThird(const Cast& cast) {
   std::stable_partition(workers.begin(), workers.end(), [&](const Machine* worker) {
     return std::ranges::count(voters, worker) != 0;
   });
-  Disk old_disk = workers[0]->disk().CreateBackup(random_);
+  std::vector<Disk> old_disks;
+  for (int64_t count = random_.DrawBetween(1, 2); count > 0; --count) {
+    old_disks.push_back(workers[old_disks.size()]->disk().CreateBackup(random_));
+  }
   WriteThrough(cast.primary, kSecondUs);
   if (ListActiveMachines(cast.shard_id, cast.primary).size() != 3) return;
-  workers[0]->ReplaceDisk(std::move(old_disk));
-  workers[0]->may_have_lost_data = true;
-  Impose("power_loss", *workers[2]);
+  for (size_t index = 0; index < old_disks.size(); ++index) {
+    workers[index]->ReplaceDisk(std::move(old_disks[index]));
+    workers[index]->may_have_lost_data = true;
+  }
+  Callback restart_third = FindFault("power_loss").inject(cluster_, *workers[2]);
   for (Machine* machine : cluster_.machines()) machine->Crash(/*is_power_loss=*/true);
   workers[1]->HoldDown();
   RunFor(random_.DrawBetween(0, 6 * kSecondUs));
   workers[1]->ReleaseHold();
+  RunFor(random_.DrawBetween(0, 10 * kSecondUs));
+  restart_third();
   RequireWriteThrough(cast.primary);
 }
 

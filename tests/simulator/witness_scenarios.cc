@@ -146,6 +146,36 @@ void Simulation::RestartWitness(const Cast& cast) {
   });
 }
 
+// The witness has an entry that the sole placement loses with its power, and whose coordinator has
+// ended. A takeover follows a read that has shown that write to be absent.
+void Simulation::RestartBehindWitness(const Cast& cast) {
+  RunWithWitness(
+      cast,
+      [&](const WitnessCast& workers) {
+        constexpr const char* kListQuery = "SELECT items FROM lists WHERE key = 0";
+        WriteThrough(cast.secondary, kSecondUs);
+        Impose("slow_disk", workers.sole);
+        WriteThrough(cast.secondary, 5 * kMillisecondUs);
+        cast.secondary.Crash(/*is_power_loss=*/false);
+        workers.sole.Crash(/*is_power_loss=*/true);
+        const auto heal_former = CutLinks(workers.former, cluster_.machines());
+        RunFor(5 * kSecondUs);
+        Session session(&cluster_, &verdict_, "script");
+        session.PinCoordinator(&cast.primary);
+        if (!WriteThrough(cast.primary, 5 * kSecondUs)) return;
+        const QueryResult denial = session.QueryBlocking(kListQuery);
+        Impose("power_loss", workers.sole);
+        heal_former();
+        if (!WaitForProbe("witness.takeover_proposed", workers.former, 10 * kSecondUs)) return;
+        RunFor(kSecondUs);
+        const QueryResult result = session.QueryBlocking(kListQuery);
+        if (denial.ok() && result.ok() && result.rows != denial.rows) {
+          verdict_.ReportViolation("denied write is present: shard " + cast.shard_id);
+        }
+      },
+      /*keeps_logs_equal=*/true);
+}
+
 // The witness is removed and appointed again, and hears of both only after a write.
 void Simulation::ReappointLaggingWitness(const Cast& cast) {
   RunWithWitness(

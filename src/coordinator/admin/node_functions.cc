@@ -58,6 +58,26 @@ Task<Status> WaitUntilLastWritesArchived(AdminCall& call, NodeId id) {
   }
 }
 
+// A witness's log is useless once its worker has exited.
+Status CheckWitnessLogs(const metadata::Snapshot& snapshot, NodeId id) {
+  const Node& node = *snapshot.FindNode(id);
+  Status status;
+  snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    const Witness& witness = shard.members.witness();
+    if (!status.ok() || !node.is_up || witness.node_id != id ||
+        witness.incarnation != node.incarnation) {
+      return;
+    }
+    const std::string reason = snapshot.DescribeUnavailability(shard, shard.leader());
+    if (reason.empty()) return;
+    status = MakeError(sqlstate::kObjectInUse,
+                       "{} is the witness of shard {}, and may have the only copy of its last "
+                       "writes: {}. Keep it running until that shard is available",
+                       node.name, shard.id, reason);
+  });
+  return status;
+}
+
 // An operator stops a drained worker, and a removed one exits.
 Task<Status> WaitUntilVoteMoved(AdminCall& call, NodeId id) {
   while (true) {
@@ -102,6 +122,7 @@ Task<Result<RowBatch>> DrainWorker(AdminCall call) {
   }
   if (waits) CO_RETURN_IF_ERROR(co_await WaitUntilLastWritesArchived(call, node.id));
   if (waits) CO_RETURN_IF_ERROR(co_await WaitUntilVoteMoved(call, node.id));
+  if (waits) CO_RETURN_IF_ERROR(CheckWitnessLogs(*call.context.snapshot(), node.id));
   CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
   co_return MakeVoidResult();
 }
@@ -120,6 +141,9 @@ Task<Result<RowBatch>> SetWorkerMembership(AdminCall call) {
       CountActivePlacements(*call.context.snapshot(), node.id) == 0) {
     CO_RETURN_IF_ERROR(co_await WaitUntilLastWritesArchived(call, node.id));
     CO_RETURN_IF_ERROR(co_await ReleaseVote(call, node.id));
+  }
+  if (NewMembership == metadata::REMOVED) {
+    CO_RETURN_IF_ERROR(CheckWitnessLogs(*call.context.snapshot(), node.id));
   }
   metadata::Command command = MakeMembershipChange(node.id, NewMembership);
   CO_RETURN_IF_ERROR(co_await CommitCommand(call, std::move(command)));

@@ -237,22 +237,18 @@ TEST(ThirdPlacementTest, OnlyASwapNeedsNoEpochMark) {
   EXPECT_TRUE(needs_mark(MakeListConfig(8, {kFollowerId, kLeaderId, kThirdId})));
 }
 
-TEST(ThirdPlacementTest, TwoRestartedPlacementsResumeOnlyOnceTheThirdIsDown) {
-  PlacementProtocol follower = MakeProtocol(kFollowerId, 2, MakeListConfig());
-  const Input leader_down = {.last_lsn = 10, .peers = {{{.is_down = true}}}};
-  EXPECT_EQ(StepForNodeIds(follower, leader_down), NodeIds());
-  DeliverReport(kThirdId, 2, {.is_faulty = true, .is_damaged = true}, follower);
-  EXPECT_EQ(StepForNodeIds(follower, leader_down), NodeIds());
-  DeliverReport(kThirdId, 2, {.last_lsn = 10}, follower);
-  EXPECT_EQ(StepForNodeIds(follower, {.last_lsn = 10}), NodeIds());
-  EXPECT_EQ(StepForNodeIds(follower, leader_down), NodeIds({kFollowerId, kThirdId}));
-}
-
-TEST(ThirdPlacementTest, AllLogsAreComparedAfterARecoveryOfTheMetadata) {
-  PlacementProtocol follower =
-      MakeProtocol(kFollowerId, 2, MakeListConfig(5, {kLeaderId, kFollowerId, kThirdId}, 0));
-  DeliverReport(kThirdId, 2, {}, follower);
-  EXPECT_EQ(StepForNodeIds(follower, {.peers = {{{.is_down = true}}}}), NodeIds());
+TEST(ThirdPlacementTest, TwoRestartedPlacementsWaitForTheLogOfTheThird) {
+  for (const Incarnation incarnation : {0, 1}) {
+    PlacementProtocol follower = MakeProtocol(
+        kFollowerId, 2, MakeListConfig(5, {kLeaderId, kFollowerId, kThirdId}, incarnation));
+    EXPECT_EQ(StepForNodeIds(follower, {.last_lsn = 10}), NodeIds());
+    DeliverReport(kThirdId, 2, {.is_faulty = true, .is_damaged = true}, follower);
+    EXPECT_EQ(StepForNodeIds(follower, {.last_lsn = 10}), NodeIds());
+    DeliverReport(kThirdId, 2, {.last_lsn = 10}, follower);
+    EXPECT_EQ(StepForNodeIds(follower, {.last_lsn = 10}), NodeIds());
+    DeliverReport(kLeaderId, 2, {.last_lsn = 9}, follower);
+    EXPECT_EQ(StepForNodeIds(follower, {.last_lsn = 10}), NodeIds({kFollowerId, kThirdId}));
+  }
 }
 
 TEST(ThirdPlacementTest, FaultyFollowerRemovesARestartedOneThatWaitsForIt) {

@@ -35,5 +35,17 @@ TEST(WitnessSupervisorTest, BacksOffUntilAWitnessHasCaughtUp) {
   EXPECT_EQ(step(3 * kSecondUs, State::kFailed), Action::kRequest);
 }
 
+TEST(WitnessSupervisorTest, KeepsAFailedWitnessWhileTheFormerPlacementIsUp) {
+  WitnessSupervisor supervisor;
+  const auto step = [&](int64_t time_us) {
+    return supervisor.Step(time_us, State::kFailed, true, /*is_former_placement_up=*/true);
+  };
+  EXPECT_EQ(step(0), Action::kRequest);
+  for (int64_t time_us = 0; time_us < 5 * kSecondUs; time_us += kSecondUs) {
+    EXPECT_EQ(step(time_us), Action::kRequest);
+    EXPECT_EQ(step(time_us), Action::kNone);
+  }
+}
+
 }  // namespace
 }  // namespace kintsugi::shard
