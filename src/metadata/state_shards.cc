@@ -374,6 +374,10 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
     return MakeError(sqlstate::kSerializationFailure, "the placements of shard {} have changed",
                      shard->id);
   }
+  // A worker without a copy starts with an empty shard.
+  if (!shard->IsActiveOn(node->id) && !HasFormerPlacement(*shard, node->id)) {
+    EditShard(acceptance.shard_id()).is_damaged = false;
+  }
   // Incarnation 0 makes the worker load and confirm the placement as after a restart.
   SetPlacements(acceptance.shard_id(), {Member{node->id, 0}},
                 "an operator accepted the loss of data");

@@ -410,6 +410,21 @@ TEST_F(StateMachineTest, OldDiskLosesPlacementAndLastOneAwaitsOperator) {
   EXPECT_TRUE(Propose(kShardId, leader_id_, leader_id_, 0));
 }
 
+TEST_F(StateMachineTest, ShardThatStartsEmptyOnAnotherWorkerIsNotDamaged) {
+  const NodeId empty_id = RegisterWorker("empty", "r2");
+  State damaged = state();
+  damaged.shards.Edit(kShardId).is_damaged = true;
+  ASSERT_TRUE(machine_.Restore(StateMachine::Serialize(damaged)).ok());
+  for (const NodeId id : {follower_id_, leader_id_, empty_id}) {
+    Command command;
+    command.mutable_loss_acceptance()->set_shard_id(kShardId);
+    command.mutable_loss_acceptance()->set_expected_epoch(GetShard(kShardId).epoch);
+    command.mutable_loss_acceptance()->set_node_id(id);
+    ASSERT_EQ(Run(command).message(), "");
+    EXPECT_EQ(GetShard(kShardId).is_damaged, id != empty_id);
+  }
+}
+
 TEST_F(StateMachineTest, LastActivePlacementIsNeitherEvictedNorRemoved) {
   Propose(kShardId, leader_id_, leader_id_, 0);
   Command command;
