@@ -176,7 +176,8 @@ const std::vector<Setting>& GetSettings() {
        "A voter that is gone for good, as name or name:generation, or two of five as name,name; "
        "the coordinator's errors give the value. A restarting coordinator does not wait for it, "
        "which loses metadata changes if "
-       "its own disk is old or empty. Any name, also its own, makes it accept metadata that is "
+       "its own disk is old or empty. A voter's name, also its own, makes it accept metadata that "
+       "is "
        "older than other nodes have seen. A value counts for one start and one recovery.",
        ParseLostCoordinator,
        [](const NodeConfig& config) { return QuoteToml(config.lost_coordinator.ToString()); }},
