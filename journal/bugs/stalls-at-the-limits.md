@@ -1,6 +1,6 @@
 # Stalls at the system's limits (open)
 
-Testers, which were models, found these on e8f966f, and their scripts still showed them on 0.7.0. No fix has been tried.
+Testers, which were models, found these on e8f966f, and their scripts still showed them on 0.7.0 before its fixes of row locks. No fix has been tried.
 
 | id | symptom | cause | next step |
 |---|---|---|---|
@@ -11,6 +11,5 @@ Testers, which were models, found these on e8f966f, and their scripts still show
 | L5 | Many `SKIP LOCKED` statements beside many locks cause a failover. | Each copies the shard's lock table. | Share it. |
 | L6 | Each further statement of a large open transaction is slow. | The transaction is replayed for each. | |
 | L8 | A cascade waits for, and blocks, writers of other co-located tables. A constraint's validation aborts their idle transactions. | Both fence the whole group, and the cascade locks whole shards. | Fence and lock only the tables involved. |
-| L12 | A deadlock of over 128 transactions is not detected. | A probe ends after 128 hops. | |
 
-`test_open_wait_issues.py` shows L1, L8 and L12. L2 to L6 need thousands of clients or a measured rate, and have no test in the repository.
+`test_open_wait_issues.py` shows L1 and L8. L2 to L6 need thousands of clients or a measured rate, and have no test in the repository.

@@ -6,8 +6,8 @@
 #include <map>
 #include <vector>
 
-#include "sql/binder/citext_members.h"
 #include "sql/citext_comparisons.h"
+#include "sql/citext_members.h"
 #include "sql/recorded_statement.h"
 #include "sql/syntax_tree.h"
 #include "types/io.h"

@@ -273,7 +273,7 @@ struct Plan {
   CallOrder call_order = CallOrder::kAtOnce;
   // The parameters on which its rows may depend. An empty name stands for any.
   std::set<std::string> setting_names;
-  std::vector<LockedScan> locked_scans;  // Of a SELECT without writes.
+  std::vector<LockedScan> locked_scans;  // With writes: only those of foreign key checks.
   std::vector<RowChange> row_changes;
   std::vector<IndexZone> index_zones;
   std::set<uint32_t> named_schema_ids;  // They need the privilege USAGE.

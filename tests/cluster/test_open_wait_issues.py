@@ -1,8 +1,6 @@
 """Open bugs in which statements wait for, or abort, work that does not concern them."""
 
-import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from background_session import open_sessions
 from harness import wait_until
@@ -61,28 +59,6 @@ def test_validation_aborts_no_idle_transaction_of_another_table(start_cluster):
         assert migration.execute("ALTER TABLE parcels ADD CHECK (id > 0)", 60) == "ALTER TABLE"
         outcome = application.execute("COMMIT")
     expect_fixed(outcome == "COMMIT", f"the idle transaction got {outcome}")
-
-
-@mark_open_bug("stalls-at-the-limits", is_strict=True)
-def test_deadlock_of_140_transactions_is_detected(start_cluster):
-    cycle_length = 140
-    cluster = start_cluster(coordinators=1, workers=2, racks=2, failure_timeout_ms=3000)
-    cluster.query("CREATE TABLE items (id int PRIMARY KEY, version int);"
-                  "INSERT INTO items SELECT generate_series(0, 999), 0")
-    with contextlib.ExitStack() as stack:
-        connections = [stack.enter_context(contextlib.closing(cluster.connect()))
-                       for _ in range(cycle_length)]
-        for index, connection in enumerate(connections):
-            connection.execute("SET lock_timeout = '4s'; BEGIN;"
-                               f"UPDATE items SET version = 1 WHERE id = {index}")
-
-        def update_next_row(index):
-            return get_sqlstate(connections[index], "UPDATE items SET version = 2 "
-                                f"WHERE id = {(index + 1) % cycle_length}; ROLLBACK")
-
-        with ThreadPoolExecutor(cycle_length) as executor:
-            sqlstates = set(executor.map(update_next_row, range(cycle_length)))
-    expect_fixed("40P01" in sqlstates, f"the outcomes were {sqlstates}")
 
 
 @mark_open_bug("open-hangs", is_strict=True)

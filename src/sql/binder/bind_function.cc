@@ -2,9 +2,9 @@
 #include <array>
 
 #include "sql/binder/binder.h"
-#include "sql/binder/citext_members.h"
 #include "sql/binder/regex_pattern.h"
 #include "sql/binder/view_recorder.h"
+#include "sql/citext_members.h"
 #include "sql/syntax_tree.h"
 #include "sql/tree/collation.h"
 #include "types/io.h"

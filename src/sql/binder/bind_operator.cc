@@ -1,10 +1,10 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
-#include "sql/binder/citext_members.h"
 #include "sql/binder/citext_recorder.h"
 #include "sql/binder/regex_pattern.h"
 #include "sql/binder/view_recorder.h"
+#include "sql/citext_members.h"
 #include "sql/stored_names.h"
 #include "sql/tree/collation.h"
 #include "types/array.h"

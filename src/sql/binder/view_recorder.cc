@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "catalog/global_indexes.h"
-#include "sql/binder/citext_members.h"
+#include "sql/citext_members.h"
 #include "sql/stored_names.h"
 #include "sql/syntax_tree.h"
 #include "types/io.h"

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/check.h"
-#include "sql/binder/citext_members.h"
+#include "sql/citext_members.h"
 #include "sql/stored_names.h"
 #include "sql/tree/collation.h"
 #include "types/io.h"
