@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, its cause, the fix or why it is open, and its test. The known issues list the [open ones](../../docs/known-issues.md).
+Each file says who found a bug, its cause, the fix or why it is open, and its test. The known issues list the [open ones](../../README.md#known-issues).
 The testers were models. The ids are labels by which these files refer to each other.
 
 ## Lost data
@@ -289,7 +289,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A write got `53100` just after an aborted backup image](writes-refused-after-aborted-image.md)
 - [A slow worker's placement was sometimes copied](slow-worker-gets-a-copy.md)
 - [A worker aborted when a batch continued after a fragmented entry](batch-continues-after-fragmented-entry.md)
-- [A subscription stops at a row that precedes its parent (cycles open)](subscription-row-order.md)
+- [A subscription stopped at a row that precedes its parent](subscription-row-order.md)
 - [Functions ran in another order, or for other rows, than in PostgreSQL](routine-call-order.md)
 - [A committing migration reverted `set_placement_count`](placement-count-reverted.md)
 - [`set_placement_count` waited without end for a suspected worker](placement-count-waits-for-suspect.md)
@@ -300,10 +300,89 @@ The testers were models. The ids are labels by which these files refer to each o
 - [Three statements differed from PostgreSQL](sql-differences.md)
 - [A dump did not load, and databases shared a default group](dump-order-and-default-groups.md)
 - [A dump lost the schema of citext operators (two forms open)](citext-operators-in-dumps.md)
-- [An intact shard is reported as damaged (open)](intact-shard-is-reported-damaged.md)
-- [A removed voter is elected, and committed metadata is lost (open)](removed-voter-is-elected.md)
+- [An intact shard was reported as damaged](intact-shard-is-reported-damaged.md)
+- [D66, D70: former voters were elected, and overwrote committed metadata](removed-voter-is-elected.md)
 - [ThreadSanitizer reported a race on the catalog's indexes](once-flag-race-report.md)
 - [Four rare statements differ from PostgreSQL (open)](rare-statement-differences.md)
-- [A subscription stops at two valid changes (open)](subscription-stops-at-valid-changes.md)
+- [A subscription stopped at two valid changes](subscription-stops-at-valid-changes.md)
 - [A split fails one kind of write, and long transactions postpone it (open)](transactions-beside-splits.md)
-- [A very slow machine loses its placements before they are replaced (open)](slow-machine-loses-placements.md)
+- [D69: A very slow machine lost its placements before they were replaced](slow-machine-loses-placements.md)
+
+## Found in e8f966f, or before the release of 0.7.0
+
+- [A `NOT VALID` foreign key is not checked on a row's second update (open)](not-valid-key-on-second-update.md)
+- [A dump with a subscription did not load](dump-with-subscription-does-not-load.md)
+- [A false report of lost metadata, and a log record above 2 GiB](metadata-log-leads.md)
+- [A migration with a global index failed beside unrelated schema changes](global-index-migration-beside-other-ddl.md)
+- [A parallel restore fired triggers, or refused a global index](parallel-restore-lacks-dependencies.md)
+- [A prepared enum literal took another label after a rollback](prepared-enum-literal-changes-label.md)
+- [A restarted coordinator denied that a new database exists](restarted-coordinator-denies-database.md)
+- [A restore gave two databases one name](two-databases-share-a-name.md)
+- [A restored view called another overload](dump-rebinds-view-to-later-overload.md)
+- [A shard that started empty was still reported as damaged](replaced-shard-stays-damaged.md)
+- [A sole placement that could not recover was not replaced through its witness](unrecoverable-sole-placement-is-not-replaced.md)
+- [A sole placement's restart discarded its witness's log](restart-discards-witness-log.md)
+- [A split erased its parent under a streaming read](split-erases-parent-under-read.md)
+- [A subscription dropped an update to an equal value, and stopped at a table without a key](subscription-misses-rows-by-value.md)
+- [A subscription lost or kept rows through its own referential actions](subscription-repeats-referential-actions.md)
+- [An OID reached the objects of another database](oids-cross-databases.md)
+- [An `UPDATE` with a self-join overwrote a concurrent update](self-join-update-reads-old-row.md)
+- [An interpreted function in a correlated subquery got `XX000`](function-in-correlated-subquery.md)
+- [An upsert on a global key stored a row under another tenant](global-upsert-stores-row-under-other-tenant.md)
+- [C25: after a schema statement, a transaction missed others' changes](schema-transaction-uses-stale-catalog.md)
+- [C26: a migration that committed meanwhile undid a change of `admin_password`](pending-commit-undoes-catalog-edit.md)
+- [C27: an ordered aggregate over its memory limit aborts nodes](aggregate-limit-aborts-node.md)
+- [C28: a long password, or a slow constant in a schema statement, stops a coordinator](long-password-stops-coordinator.md)
+- [C29: large results and rows abort a coordinator](large-rows-abort-coordinator.md)
+- [C30: one transaction of batched inserts aborts a worker, or causes a failover](batched-inserts-abort-worker.md)
+- [C31: one INSERT into 32,000 shards aborts every worker](write-of-many-shards-aborts-workers.md)
+- [C32: a statement over a disk limit faults both placements](disk-limit-faults-placement.md)
+- [Checks and indexes ignored a revoked `EXECUTE`](table-expressions-ignore-execute.md)
+- [Code took shard 1 for the plain shard of every database](second-database-uses-first-plain-shard.md)
+- [Code with its owner's privileges could take over its caller's session](definer-changes-callers-settings.md)
+- [Concurrent migrations took the constraints from each other's new tables](migration-stages-foreign-tables.md)
+- [D67: a former voter repeated an old declaration of loss](former-voter-repeats-declaration.md)
+- [D71: the restorable point stood still during a drain](drain-stops-the-restorable-point.md)
+- [D72: a worker's death stranded the shards that it had restored](worker-loss-strands-restored-shards.md)
+- [D73: a backup whose image had vanished reported itself complete](deleted-image-is-not-replaced.md)
+- [D74: 0.5.0 started on upgraded directories, and erased most tables](old-binary-erases-upgraded-tables.md)
+- [D75: a cursor or a suspended portal passed the guard of `restore_shard`](cursor-bypasses-restore-guard.md)
+- [D76: after placements had differed, the backup kept the rejected one, and a copy could overwrite the right one](backup-keeps-rejected-placement.md)
+- [D77: a sole coordinator's fast clock expired live rows, and a delete could follow `pause_expiry()`](sole-coordinator-expires-live-rows.md)
+- [D77: old voters served until a worker that knew more connected (partly fixed)](old-voters-serve-beside-one-worker.md)
+- [D77: one `confirm` of `restore_cluster` waived two unrelated checks](one-confirmation-waives-two-checks.md)
+- [D78, D77: A page that was reverted with its checksum entry was served](page-reverted-with-its-checksum.md)
+- [H53: a silent coordinator's row locks lasted for 10 minutes](silent-coordinator-keeps-row-locks.md)
+- [H54: a dead coordinator's schema job held its tables until unrelated transactions ended](job-recovery-waits-for-unrelated-transaction.md)
+- [H55: psycopg 3 hangs on some result sizes over TLS](tls-record-hangs-asynchronous-libpq.md)
+- [H56, H57: removing, restarting or moving voting workers stopped the cluster](voting-workers-stop-the-cluster.md)
+- [H58: a restore dropped the time zone rules](restore-drops-time-zone-rules.md)
+- [H66: false or missing signals of backups](false-backup-signals.md)
+- [H67: a volatile or materialized recursion ignored its LIMIT](with-query-ignores-limit.md)
+- [Hangs and false signals (open)](open-hangs.md)
+- [L12: a deadlock of over 128 transactions was not detected](long-deadlock-cycle-undetected.md)
+- [L7: large parameters stall other sessions](large-parameter-blocks-event-loop.md)
+- [Nested functions in a check exhausted the memory](nested-functions-exhaust-memory.md)
+- [Stalls at the system's limits (open)](stalls-at-the-limits.md)
+- [The first copy got no row of a table that the source rewrote](first-copy-misses-rewritten-table.md)
+- [The guide for moving in fired triggers](moving-in-fires-triggers.md)
+- [Two old disks outvoted the third placement](two-old-disks-outvote-third-placement.md)
+- [W46: after a storage fault during `COMMIT_PREPARED`, older snapshots saw half of the transaction](failed-replay-commits-without-timestamp.md)
+- [W47: `LIMIT 1 FOR UPDATE SKIP LOCKED` locked a whole queue](skip-locked-locks-whole-queue.md)
+- [W48: a schema change passed an unresolved cascade](schema-change-passes-unresolved-cascade.md)
+- [W49: a delete between two `create_distributed_table` calls ran no foreign key action](delete-between-distributions.md)
+- [W50: a correlated volatile subquery ran once for each shard](correlated-volatile-subquery-runs-once.md)
+- [W51: sequence calls ran in the wrong order, or twice](sequence-calls-in-wrong-order.md)
+- [W52, W53, W58: values and definitions lost a name, a length or a collation](names-and-types-printed-wrongly.md)
+- [W54: expressions ran where PostgreSQL never runs them (one form is open)](expressions-run-for-skipped-rows.md)
+- [W55, W56, H59, H60: row locks that were too early, too late or too wide](false-row-lock-conflicts.md)
+- [W55: `NOWAIT` fails on an unlocked row beside a write of over a second (open)](nowait-beside-long-write.md)
+- [W56: an upsert ignored a second partial index, and refused a parameter in its target](arbiter-inference.md)
+- [W57, W59: constraints were checked too early, too late, or against truncated rows](constraint-timing.md)
+- [W59, W60: valid statements got errors](valid-statements-get-errors.md)
+- [`DO NOTHING` on a global key ignored a pending removal](do-nothing-ignores-pending-removal.md)
+- [`LOCK TABLE` did not conflict with the checks and cascades of foreign keys](lock-table-misses-foreign-keys.md)
+- [`SERIALIZABLE` ignored what an undone foreign key check had read](serializable-ignores-undone-checks.md)
+- [`UPDATE OF` triggers missed `MERGE` clauses and generated columns](triggers-miss-updated-columns.md)
+- [`USING x::domain` skipped the domain's constraints](using-cast-skips-domain.md)
+- [`restore_shard` rebuilt a split's child from half of its rows](restore-revives-half-copied-child.md)

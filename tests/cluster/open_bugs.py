@@ -1,4 +1,4 @@
-"""Marks the tests of docs/known-issues.md."""
+"""Marks the tests of the README's known issues."""
 
 import pytest
 
