@@ -14,6 +14,8 @@ using Role = PlacementProtocol::Role;
 constexpr int64_t kFaultRetryIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kFaultReportIntervalUs = 250 * kMicrosecondsPerMillisecond;
 constexpr int64_t kFaultReportLifetimeUs = 2 * kMicrosecondsPerSecond;
+constexpr int kMaxWitnessReplacementCount = 3;
+constexpr int64_t kMaxWitnessReplacementIntervalUs = 30 * kMicrosecondsPerSecond;
 
 }  // namespace
 
@@ -28,6 +30,8 @@ Placement::Placement(Host& host, std::shared_ptr<storage::ShardDirectory> direct
 void Placement::Configure(const rpc::ShardConfig& config) {
   const bool is_new_epoch = config.epoch() != protocol_.config().epoch();
   const bool is_divergence_resolved = protocol_.config().is_diverged() && !config.is_diverged();
+  const bool is_new_leader = config.leader_epoch() != protocol_.config().leader_epoch();
+  const Epoch appointment_epoch = members().witness().appointment_epoch;
   protocol_.Configure(config);
   was_active_ |= is_active();
   // The empty configuration of a removed placement has no verdict.
@@ -43,6 +47,11 @@ void Placement::Configure(const rpc::ShardConfig& config) {
     takeover_ = nullptr;
     known_commit_lsn_ = 0;
     leader_fault_expiry_time_us_ = 0;
+  }
+  if (is_new_leader || !members().HasWitness()) {
+    witness_replacement_count_ = 0;
+  } else if (appointment_epoch != 0 && appointment_epoch != members().witness().appointment_epoch) {
+    NoteWitnessReplacement();
   }
   if (members().HasFollower()) witness_supervisor_ = {};
   // Without a shard id the worker is stopping, and keeps its data.
@@ -417,6 +426,17 @@ bool Placement::SuperviseWitness() {
   if (action == WitnessSupervisor::Action::kRequest) RequestWitness(proposal);
   Propose(std::move(proposal));
   return false;
+}
+
+void Placement::NoteWitnessReplacement() {
+  const int64_t now_us = host_.GetRunningTimeUs();
+  if (now_us - std::exchange(witness_replacement_time_us_, now_us) >
+      kMaxWitnessReplacementIntervalUs) {
+    witness_replacement_count_ = 0;
+  }
+  if (++witness_replacement_count_ >= kMaxWitnessReplacementCount) {
+    leader_fault_expiry_time_us_ = now_us + kFaultReportLifetimeUs;
+  }
 }
 
 bool Placement::IsTakeoverCandidate() const {

@@ -101,6 +101,8 @@ class Placement {
   void RequestWitness(rpc::ShardProposal& proposal);
   // Returns whether this leader is left without a working witness.
   bool SuperviseWitness();
+  // A leader that loses witness after witness is cut off from the workers, and commits nothing.
+  void NoteWitnessReplacement();
   bool IsTakeoverCandidate() const;
   // Lets the former placements replace this sole one. Returns whether it cannot recover.
   bool ReportRecoveryFault();
@@ -130,7 +132,10 @@ class Placement {
   Status last_cleared_fault_;
   Epoch damage_report_epoch_ = 0;
   int64_t next_fault_report_time_us_ = 0;
-  int64_t leader_fault_expiry_time_us_ = 0;  // Of the leader's last such report in this epoch.
+  // Until then, and in this epoch, the leader counts as lost although its worker is up.
+  int64_t leader_fault_expiry_time_us_ = 0;
+  int witness_replacement_count_ = 0;  // In close succession, under one leader.
+  int64_t witness_replacement_time_us_ = 0;
 };
 
 }  // namespace kintsugi::shard

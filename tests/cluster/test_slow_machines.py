@@ -14,6 +14,8 @@ from routed_network import LinkConditions, can_create_network, list_links
 from single_shard import Repeater
 from test_failure_detection import wait_for_heartbeats
 from test_placement_choice import count_active_placements
+from test_shard_files import SUM_QUERY, create_shard, list_active_nodes
+from test_witnesses import wait_for_takeover
 
 pytestmark = pytest.mark.skipif(not can_create_network(), reason="needs network namespaces")
 
@@ -130,3 +132,18 @@ def test_a_slow_worker_keeps_its_placements_if_only_one_other_rack_is_left(clust
     with cluster.network.apply_conditions(links, LinkConditions(delay_ms=120)):
         assert_never_holds(lambda: count_single_rack_shards(cluster), 8)
         cluster.query("UPDATE accounts SET balance = 7")
+
+
+def test_a_former_placement_replaces_a_leader_that_reaches_no_witness():
+    with run_routed_cluster(balance_leaders=False) as cluster:
+        shard_id, leader, former = create_shard(cluster, row_count=1)
+        cluster.query("UPDATE items SET amount = 2")
+        cluster.query("SELECT kintsugi.pause_repairs()")
+        cluster.kill(former)
+        wait_for_takeover(cluster, shard_id, leader)
+        cluster.start_node(former)
+        links = list_links([leader], cluster.get_node_names("worker"))
+        with cluster.network.apply_conditions(links, LinkConditions(tcp_loss_percent=100)):
+            cluster.query("UPDATE items SET amount = amount + 1 WHERE id = 1")
+            assert list_active_nodes(cluster, shard_id) == [former]
+        assert cluster.query_value(SUM_QUERY) == 3

@@ -41,10 +41,12 @@ TEST(WitnessSupervisorTest, KeepsAFailedWitnessWhileTheFormerPlacementIsUp) {
     return supervisor.Step(time_us, State::kFailed, true, /*is_former_placement_up=*/true);
   };
   EXPECT_EQ(step(0), Action::kRequest);
-  for (int64_t time_us = 0; time_us < 5 * kSecondUs; time_us += kSecondUs) {
+  for (int64_t time_us = 0; time_us < 4 * kSecondUs; time_us += kSecondUs) {
     EXPECT_EQ(step(time_us), Action::kRequest);
     EXPECT_EQ(step(time_us), Action::kNone);
   }
+  EXPECT_EQ(step(4 * kSecondUs), Action::kRequest);
+  EXPECT_EQ(step(4 * kSecondUs), Action::kRemove);
 }
 
 }  // namespace
