@@ -113,8 +113,10 @@ void Replicator::ConfigureWitness(const Witness& witness) {
 }
 
 void Replicator::ResetWitnessStart() {
+  // Loading the file can reveal committed entries beyond commit_lsn_.
+  const Lsn committed_lsn = std::max(commit_lsn_, store_.file_lsn());
   witness_start_ = store_.GetPosition(
-      KINTSUGI_SAFETY_RULE("witness_starts_at_commit") ? commit_lsn_ : store_.last_lsn());
+      KINTSUGI_SAFETY_RULE("witness_starts_at_commit") ? committed_lsn : store_.last_lsn());
   witness_start_bytes_ = store_.log().appended_bytes();
 }
 
