@@ -49,6 +49,19 @@ bool HasUniquenessTrigger(const catalog::Catalog& catalog, TableId table_id) {
   return false;
 }
 
+// Whether the plan may use an object whose id another session's commit can still take.
+bool UsesUnpinnedIds(const sql::Plan& plan, const EditedCatalog* edited) {
+  if (edited == nullptr) return false;
+  const auto is_unpinned = [edited](catalog::ObjectId id) {
+    return id > edited->base->data().last_object_id();
+  };
+  return is_unpinned(edited->result->data().last_object_id()) &&
+         (plan.user_code.is_run ||
+          std::ranges::any_of(plan.tables, is_unpinned, &sql::TableAccess::table_id) ||
+          std::ranges::any_of(plan.checked_sequence_ids, is_unpinned) ||
+          std::ranges::any_of(plan.steps, is_unpinned, &sql::Step::sequence_id));
+}
+
 }  // namespace
 
 Task<Result<SchemaTransaction::Admission>> PlanAdmitter::Admit(
@@ -105,6 +118,11 @@ Task<Result<SchemaTransaction::Admission>> PlanAdmitter::Admit(
     CO_RETURN_IF_ERROR(metadata_.Rebase());
   }
   if (is_stale()) co_return admission;
+  if (catalog_version.has_value() &&
+      UsesUnpinnedIds(plan, metadata_.GetState().edited_catalog.get())) {
+    CO_RETURN_IF_ERROR(co_await stager_.PinIds());
+    if (is_stale()) co_return admission;
+  }
   CO_RETURN_IF_ERROR(CheckPlan(plan));
   CO_RETURN_IF_ERROR(co_await context_.interruption.Run(PrepareShardWrites(written_ids)));
   CO_RETURN_IF_ERROR(metadata_.Rebase());
