@@ -8,7 +8,7 @@
 **Cause.** The limit of 10,000 keys applied to one statement. A transaction's key locks had neither a limit nor a charge.
 
 **Fix.** `LockTotals` counts a transaction's locks over all shards of a worker, because they share one event loop, and charges them like a statement.
-From 500,000 on, its statements lock their tables in the shard. Other tables stay writable.
+From 500,000 on, its statements lock the tables in which it has over 1,000 locks on the shard. Other tables stay writable.
 
 Two loads of one table would deadlock if both escalated, so beside another large transaction the limit is three times as high. A limit for each
 shard was rejected, because one commit releases the locks of all of them at once.

@@ -89,7 +89,8 @@ std::optional<Step> ShardExecutor::AdmitWrite(PendingRequest& request, Transacti
     KINTSUGI_PROBE("row_locks.stale_rules");
     request.RequireExclusiveLocks();
   }
-  if (!request.escalates_locks && MustEscalateLocks(request, transaction)) {
+  if (transaction != nullptr && !request.escalates_locks &&
+      escalator_.MustEscalateKeys(request, *transaction)) {
     request.escalates_locks = true;
     request.request.clear_key_hashes();
     request.locks.clear();
@@ -125,13 +126,6 @@ Step ShardExecutor::LockDeferredReferences(PendingRequest& request, Transaction&
     transactions_.AddLocks(transaction, request.locks);
   }
   return FinishStatement(request, &transaction, {});
-}
-
-bool ShardExecutor::MustEscalateLocks(const PendingRequest& request,
-                                      const Transaction* transaction) const {
-  // A wider lock would wait for the rows that it has skipped.
-  return transaction != nullptr && !request.request.write().skips_locked_rows() &&
-         host_.lock_totals().MustEscalate(transaction->id);
 }
 
 bool ShardExecutor::MustYieldToResident(const Transaction* transaction) const {
@@ -309,12 +303,12 @@ std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction
   if (transaction != nullptr && transaction->has_ended) return std::nullopt;
   // An error in the data may not occur once the blockers have ended.
   if (!result.ok() && result.outcome != storage::ExecuteOutcome::kUserError) return std::nullopt;
+  std::vector<ShardLock> table_locks;
   if (collector->is_complete()) {
     request.locks = MakeKeyLocks(request.key_hashes(), request.GetKeyLockMode());
-    // The same statement may just have locked many rows on the worker's other shards.
-    if (request.escalates_locks || MustEscalateLocks(request, transaction))
-      collector->EscalateToTables();
     collector->AppendLocks(&request.locks);
+    if (transaction != nullptr)
+      table_locks = escalator_.EscalateTables(request, *transaction, *collector);
     request.locks_several_rows = collector->HasSeveralRows();
     request.has_collected_locks = true;
   }
@@ -331,8 +325,11 @@ std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction
   } else if (collector->is_complete()) {
     step = CheckLaterWrites(request, *collector, result);
     if (!step) {
+      const size_t earlier_lock_count = transaction != nullptr ? transaction->lock_tags.size() : 0;
       step = result.ok() ? participant_.AcquireLocks(request, transaction)
                          : participant_.AwaitLocks(request, transaction);
+      if (!step && transaction != nullptr)
+        escalator_.CountRowLocks(request, *transaction, table_locks, earlier_lock_count);
     }
   } else {
     request.RequireExclusiveLocks();
@@ -386,6 +383,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   if (transaction != nullptr && message.has_write()) {
     transaction->is_long |= request.is_long && result.effect_digest != 0;
     if (transaction->has_ended) return responder_.FailLostTransaction(request);
+    escalator_.CountKeys(request, *transaction);
     Status status = host_.lock_totals().ChargeLocks(transaction->id, transaction->lock_tags.size(),
                                                     transaction->lock_share);
     if (status.ok()) status = participant_.AddWrite(*transaction, std::move(write), request_bytes);

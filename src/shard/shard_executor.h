@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "shard/leader_context.h"
+#include "shard/lock_escalator.h"
 #include "shard/schema_upgrader.h"
 #include "shard/shard_reader.h"
 #include "shard/transaction_participant.h"
@@ -26,7 +27,6 @@ class ShardExecutor {
   // Returns a Step unless the WRITE may execute.
   std::optional<Step> AdmitWrite(PendingRequest& request, Transaction* transaction);
   Step LockDeferredReferences(PendingRequest& request, Transaction& transaction);
-  bool MustEscalateLocks(const PendingRequest& request, const Transaction* transaction) const;
   bool MustYieldToResident(const Transaction* transaction) const;
   Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);
   Step FinishStatement(PendingRequest& request, Transaction* transaction,
@@ -57,6 +57,7 @@ class ShardExecutor {
   ShardReader& reader_;
   ShardHistory& history_;
   TransactionTable& transactions_;
+  LockEscalator escalator_{host_.lock_totals(), transactions_};
   Lifetime lifetime_;
 };
 
