@@ -24,11 +24,18 @@ Status InventoryWriter::AddFile(BackupId backup_id, const std::string& path) {
   return {};
 }
 
-Status InventoryChecker::CheckBackups(const std::set<BackupId>& backup_ids) {
-  RETURN_IF_ERROR(archive_.CheckIdentity());
+Status InventoryChecker::CheckShardFiles(const std::set<BackupId>& backup_ids) {
+  RETURN_IF_ERROR(CheckDirectory());
   std::erase_if(backups_, [&](const auto& entry) { return !backup_ids.contains(entry.first); });
   for (const BackupId backup_id : backup_ids) {
     RETURN_IF_ERROR(CheckBackup(backup_id, backups_[backup_id]));
+  }
+  return {};
+}
+
+Status InventoryChecker::CheckMetadataFiles(BackupId backup_id) const {
+  for (const std::string& path : backups_.at(backup_id).paths) {
+    if (IsMetadataSegment(path)) RETURN_IF_ERROR(CheckFileExists(backup_id, path));
   }
   return {};
 }
@@ -48,7 +55,8 @@ Status InventoryChecker::CheckBackup(BackupId backup_id, KnownFiles& files) cons
     listed_paths.insert(paths.begin(), paths.end());
   }
   for (const std::string& path : files.paths) {
-    if (!listed_paths.contains(path)) RETURN_IF_ERROR(CheckFileExists(backup_id, path));
+    if (listed_paths.contains(path) || IsMetadataSegment(path)) continue;
+    RETURN_IF_ERROR(CheckFileExists(backup_id, path));
   }
   files.paths.merge(listed_paths);
   return {};
@@ -74,9 +82,20 @@ Status InventoryChecker::CheckFileExists(BackupId backup_id, const std::string& 
     ASSIGN_OR_RETURN(const bool exists, archive_.file_system().Exists(path));
     ASSIGN_OR_RETURN(const bool is_removed, archive_.IsRemoved(backup_id));
     if (exists || is_removed) return {};
-    RETURN_IF_ERROR(archive_.CheckIdentity());
+    RETURN_IF_ERROR(CheckDirectory());
   }
   return MakeError(sqlstate::kDataCorrupted, "{} was deleted, so a new backup begins", path);
+}
+
+// A damaged identity file is no loss of a backup's file, so it must not return XX001.
+Status InventoryChecker::CheckDirectory() const {
+  Status status = archive_.CheckIdentity();
+  if (!status.HasCode(sqlstate::kDataCorrupted)) return status;
+  return MakeError(sqlstate::kIoError, "{}", status.error().message);
+}
+
+bool InventoryChecker::IsMetadataSegment(const std::string& path) const {
+  return path.find("/metadata/", archive_.directory().size()) != std::string::npos;
 }
 
 }  // namespace kintsugi::backup

@@ -36,9 +36,11 @@ class InventoryChecker {
  public:
   explicit InventoryChecker(Archive archive) : archive_(std::move(archive)) {}
 
-  // Fails with XX001 if one of `backup_ids` lacks a segment or an image that an inventory lists, or
-  // that an earlier call has seen.
-  Status CheckBackups(const std::set<BackupId>& backup_ids);
+  // Fails with XX001 only if one of `backup_ids` lacks a log segment or an image that an inventory
+  // lists, or that an earlier call has seen.
+  Status CheckShardFiles(const std::set<BackupId>& backup_ids);
+  // The same for the metadata segments of `backup_id`, which the last CheckShardFiles() has read.
+  Status CheckMetadataFiles(BackupId backup_id) const;
 
  private:
   struct KnownFiles {
@@ -49,6 +51,8 @@ class InventoryChecker {
   Status CheckBackup(BackupId backup_id, KnownFiles& files) const;
   Status ReadInventory(const std::string& path, KnownFiles& files) const;
   Status CheckFileExists(BackupId backup_id, const std::string& path) const;
+  Status CheckDirectory() const;
+  bool IsMetadataSegment(const std::string& path) const;
 
   const Archive archive_;
   std::map<BackupId, KnownFiles> backups_;

@@ -411,8 +411,16 @@ Task<> MetadataArchiver::CheckFiles() {
     if (const BackupId id = shared_progress_.Get().complete_backup_id; id != 0) {
       backup_ids.insert(id);
     }
-    auto check = [checker, backup_ids] { return checker->CheckBackups(backup_ids); };
-    const Status status = co_await RunArchiveJob(loop_, std::move(check), state_.check_status);
+    auto check = [checker, backup_ids] { return checker->CheckShardFiles(backup_ids); };
+    Status status = co_await RunArchiveJob(loop_, std::move(check), state_.check_status);
+    const bool is_shard_file_lost = status.HasCode(sqlstate::kDataCorrupted);
+    if (status.ok()) {
+      // No later point needs a metadata segment, so its loss matters only in the latest backup.
+      auto check_metadata = [checker, id = settings.backup_id()] {
+        return checker->CheckMetadataFiles(id);
+      };
+      status = co_await RunArchiveJob(loop_, std::move(check_metadata), state_.check_status);
+    }
     const int64_t now_us = loop_.GetMonotonicTimeUs();
     if (settings.backup_id() != GetSettings().backup_id()) continue;
     // The second check keeps a file that is put back at once from costing a whole backup.
@@ -427,7 +435,7 @@ Task<> MetadataArchiver::CheckFiles() {
     if (!is_loss_confirmed) continue;
     metadata::Command command;
     *command.mutable_backup_settings() = settings;
-    command.mutable_backup_settings()->set_min_intact_backup_id(UINT64_MAX);
+    if (is_shard_file_lost) command.mutable_backup_settings()->set_min_intact_backup_id(UINT64_MAX);
     std::ignore = co_await metadata_.Propose(std::move(command));
   }
 }

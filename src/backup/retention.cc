@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/inventory.h"
 #include "backup/metadata_history.h"
 #include "io/event_loop.h"
 
@@ -11,6 +12,19 @@ namespace {
 // The longest pin of version 0.5, which recorded no duration.
 constexpr int64_t kLegacyPinDurationUs = 86'400 * kMicrosecondsPerSecond;
 
+bool IsComplete(const MetadataHistory::Backup& backup) { return backup.completed_at_us != 0; }
+
+// Returns the latest complete backup that has all its images and log segments, or zero.
+Result<BackupId> FindLastIntactBackup(const Archive& archive, const MetadataHistory& history) {
+  for (auto backup = history.backups().rbegin(); backup != history.backups().rend(); ++backup) {
+    if (!IsComplete(*backup)) continue;
+    const Status status = InventoryChecker(archive).CheckShardFiles({backup->id});
+    if (status.ok()) return backup->id;
+    if (!status.HasCode(sqlstate::kDataCorrupted)) return status;
+  }
+  return BackupId{0};
+}
+
 }  // namespace
 
 Status Retention::RemoveOldBackups(size_t retained_count, int64_t now_us) {
@@ -18,11 +32,11 @@ Status Retention::RemoveOldBackups(size_t retained_count, int64_t now_us) {
   RETURN_IF_ERROR(RemoveExpiredPins(now_us));
   RETURN_IF_ERROR(archive_.LockForRemoval().status());
   ASSIGN_OR_RETURN(const MetadataHistory history, MetadataHistory::Load(archive_));
-  const auto is_complete = [](const auto& backup) { return backup.completed_at_us != 0; };
-  size_t later_count = std::ranges::count_if(history.backups(), is_complete);
+  ASSIGN_OR_RETURN(const BackupId last_intact_id, FindLastIntactBackup(archive_, history));
+  size_t later_count = std::ranges::count_if(history.backups(), IsComplete);
   for (const MetadataHistory::Backup& backup : history.backups()) {
-    if (is_complete(backup)) --later_count;
-    if (later_count < retained_count) break;
+    if (IsComplete(backup)) --later_count;
+    if (later_count < retained_count || backup.id == last_intact_id) break;
     RETURN_IF_ERROR(archive_.RemoveBackupsThrough(backup.id));
   }
   return {};

@@ -12,8 +12,9 @@ class Retention {
  public:
   explicit Retention(Archive archive) : archive_(std::move(archive)) {}
 
-  // Blocking. Removes the backups before the latest `retained_count` complete ones. Fails with
-  // 55006 while a restore holds them. `now_us` is a monotonic time.
+  // Blocking. Removes the backups before the latest `retained_count` complete ones, but never the
+  // last complete one that has lost no shard's file. Fails with 55006 while a restore holds them.
+  // `now_us` is a monotonic time.
   Status RemoveOldBackups(size_t retained_count, int64_t now_us);
 
  private:

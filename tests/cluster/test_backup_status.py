@@ -96,6 +96,78 @@ def test_status_claims_no_restorable_point_until_a_lost_image_is_replaced(start_
     assert_restore_matches(start_cluster, source, tmp_path)
 
 
+def assert_restorable_point_advances(source):
+    add_notes(source, 5)
+    write_time = get_current_time()
+
+    def is_write_restorable():
+        restorable_time = get_status(source)["restorable_until"]
+        return restorable_time is not None and restorable_time > write_time
+
+    wait_until(is_write_restorable, timeout=30)
+
+
+def start_stalled_backup(source, directory, arguments=""):
+    """Begins a backup whose images never complete, and returns its id."""
+    source.query(f"SELECT kintsugi.start_backup(%s, bytes_per_second => 1{arguments})",
+                 [str(directory)])
+    return get_status(source)["backup_id"]
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_lost_metadata_segment_does_not_stop_the_restorable_point(start_cluster, tmp_path,
+                                                                  coordinator_count):
+    source = start_cluster(coordinators=coordinator_count, workers=2, racks=2)
+    create_notes(source)
+    start_backup(source, tmp_path)
+    earlier_path = max(tmp_path.glob("*/metadata/*/*"))
+    backup_id = start_stalled_backup(source, tmp_path)
+    node_id = earlier_path.parent.name
+    assert_restorable_point_advances(source)
+    earlier_path.unlink()
+    wait_until(lambda: list(tmp_path.glob(f"*{backup_id}/metadata/{node_id}/*")))[0].unlink()
+    wait_until(lambda: get_status(source)["backup_id"] != backup_id)
+    assert_restorable_point_advances(source)
+    wait_until(lambda: get_status(source)["error"] is None)
+    assert not get_status(source)["is_complete"]
+    assert_restore_matches(start_cluster, source, tmp_path)
+
+
+def test_damaged_identity_file_begins_no_backup(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    create_notes(source)
+    start_backup(source, tmp_path)
+    backup_id = start_stalled_backup(source, tmp_path)
+    path = tmp_path / "identity"
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    wait_until(lambda: get_status(source)["error"])
+    time.sleep(9)  # Two checks of the files fail.
+    path.write_bytes(content)
+    assert_restorable_point_advances(source)
+    assert get_status(source)["backup_id"] == backup_id
+    assert_restore_matches(start_cluster, source, tmp_path)
+
+
+def test_retention_keeps_the_last_intact_backup(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    create_notes(source)
+    start_backup(source, tmp_path, ", retained_count => 3")
+    start_backup(source, tmp_path, ", retained_count => 3")
+    target_time, expected = wait_for_backup(source), dump_tables(source)
+    start_backup(source, tmp_path, ", retained_count => 3")
+    oldest, intact, damaged = sorted(tmp_path.glob("[0-9]*"), key=lambda path: int(path.name))
+    start_stalled_backup(source, tmp_path, ", retained_count => 3")
+    next(damaged.glob("images/*/*[0-9]")).unlink()
+    start_stalled_backup(source, tmp_path, ", retained_count => 1")
+    wait_until(lambda: not oldest.exists())
+    time.sleep(1)  # The same run of retention would remove the next backup.
+    assert intact.exists()
+    target = start_cluster(**SMALL)
+    restore_cluster(target, tmp_path, target_time)
+    assert dump_tables(target) == expected
+
+
 def test_backups_go_on_while_only_the_primary_lacks_the_directory(start_cluster, tmp_path,
                                                                   monkeypatch):
     # Each node resolves this path in its own working directory.

@@ -115,7 +115,8 @@ Task<Result<RowBatch>> GetBackupStatus(AdminCall call) {
 Task<Result<RowBatch>> WaitForBackup(AdminCall call) {
   CO_ASSIGN_OR_RETURN(const metadata::CommandResult result,
                       co_await call.context.metadata().ProposeBarrier());
-  const backup::BackupId backup_id = call.context.snapshot()->backup_settings.backup_id();
+  backup::BackupId backup_id = call.context.snapshot()->backup_settings.backup_id();
+  bool has_lost_file = false;
   const int64_t start_time_us = call.context.loop().GetMonotonicTimeUs();
   call.context.backup_progress().RequestCheck(result.index());
   while (true) {
@@ -123,6 +124,12 @@ Task<Result<RowBatch>> WaitForBackup(AdminCall call) {
     if (status.settings.directory().empty()) {
       co_return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                           "no backup is running: call kintsugi.start_backup first");
+    }
+    has_lost_file |= status.archive.status.HasCode(sqlstate::kDataCorrupted);
+    if (has_lost_file && status.settings.backup_id() != backup_id) {
+      // This backup replaces the awaited one.
+      backup_id = status.settings.backup_id();
+      has_lost_file = false;
     }
     if (status.archive.complete_backup_id >= backup_id &&
         std::min(status.archive.restorable_index, status.archive.checked_index) >= result.index()) {
