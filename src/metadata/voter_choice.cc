@@ -13,6 +13,11 @@ bool IsVoter(const Snapshot& snapshot, const Node& node) {
   return std::ranges::count(snapshot.voter_names, node.name) != 0;
 }
 
+// A removed node never returns, so it does not count towards the nodes that five voters need.
+bool IsRemoved(const Node* node) {
+  return node == nullptr || node->membership == REMOVED || node->membership == RETIRED;
+}
+
 }  // namespace
 
 size_t GetVoterCount(const Snapshot& snapshot) {
@@ -42,8 +47,10 @@ bool IsVoteMoving(const Snapshot& snapshot, const Node& worker) {
     spare_count += !IsVoter(snapshot, node);
   });
   size_t voter_count = GetVoterCount(snapshot);
-  if (snapshot.voter_names.size() + spare_count < voter_count)
-    voter_count = consensus::kMinVoterCount;
+  const size_t remaining_count = std::ranges::count_if(
+      snapshot.voter_names,
+      [&](const std::string& name) { return !IsRemoved(snapshot.FindNode(name)); });
+  if (remaining_count + spare_count < voter_count) voter_count = consensus::kMinVoterCount;
   // During a change, voter_names has the outgoing and the incoming voters.
   return available_count >= voter_count || spare_count != 0 ||
          snapshot.voter_names.size() > voter_count;
@@ -61,7 +68,9 @@ std::vector<const Node*> ChooseVoters(std::vector<VoterCandidate> candidates, si
   std::erase_if(candidates, [](const VoterCandidate& candidate) {
     return !candidate.is_available && !candidate.is_voter;
   });
-  if (candidates.size() < voter_count) voter_count = consensus::kMinVoterCount;
+  const size_t remaining_count = std::ranges::count_if(
+      candidates, [](const VoterCandidate& candidate) { return !IsRemoved(candidate.node); });
+  if (remaining_count < voter_count) voter_count = consensus::kMinVoterCount;
   if (candidates.size() < voter_count) return {};
   std::vector<const Node*> voters;
   auto compute_rank = [&](const VoterCandidate& candidate) {

@@ -99,6 +99,19 @@ def test_the_vote_has_moved_when_the_call_returns(start_cluster, function):
     wait_until(lambda: try_query(cluster, "SELECT 1"), timeout=20)
 
 
+def test_removed_workers_do_not_stay_among_five_voters(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=4, racks=4, voter_count=5,
+                            request_timeout_ms=3000)
+    wait_until(lambda: len(list_voting_workers(cluster)) == 4)
+    for name in ["worker-1", "worker-2"]:
+        cluster.query("SELECT kintsugi.drain_worker(%s)", [name])
+        cluster.query("SELECT kintsugi.remove_worker(%s)", [name])
+    wait_until(lambda: list_voting_workers(cluster) == ["worker-3", "worker-4"])
+    cluster.stop()
+    cluster.start_node("coordinator-1", "worker-3", "worker-4")
+    wait_until(lambda: try_query(cluster, "SELECT 1"), timeout=30)
+
+
 def test_a_worker_that_the_majority_needs_is_not_removed(start_cluster):
     cluster = start_with_sole_coordinator(start_cluster, 2)
     deactivate_placements(cluster, "worker-2")

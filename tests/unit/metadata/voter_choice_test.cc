@@ -82,6 +82,16 @@ TEST_F(VoterChoiceTest, FiveVotersTakeFiveRacksOrElseStayThree) {
   EXPECT_THAT(ChooseIds(5), UnorderedElementsAre(1, 2, 3, 6, 8));
 }
 
+TEST_F(VoterChoiceTest, FiveVotersBecomeThreeOnlyIfOneIsRemoved) {
+  for (const char* rack : {"d", "e"}) AddNode(NodeRole::kWorker, rack).is_voter = true;
+  candidates_[4].is_available = false;
+  EXPECT_THAT(ChooseIds(5), UnorderedElementsAre(1, 2, 3, 4, 5));
+  nodes_[4].membership = REMOVED;
+  EXPECT_THAT(ChooseIds(5), UnorderedElementsAre(1, 2, 3));
+  AddNode(NodeRole::kWorker, "f");
+  EXPECT_THAT(ChooseIds(5), UnorderedElementsAre(1, 2, 3, 4, 6));
+}
+
 TEST_F(VoterChoiceTest, NoZoneGetsAMajority) {
   for (const char* rack : {"d", "e", "f", "g"}) AddNode(NodeRole::kWorker, rack);
   for (Node& node : nodes_) node.zone = "xxyxyzz"[node.id - 1];
