@@ -45,9 +45,7 @@ def create_rates(cluster):
 
 
 def test_large_reference_tables_reach_a_restarted_worker_and_a_restore(start_cluster, tmp_path):
-    # With two workers, both would vote and store the 300 MB, which exceed every limit on a message.
-    layout = {"coordinators": 1, "workers": 1, "racks": 1}
-    source = start_cluster(**layout)
+    source = start_cluster(**SMALL)
     source.query("CREATE TABLE documents (id int PRIMARY KEY, body text)")
     source.query("SELECT create_reference_table('documents')")
     create_notes(source)
@@ -57,11 +55,14 @@ def test_large_reference_tables_reach_a_restarted_worker_and_a_restore(start_clu
     join = "SELECT count(*), sum(length(d.body)) FROM notes n LEFT JOIN documents d USING (id)"
     source.stop()
     source.start()
+    source.wait_for_redundancy()
     assert source.query(join) == [(2000, 200_000_000)]
     start_backup(source, tmp_path)
     source.stop()
-    shutil.rmtree(source.get_node("coordinator-1")["data_directory"])
-    target = start_cluster(**layout)
+    # Each node votes and stores the 300 MB, so this halves the test's peak disk usage.
+    for name in source.get_node_names():
+        shutil.rmtree(source.get_node(name)["data_directory"])
+    target = start_cluster(**SMALL)
     restore_cluster(target, tmp_path)
     assert target.query(join) == [(2000, 200_000_000)]
     assert target.query_value("SELECT count(*) FROM documents") == 3000
