@@ -148,3 +148,17 @@ def test_the_compilation_of_a_copy_can_be_cancelled(module_cluster):
     with module_cluster.connect(options="-c statement_timeout=100ms") as connection:
         with pytest.raises(errors.QueryCanceled):
             copy_out(connection, f"SELECT {value}")
+
+
+@pytest.mark.parametrize("type_name", ["regclass", "regproc", "regrole", "regnamespace"])
+def test_an_object_name_in_a_parameter_has_a_size_limit(module_cluster, type_name):
+    with module_cluster.connect() as connection:
+        with pytest.raises(errors.ProgramLimitExceeded, match=type_name):
+            connection.execute(f"SELECT %s::{type_name}", ["a." * 100_000 + "a"])
+
+
+def test_a_large_parameter_can_have_many_object_names(module_cluster):
+    with module_cluster.connect() as connection:
+        names = "{" + ",".join(["pg_class"] * 10_000) + "}"
+        assert connection.execute("SELECT cardinality(%s::regclass[])", [names]).fetchone() == (
+            10_000,)

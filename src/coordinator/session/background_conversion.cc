@@ -10,6 +10,9 @@
 namespace kintsugi::coordinator {
 namespace {
 
+// Host functions run without the memory limit. Their text arguments are names of objects.
+constexpr size_t kMaxNameBytes = 64 << 10;
+
 // Lends a session's functions and types to a background thread, which may outlive the session.
 class DetachableHost final : public types::HostFunctions, private types::UserTypes {
  public:
@@ -23,6 +26,14 @@ class DetachableHost final : public types::HostFunctions, private types::UserTyp
 
   Result<types::Value> Call(std::string_view name,
                             std::span<const types::ValueView> arguments) override {
+    for (const types::ValueView& argument : arguments) {
+      if (argument.storage_class() == types::StorageClass::kText &&
+          argument.bytes().size() > kMaxNameBytes) {
+        return MakeError(sqlstate::kProgramLimitExceeded,
+                         "the argument of {} has {} bytes, which exceeds the limit of {}", name,
+                         argument.bytes().size(), kMaxNameBytes);
+      }
+    }
     const Access access(*this);
     if (host_ == nullptr) return MakeError(sqlstate::kQueryCanceled, "the statement was abandoned");
     return host_->Call(name, arguments);
