@@ -147,6 +147,15 @@ void StartProbeThread(SystemEventLoop& loop) {
   }).detach();
 }
 
+// Under RLIMIT_DATA or RLIMIT_AS, the allocator may later retain the address space that a stack
+// needs. A lane that has one thread can do without more.
+void StartLaneThreads(EventLoop& loop) {
+  for (int lane = 0; lane <= static_cast<int>(Lane::kLong); ++lane) {
+    loop.RunInBackground(
+        static_cast<Lane>(lane), [] {}, [] {});
+  }
+}
+
 // Nothing is destroyed on exit: all that must survive is durable, as it has to be for a crash.
 [[noreturn]] void ServeUntilSignal(const NodeConfig& config, EventLoops& loops,
                                    Function<void(Callback)> shut_down) {
@@ -158,6 +167,8 @@ void StartProbeThread(SystemEventLoop& loop) {
       // A failover waits for several rounds of a coordinator's main loop.
       if (i == 0) PrioritizeLoopThread(loop);
       InstallSignalStack();
+      // A coordinator's loops share one pool.
+      if (i == 0 || is_worker) loop.Post([&loop] { StartLaneThreads(loop); });
       loop.Run();
     }).detach();
   }

@@ -8,9 +8,11 @@
 #include <chrono>
 #include <condition_variable>
 #include <cstdint>
+#include <cstdlib>
 #include <mutex>
 #include <vector>
 
+#include "common/memory_account.h"
 #include "common/status.h"
 
 #if __has_include(<sanitizer/asan_interface.h>)
@@ -124,10 +126,25 @@ class PageArena {
     return ComputePrefaultedBytes(resident_chunk_count_ * kChunkSize) / kChunkSize;
   }
 
+  // Under RLIMIT_DATA or RLIMIT_AS, the allocator may retain all remaining address space. jemalloc
+  // retains that of allocations from 8 MiB on separately, so both sizes are tried.
+  void AllocateAddresses() {
+    for (const size_t size_bytes : {4 * kChunkSize, kChunkSize}) {
+      auto* start = static_cast<char*>(std::aligned_alloc(kChunkSize, size_bytes));
+      if (start == nullptr) continue;
+      MemoryAccount::Exempt(static_cast<int64_t>(size_bytes));
+      for (size_t offset = 0; offset < size_bytes; offset += kChunkSize) {
+        unused_addresses_.push_back(start + offset);
+      }
+      break;
+    }
+    KINTSUGI_CHECK(!unused_addresses_.empty());
+  }
+
   void MapAddresses() {
     void* mapping = mmap(nullptr, (kChunksPerMapping + 1) * kChunkSize, PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    KINTSUGI_CHECK(mapping != MAP_FAILED);
+    if (mapping == MAP_FAILED) return AllocateAddresses();
     char* start = static_cast<char*>(mapping);
     start += kChunkSize - GetOffsetInChunk(start);
     madvise(start, kChunksPerMapping * kChunkSize, MADV_HUGEPAGE);

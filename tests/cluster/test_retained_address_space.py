@@ -1,0 +1,59 @@
+"""A node keeps running when RLIMIT_DATA leaves no address space outside its allocator."""
+
+import contextlib
+
+import psycopg
+import pytest
+
+from limit_checks import MIB, create_table
+from open_bugs import expect_fixed, mark_open_bug
+from test_multiplied_memory import limit_growth
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(coordinators=1, workers=1, racks=1, failure_timeout_ms=10_000)
+
+
+def copy_rows_at_limit(cluster):
+    """Spills rows while the coordinator cannot map a stack, which has 8 MiB."""
+    limit_growth(cluster, "coordinator-1", 4 * MIB)
+    with cluster.connect() as connection, connection.cursor().copy("COPY items FROM STDIN") as copy:
+        for item_id in range(20_000):
+            copy.write_row((item_id, "x" * 1000))
+
+
+def allocate_and_free(cluster, value_count, value_bytes):
+    """Leaves the addresses of these values to the coordinator's allocator."""
+    values = ", ".join(f"repeat(content, {value_bytes + index})" for index in range(value_count))
+    cluster.query(f"SELECT num_nulls({values}) FROM chr(120 + floor(random())::int) content")
+
+
+def test_a_lane_runs_its_first_job(cluster):
+    create_table(cluster, "items")
+    allocate_and_free(cluster, 90, 2 * MIB)
+    allocate_and_free(cluster, 1, 200 * MIB)
+    copy_rows_at_limit(cluster)
+    assert cluster.query_value("SELECT count(*) FROM items") == 20_000
+
+
+def test_the_page_cache_grows_without_a_mapping_of_its_own(cluster):
+    # The page cache maps 258 MiB at a time, first for the worker's first page.
+    limit_growth(cluster, "worker-1", 250 * MIB)
+    create_table(cluster, "items", shard_count=1)
+    cluster.query("INSERT INTO items SELECT i, repeat('x', 2100) "
+                  "FROM generate_series(1, 2000) i")
+    assert cluster.query_value("SELECT sum(length(content)) FROM items") == 2000 * 2100
+
+
+@mark_open_bug("retained-address-space-aborts-nodes")
+def test_small_allocations_reuse_the_addresses_of_large_ones(cluster):
+    create_table(cluster, "items")
+    allocate_and_free(cluster, 2, 200 * MIB)
+    with contextlib.suppress(psycopg.OperationalError):
+        copy_rows_at_limit(cluster)
+    log_path = cluster.directory / "logs" / "coordinator-1.log"
+    has_aborted = "*** SIGABRT" in log_path.read_text()
+    if has_aborted:
+        log_path.unlink()  # Cluster.destroy fails on the log of a crash.
+    expect_fixed(not has_aborted, "a small allocation failed and aborted the coordinator")
