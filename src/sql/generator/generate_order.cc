@@ -23,17 +23,18 @@ bool IsLargeRowCount(const ExpressionPtr& count) {
          (count->value.is_null() || count->value.integer() > kMaxTreeSortRowCount);
 }
 
+bool IsRepeatable(const ExpressionPtr& count) {
+  return count == nullptr || (!IsVolatile(*count) && !ContainsSubquery(*count));
+}
+
 bool MaySortManyRows(const Relation& order) {
   const auto is_always_small = [](const ExpressionPtr& count) {
     return count != nullptr && count->kind == Expression::Kind::kConstant &&
            !count->DependsOnLiteral() && !IsLargeRowCount(count);
   };
   if (is_always_small(order.limit) && is_always_small(order.offset)) return false;
-  const auto is_repeatable = [](const ExpressionPtr& count) {
-    return count == nullptr || (!IsVolatile(*count) && !ContainsSubquery(*count));
-  };
-  return (order.offset != nullptr || IsLargeRowCount(order.limit)) && is_repeatable(order.limit) &&
-         is_repeatable(order.offset);
+  return (order.offset != nullptr || IsLargeRowCount(order.limit)) && IsRepeatable(order.limit) &&
+         IsRepeatable(order.offset);
 }
 
 // Returns a copy of `rows` that has the order of `order` because the input of its set-returning
@@ -56,6 +57,30 @@ RelationPtr SortSetCallInput(const Relation& rows, const Relation& order) {
                                         .offset = MakeInteger(types::oid::kInt8, 0),
                                         .used_variables = input->used_variables})
                         : SortSetCallInput(*input, order);
+  if (input == nullptr) return nullptr;
+  RelationPtr copy = MakeRelation(rows);
+  copy->children[0] = std::move(input);
+  return copy;
+}
+
+// Returns a copy of `rows` whose sort keeps only the rows that `limit` reads, or null unless `rows`
+// computes values over an unlimited sort. BuildCompute hides the LIMIT from such a sort.
+RelationPtr LimitComputedSort(const Relation& rows, const Relation& limit, const auto& is_input,
+                              bool is_below_call = false) {
+  if (is_input(rows)) return nullptr;
+  if (rows.kind == Relation::Kind::kOrder) {
+    if (!is_below_call || rows.order_keys.empty() || rows.limit || rows.offset) return nullptr;
+    RelationPtr sort = MakeRelation(rows);
+    sort->limit = limit.limit;
+    sort->offset = limit.offset;
+    sort->keeps_offset_rows = limit.offset != nullptr;
+    return sort;
+  }
+  if (rows.kind != Relation::Kind::kCompute) return nullptr;
+  is_below_call |= std::ranges::any_of(rows.definitions, [&](const Definition& definition) {
+    return rows.used_variables.contains(definition.variable) && definition.expression->depth > 1;
+  });
+  RelationPtr input = LimitComputedSort(*rows.children[0], limit, is_input, is_below_call);
   if (input == nullptr) return nullptr;
   RelationPtr copy = MakeRelation(rows);
   copy->children[0] = std::move(input);
@@ -89,7 +114,11 @@ SqlGenerator::Block SqlGenerator::BuildOrder(const Relation& order) {
     first_rows.order_keys.clear();
     return BuildOrder(first_rows);
   }
-  Block block = Build(child);
+  const auto is_input = [this](const Relation& rows) { return environment_->IsInput(rows); };
+  const bool may_limit_sort = order.limit != nullptr && order.order_keys.empty() &&
+                              IsRepeatable(order.limit) && IsRepeatable(order.offset);
+  const RelationPtr limited = may_limit_sort ? LimitComputedSort(child, order, is_input) : nullptr;
+  Block block = Build(limited != nullptr ? *limited : child);
   const bool sorts_by_expression =
       std::any_of(order.order_keys.begin(), order.order_keys.end(), [&](const OrderKey& key) {
         const auto binding = bindings_.find(key.expression->id);

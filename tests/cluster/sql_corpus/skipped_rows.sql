@@ -169,3 +169,24 @@ WITH w AS (INSERT INTO t SELECT generate_series(50, 60) RETURNING *) SELECT coun
 WITH w AS (INSERT INTO t SELECT generate_series(61, 70) RETURNING *) SELECT w.k, (SELECT count(*) FROM t) FROM w JOIN u ON u.k + 30 = w.k
 WITH w AS (INSERT INTO t VALUES (80), (81) RETURNING *) SELECT 1 FROM w
 SELECT count(*) FROM t
+
+-- a LIMIT above computed values bounds the sort below them
+CREATE TABLE t (k int PRIMARY KEY, v int NOT NULL)
+INSERT INTO t SELECT n, 30 - n FROM generate_series(1, 30) n
+CREATE VIEW sorted AS SELECT * FROM t ORDER BY v DESC
+SELECT 100 / v FROM sorted LIMIT 3 -- ordered
+SELECT 100 / v FROM sorted LIMIT 3 OFFSET 20 -- ordered
+SELECT v + 1 FROM sorted LIMIT NULL OFFSET 27 -- ordered
+SELECT v + 1 FROM sorted LIMIT 20000 OFFSET 27 -- ordered
+SELECT v + 1 FROM sorted LIMIT 9223372036854775807 OFFSET 9223372036854775807 -- ordered
+SELECT v + 1 FROM sorted LIMIT -1 -- fails
+SELECT v + 1 FROM sorted LIMIT 1 OFFSET -1 -- fails
+SELECT v + 1 FROM sorted LIMIT (SELECT 2) -- ordered
+SELECT v + 1 FROM sorted WHERE k % 2 = 0 LIMIT 3 OFFSET 1 -- ordered
+SELECT v + count(*) OVER () FROM sorted LIMIT 2
+SELECT v + generate_series(1, k - 2) FROM sorted LIMIT 4
+SELECT a * 2 FROM (SELECT v + generate_series(1, k - 2) a FROM t ORDER BY k) s LIMIT 1 OFFSET 1
+SELECT sum(a) FROM (SELECT a * 2 a FROM (SELECT v + 1 a FROM sorted) s LIMIT 5 OFFSET 2) u
+SELECT k, (SELECT u.v + t.k FROM (SELECT * FROM t u WHERE u.k > t.k ORDER BY v) u LIMIT 1 OFFSET 1) FROM t ORDER BY k
+SELECT c * 2 FROM (SELECT k % 4, sum(v) c FROM t GROUP BY 1 ORDER BY 2) s LIMIT 2 OFFSET 1
+DROP VIEW sorted
