@@ -2,6 +2,8 @@
 
 import contextlib
 
+from harness import wait_until
+
 MIB = 1 << 20
 
 
@@ -24,6 +26,8 @@ def create_table(cluster, name, shard_count=4, colocated_table=None):
 def assert_no_failover(cluster):
     """Checks that every placement keeps its state and epoch, and that the placements agree."""
     query = "SELECT shard_id, node_name, state, epoch FROM kintsugi.placements ORDER BY 1, 2"
+    # A new cluster places the plain tables' shard only once enough workers have registered.
+    wait_until(lambda: cluster.query("SELECT FROM kintsugi.placements WHERE shard_id = 1"))
     cluster.assert_placements_match()
     placements = cluster.query(query)
     yield
