@@ -21,8 +21,10 @@ demo: build
 	$(BUILD_DIRECTORY)/kintsugi demo
 
 # The process tests have the machine to themselves, since a starved node looks like a failed one.
+# They also get the disk space of the other tests' executables, which link again in seconds.
 test:
 	$(MAKE) --jobs --output-sync unit-test lint asan-unit-test tsan-unit-test fuzz-test
+	rm -f $(foreach directory,$(BUILD_DIRECTORY) build-asan build-tsan,$(directory)/*_test)
 	$(MAKE) cluster-test scale-test asan-cluster-test tsan-cluster-test
 
 test-packages:
@@ -51,7 +53,8 @@ asan-build tsan-build: %-build: test-packages
 asan-unit-test tsan-unit-test: %-unit-test: %-build
 	$(WITH_SANITIZERS) $(CTEST) --test-dir build-$* --label-exclude no_sanitizers
 
-asan-cluster-test tsan-cluster-test: %-cluster-test: %-build
+asan-cluster-test tsan-cluster-test: %-cluster-test: test-packages
+	scripts/build build-$* $(SANITIZERS_$*) kintsugi
 	$(WITH_SANITIZERS) scripts/run_pytest build-$*/kintsugi -m sanitizers --cores-per-process=4
 
 fuzz-test: test-packages

@@ -1,3 +1,13 @@
+# Divides the tests of a GoogleTest executable among process_count processes.
+function(kintsugi_add_sharded_tests executable process_count)
+  math(EXPR last_index "${process_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${executable}_${index} COMMAND ${executable})
+    set_tests_properties(${executable}_${index} PROPERTIES ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=${process_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()
+
 # Defines the library kintsugi_<name> from every .cc and .proto file below the current directory,
 # except in subdirectories that have a CMakeLists.txt, and the test program <name>_test from
 # tests/unit/<name>/*.cc. Other arguments are the library's dependencies. If the caller sets
@@ -39,12 +49,7 @@ function(kintsugi_library name)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_test PRIVATE kintsugi_${name} GTest::gmock GTest::gtest_main)
     if(test_process_count)
-      math(EXPR last_index "${test_process_count} - 1")
-      foreach(index RANGE ${last_index})
-        add_test(NAME ${name}_test_${index} COMMAND ${name}_test)
-        set_tests_properties(${name}_test_${index} PROPERTIES ENVIRONMENT
-                             "GTEST_TOTAL_SHARDS=${test_process_count};GTEST_SHARD_INDEX=${index}")
-      endforeach()
+      kintsugi_add_sharded_tests(${name}_test ${test_process_count})
     else()
       add_test(NAME ${name}_test COMMAND ${name}_test)
     endif()

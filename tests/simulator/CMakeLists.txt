@@ -14,12 +14,12 @@ add_library(kintsugi_simulated_cluster STATIC ${cluster_sources})
 target_link_libraries(kintsugi_simulated_cluster PUBLIC kintsugi_simulated_io kintsugi_coordinator
                                                         kintsugi_worker)
 
-foreach(test backup_timing_test history_test row_model_test file_audit_test failure_detection_test
-             redundancy_test)
-  add_executable(${test} ${test}.cc)
-  target_link_libraries(${test} PRIVATE kintsugi_simulated_cluster GTest::gmock GTest::gtest_main)
-  add_test(NAME ${test} COMMAND ${test})
-endforeach()
+# One executable, since each takes 470 MB with AddressSanitizer.
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+add_executable(simulator_test ${test_sources})
+target_link_libraries(simulator_test PRIVATE kintsugi_simulated_cluster GTest::gmock
+                                             GTest::gtest_main)
+kintsugi_add_sharded_tests(simulator_test 8)
 
 add_executable(simulator main.cc)
 target_link_libraries(simulator PRIVATE kintsugi_simulated_cluster)
@@ -41,6 +41,10 @@ if(NOT KINTSUGI_SANITIZERS)
   foreach(scenario detect_silent_zone lose_two_of_five_voters destroy_two)
     add_test(NAME simulator_three_${scenario}
              COMMAND simulator run --seeds 12 --scenario three_${scenario})
+  endforeach()
+  foreach(scenario reunite_empty_voters reunite_old_voters restart_former_voter move_voters
+                   remove_voters)
+    add_test(NAME simulator_${scenario} COMMAND simulator run --seeds 12 --scenario ${scenario})
   endforeach()
 elseif(KINTSUGI_SANITIZERS MATCHES address)
   add_test(NAME simulator_seeds COMMAND simulator run --seeds 40)
