@@ -386,3 +386,11 @@ The testers were models. The ids are labels by which these files refer to each o
 - [`UPDATE OF` triggers missed `MERGE` clauses and generated columns](triggers-miss-updated-columns.md)
 - [`USING x::domain` skipped the domain's constraints](using-cast-skips-domain.md)
 - [`restore_shard` rebuilt a split's child from half of its rows](restore-revives-half-copied-child.md)
+- [A lost metadata segment or a damaged `identity` stopped the restorable point](harmless-fault-stops-the-restorable-point.md)
+- [After a large load, a one-row write locks another whole table](large-load-locks-other-tables.md)
+- [A large `regclass` parameter aborted a coordinator](large-object-name-aborts-coordinator.md)
+- [A LIMIT over a sorted view sorted every row](limit-over-sorted-view-sorts-all-rows.md)
+- [A migration's statement used another session's new table or sequence (one form is open)](migration-uses-foreign-objects.md)
+- [Removed workers kept their seats among five voters](removed-workers-stay-among-five-voters.md)
+- [Address space that the allocator retained aborted nodes (one form is open)](retained-address-space-aborts-nodes.md)
+- [A leader aborted when its last follower was removed](witness-start-precedes-file.md)
