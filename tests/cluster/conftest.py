@@ -1,17 +1,11 @@
 """Fixtures of the process tests. $KINTSUGI_BINARY selects the binary; see harness.py."""
 
-import atexit
 import os
 import shutil
 
 import pytest
 
 from harness import Postgres, manage_clusters
-from run_directory import RunDirectory
-
-
-def pytest_configure():
-    atexit.register(RunDirectory().close)  # It runs after the exit handlers of pytest.
 
 
 @pytest.fixture(autouse=True)
@@ -20,6 +14,7 @@ def remove_test_files(tmp_path):
     yield
     if not os.environ.get("KINTSUGI_KEEP_DATA"):
         shutil.rmtree(tmp_path, ignore_errors=True)
+        tmp_path.mkdir(exist_ok=True)  # Otherwise a later test could get the same path.
 
 
 @pytest.fixture

@@ -2,8 +2,10 @@
 
 Nodes detach from the test that starts them, so they would outlive a pytest that is killed. The
 owner therefore starts this file as a watchdog, which cleans up when its standard input closes.
+As a pytest plugin, it gives each pytest process such a directory.
 """
 
+import atexit
 import contextlib
 import os
 import shutil
@@ -28,6 +30,10 @@ class RunDirectory:
 
     def close(self):
         self._watchdog.communicate()
+
+
+def pytest_configure():
+    atexit.register(RunDirectory().close)  # It runs after the exit handlers of pytest.
 
 
 def list_user_pids(directory):
