@@ -113,3 +113,4 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [wider-checkers.md](wider-checkers.md) | Why 100,000 seeds missed four serious defects |
 | [witnesses.md](witnesses.md) | Members, and a witness for a shard with one placement |
 | [worker-cpu.md](worker-cpu.md) | CPU per operation on the workers |
+| [test-run-resources.md](test-run-resources.md) | What a test run takes, and leaves behind |

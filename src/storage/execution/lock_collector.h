@@ -49,7 +49,7 @@ class LockCollector final : public RowChangeConsumer {
 
   // Replaces the locks so far with those of their whole tables.
   void EscalateToTables() { locks_.EscalateToTables(); }
-  // Appends the locks. Call it once, after the execution, even if that has failed.
+  // Appends the locks. Call it after the execution, even if that has failed.
   void AppendLocks(std::vector<ShardLock>* locks);
   // If false, the rules do not cover a change, and the statement needs an exclusive lock.
   bool is_complete() const { return is_complete_; }
