@@ -45,6 +45,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [key-locks.md](key-locks.md) | Locks on distribution keys, which large writes still take |
 | [leader-balance.md](leader-balance.md) | Leaders by measured load |
 | [load_generator.md](load_generator.md) | Load generator |
+| [main-job.md](main-job.md) | Where the time of the main job goes on 400 workers |
 | [many-coordinators.md](many-coordinators.md) | 400 workers over direct connections |
 | [measurements-0.3.md](measurements-0.3.md) | Measurements of version 0.3 and earlier |
 | [measurements-0.4.md](measurements-0.4.md) | Measurements of versions 0.4 and 0.5 |
