@@ -266,6 +266,7 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
       candidates[shard.members.ListPeers(node_id).leader().node_id].push_back(&shard);
     }
   }
+  if (candidates.empty() || pending_count >= limit) return pending_count > 0;
   if (!sharing_) sharing_.emplace(state).AddShards(state);
   for (; pending_count < limit; ++pending_count) {
     const std::optional<Move> move = ChooseMove(candidates, node_id, min_difference);
@@ -443,10 +444,13 @@ void Balancer::ShedLoad() {
                       })->node_id;
     // Workers on one machine wait for the same cores.
     if (GetHost(*state.FindNode(id)) == GetHost(*state.FindNode(leader_id))) return {};
-    return context_.GetPolicy().CanReceive(state, id, 0) && context_.CheckReachable(id) ? id
-                                                                                        : NodeId();
+    const bool may_lead = context_.GetPolicy().CanReceive(state, id, 0) &&
+                          !context_.partly_unreachable_ids.contains(id) &&
+                          !context_.unreachable_ids.contains(id);
+    return may_lead ? id : NodeId();
   };
-  for (const ShardId id : load_model_.ChooseSwaps(now_us, find_follower)) {
+  const auto is_reachable = [this](NodeId id) { return context_.CheckReachable(id); };
+  for (const ShardId id : load_model_.ChooseSwaps(now_us, find_follower, is_reachable)) {
     const Shard& shard = *state.FindShard(id);
     ticket_ = context_.Propose(MakeSwapCommand(shard, find_follower(shard.leader().node_id, id)));
   }

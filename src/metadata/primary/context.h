@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "common/config.h"
@@ -51,8 +52,19 @@ struct PrimaryContext {
 
   // Requires IsPrimaryCommand(command).
   Ticket Propose(Command command) {
+    FlushBatch();
     log.Append(std::move(command));
     return ++proposed_count;
+  }
+  // While `batches_repair_commands`, the command waits for the next Propose() or tick. Each entry
+  // costs several messages and a snapshot on every coordinator, however few commands it has.
+  Ticket ProposeRepairCommand(Command command) {
+    if (!batches_repair_commands) return Propose(std::move(command));
+    batched_commands.push_back(std::move(command));
+    return ++proposed_count;
+  }
+  void FlushBatch() {
+    for (Command& command : std::exchange(batched_commands, {})) log.Append(std::move(command));
   }
   bool IsApplied(Ticket ticket) const { return applied_count >= ticket; }
 
@@ -103,6 +115,8 @@ struct PrimaryContext {
   // Shards whose requested repair target was active until a moment ago.
   std::set<ShardId> rejoining_shard_ids;
   LogIndex everywhere_applied_index = 0;  // By all coordinators with a session.
+  bool batches_repair_commands = false;
+  std::vector<Command> batched_commands;
   Ticket proposed_count = 0;
   Ticket applied_count = 0;
 };

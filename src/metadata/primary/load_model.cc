@@ -43,7 +43,8 @@ void LoadModel::RecordReport(NodeId id, const rpc::LoadReport& report, int64_t n
   }
 }
 
-std::vector<ShardId> LoadModel::ChooseSwaps(int64_t now_us, FollowerFinder find_follower) {
+std::vector<ShardId> LoadModel::ChooseSwaps(int64_t now_us, FollowerFinder find_follower,
+                                            ReachabilityTest is_reachable) {
   std::erase_if(recent_swap_times_us_,
                 [=](const auto& entry) { return now_us - entry.second >= kMinSwapIntervalUs; });
   std::priority_queue<std::pair<double, NodeId>> leaders;
@@ -52,7 +53,7 @@ std::vector<ShardId> LoadModel::ChooseSwaps(int64_t now_us, FollowerFinder find_
   while (!leaders.empty() && leaders.top().first >= kMinSheddingPressure) {
     const NodeId id = leaders.top().second;
     leaders.pop();
-    if (const ShardId shard_id = ChooseSwap(id, now_us, find_follower)) {
+    if (const ShardId shard_id = ChooseSwap(id, now_us, find_follower, is_reachable)) {
       shard_ids.push_back(shard_id);
       recent_swap_times_us_[shard_id] = now_us;
       leaders.emplace(workers_.at(id).pressure, id);
@@ -72,12 +73,13 @@ bool LoadModel::MaySwap(const Worker& worker, int64_t now_us) const {
          now_us - worker.report_time_us <= kMaxReportAgeUs;
 }
 
-ShardId LoadModel::ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder find_follower) {
+ShardId LoadModel::ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder find_follower,
+                              ReachabilityTest is_reachable) {
   Worker& leader = workers_.at(leader_id);
   if (!MaySwap(leader, now_us)) return 0;
   struct Swap {
     ShardId shard_id = 0;
-    Worker* follower = nullptr;
+    NodeId follower_id = 0;
     double pressure_change = 0;
     double gain = 0;  // Half the decrease of the sum of the squared pressures.
   } best;
@@ -92,12 +94,13 @@ ShardId LoadModel::ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder f
     const double gain = change * (difference - change);
     if (difference >= std::max(2 * change + kHysteresis, kMinPressureDifference) &&
         gain > best.gain) {
-      best = {shard_id, &follower, change, gain};
+      best = {shard_id, found->first, change, gain};
     }
   }
-  if (best.follower == nullptr) return 0;
+  if (best.follower_id == 0 || !is_reachable(best.follower_id)) return 0;
   const double rate = leader.shard_rates.extract(best.shard_id).mapped();
-  for (const auto& [worker, sign] : {std::pair(&leader, -1), std::pair(best.follower, +1)}) {
+  for (const auto& [worker, sign] :
+       {std::pair(&leader, -1), std::pair(&workers_.at(best.follower_id), +1)}) {
     worker->pressure += sign * best.pressure_change;
     worker->requests_per_second += sign * rate;
     ++worker->swap_count;

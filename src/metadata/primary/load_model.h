@@ -20,10 +20,13 @@ class LoadModel {
  public:
   // Returns the follower if `leader_id` leads the shard and may swap it now, and else 0.
   using FollowerFinder = absl::FunctionRef<NodeId(NodeId leader_id, ShardId shard_id)>;
+  using ReachabilityTest = absl::FunctionRef<bool(NodeId follower_id)>;
 
   void RecordReport(NodeId id, const rpc::LoadReport& report, int64_t now_us);
-  // Returns the shards to swap, and counts them as swapped.
-  std::vector<ShardId> ChooseSwaps(int64_t now_us, FollowerFinder find_follower);
+  // Returns the shards to swap, and counts them as swapped. `is_reachable` is expensive, so only
+  // the follower of a leader's best swap is tested.
+  std::vector<ShardId> ChooseSwaps(int64_t now_us, FollowerFinder find_follower,
+                                   ReachabilityTest is_reachable);
   // Whether the worker has shed leaderships and is still delayed, so that they must not return.
   bool IsLoaded(NodeId id, int64_t now_us) const;
   // Requires a report of the worker. 0 for a negligible delay, and about 2 near saturation.
@@ -41,7 +44,8 @@ class LoadModel {
 
   bool MaySwap(const Worker& worker, int64_t now_us) const;
   // Returns 0 if no swap would lower the higher of two pressures by enough.
-  ShardId ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder find_follower);
+  ShardId ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder find_follower,
+                     ReachabilityTest is_reachable);
 
   std::map<NodeId, Worker> workers_;
   std::map<ShardId, int64_t> recent_swap_times_us_;

@@ -166,11 +166,13 @@ void Primary::Tick() {
   zone_publisher_.Tick();
   SuperviseProgress();
   PlacePlainShard();
+  context_.FlushBatch();
   if (!planner_ || IsYieldingToFailover()) return;
   planned_at_us_ = context_.GetTimeUs();
   planner_->Tick();
   scheduler_->Tick();
   balancer_->Tick(planner_->is_busy(), scheduler_->has_tasks());
+  context_.FlushBatch();
   if (context_.reachability.UpdateProbedWorkers(context_.GetTimeUs())) {
     UpdateClusterReport(/*is_forced=*/false);
   }
@@ -311,7 +313,7 @@ void Primary::UpdateClusterReport(bool is_forced) {
   report.mutable_undrained_lock_ids()->Add(undrained_ids.begin(), undrained_ids.end());
   context_.reachability.AddProbedWorkers(report);
   context_.everywhere_applied_index = report.applied_index();
-  if (scheduler_) scheduler_->OnAppliedEverywhere(report.applied_index());
+  if (scheduler_) scheduler_->OnAppliedEverywhere();
   if (!is_forced && report.SerializeAsString() == cluster_report_.SerializeAsString()) return;
   CoordinatorMessage message;
   *message.mutable_cluster_report() = cluster_report_ = report;

@@ -100,9 +100,13 @@ void ProposalGate::Admit(rpc::ShardProposal proposal, WorkerEvent& event) {
 
 void ProposalGate::Propose(WorkerEvent event) {
   if (event.proposals().empty()) return;
+  // No request waits for an activation.
+  const bool has_only_activations = std::ranges::all_of(
+      event.proposals(), [](const auto& proposal) { return proposal.repair_id() != 0; });
   Command command;
   *command.mutable_worker_event() = std::move(event);
-  context_.Propose(std::move(command));
+  has_only_activations ? context_.ProposeRepairCommand(std::move(command))
+                       : context_.Propose(std::move(command));
 }
 
 void ProposalGate::Submit(const Node& proposer, rpc::WorkerMessage& message) {

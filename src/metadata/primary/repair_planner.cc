@@ -12,7 +12,8 @@
 namespace kintsugi::metadata {
 namespace {
 
-constexpr int kMaxPlansPerTick = 2048;
+// Applying that many requests holds the primary's loop for a few milliseconds.
+constexpr int kMaxPlansPerTick = 512;
 constexpr int64_t kGracePollIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kGracePollIntervalUsPerShard = 80;
 constexpr int64_t kFirstRetryDelayUs = 100 * kMicrosecondsPerMillisecond;
@@ -273,7 +274,7 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
   WorkerLoad& load = context_.index.loads()[target_id];
   ++load.placement_count;
   load.incoming_bytes += static_cast<int64_t>(need.requested_bytes);
-  context_.Propose(MakeRepairCommand(shard, target_id, context_.config.repair_mode));
+  context_.ProposeRepairCommand(MakeRepairCommand(shard, target_id, context_.config.repair_mode));
 }
 
 void RepairPlanner::Unpark() {

@@ -13,8 +13,18 @@ namespace kintsugi::metadata {
 namespace {
 
 constexpr int64_t kCheckIntervalUs = 250 * kMicrosecondsPerMillisecond;
-// Of the primary's loop, for which the writes of degraded shards wait.
-constexpr double kMaxLoopUtilization = 0.7;
+// A repair costs its two workers about 5 ms of CPU however small its shard is. One start in a tick
+// for this many workers takes a tenth of a core on each. See journal/small-shard-restore.md.
+constexpr int kWorkersPerStart = 2;
+const ShrinkableLimit<int> kMinStartQuota("repair.min_start_quota", 32, 2);
+// If all nodes share a machine whose cores are saturated.
+constexpr int kSaturatedStartQuota = 8;
+// The expiry of a dead coordinator's session releases thousands of cutovers.
+const ShrinkableLimit<int> kGrantQuota("repair.grant_quota", 256, 1);
+const ShrinkableLimit<size_t> kMinBatchedTaskCount("repair.min_batched_task_count", 64, 1);
+// The repair of a small shard holds one unit, and any other task a whole slot.
+constexpr uint64_t kUnitsPerSlot = 4;
+const ShrinkableLimit<uint64_t> kSmallShardLimitBytes("repair.small_shard_limit_bytes", 1 << 20, 0);
 // Each report of a coordinator retries the postponed cutovers, and a slow rack has thousands.
 constexpr int64_t kMaxUnpacedCutoverCount = 128;
 constexpr int64_t kRetryDelayUsPerCutover = 25;
@@ -45,6 +55,7 @@ RepairScheduler::RepairScheduler(PrimaryContext& context) : context_(context) {
 void RepairScheduler::Enqueue(RepairId id, const Task& task) {
   workers_[task.source_id].queues[task.target_id].emplace(task.priority, id);
   ++workers_[task.source_id].queued_count;
+  queued_second_placement_count_ += task.priority == Priority::kSecondPlacement;
   workers_[task.target_id].waiting_source_ids.insert(task.source_id);
   startable_source_ids_.insert(task.source_id);
 }
@@ -53,6 +64,11 @@ void RepairScheduler::Dequeue(RepairId id, const Task& task) {
   auto& queues = workers_[task.source_id].queues;
   queues[task.target_id].erase({task.priority, id});
   --workers_[task.source_id].queued_count;
+  if (task.priority == Priority::kSecondPlacement && --queued_second_placement_count_ == 0) {
+    for (const auto& [worker_id, worker] : workers_) {
+      if (worker.queued_count != 0) startable_source_ids_.insert(worker_id);
+    }
+  }
   if (!queues[task.target_id].empty()) return;
   queues.erase(task.target_id);
   workers_[task.target_id].waiting_source_ids.erase(task.source_id);
@@ -63,40 +79,94 @@ void RepairScheduler::AdmitTask(const Repair& repair, Task& task) {
     KINTSUGI_PROBE("repair.taken_over");
     task.reported_bytes = context_.state().GetRepairStatus(repair).bytes_copied;
     task.is_cutover_requested = repair.stage > Repair::Stage::kCopying;
-    return MarkStarted(task);
+    return MarkStarted(repair.id, task);
   }
   task.is_rejoin = context_.rejoining_shard_ids.contains(repair.shard_id) && !repair.is_manual &&
                    !context_.state().repair_settings.is_paused();
   if (!task.is_rejoin) return Enqueue(repair.id, task);
   KINTSUGI_PROBE("repair.rejoins");
-  MarkStarted(task);
+  MarkStarted(repair.id, task);
   ProposeStart(repair.id);
 }
 
 void RepairScheduler::RequestCutover(RepairId id, Task& task) {
+  if (std::exchange(task.is_cutover_requested, true)) return;
   int64_t now_us = context_.GetTimeUs();
-  if (!std::exchange(task.is_cutover_requested, true) && !TryStartCutover(id, now_us)) {
-    postponed_cutovers_.emplace(id, now_us);
+  if (!TryStartCutover(id, now_us)) postponed_cutovers_.emplace(id, now_us);
+  ReleaseSlots(task);
+  StartQueuedTasks();
+}
+
+void RepairScheduler::MarkStarted(RepairId id, Task& task) {
+  task.is_started = true;
+  ++running_count_;
+  if (task.is_cutover_requested) return;
+  if (!task.is_rejoin) OccupySlots(task, ComputeUnitCount(task, task.size_bytes));
+  if (NeedsProbes(id, task)) {
+    context_.reachability.RequestProbes(task.target_id, context_.GetTimeUs());
   }
 }
 
-void RepairScheduler::MarkStarted(Task& task) {
-  task.is_started = true;
-  ++running_count_;
-  if (!task.is_rejoin) OccupySlots(task);
-  context_.reachability.RequestProbes(task.target_id, context_.GetTimeUs());
+// Every SQL loop pings a probed worker, which on hundreds of workers costs as much as the traffic.
+// A new target already serves other shards, so its silence would have been reported.
+bool RepairScheduler::NeedsProbes(RepairId id, const Task& task) const {
+  const Repair* repair = context_.state().repairs.Find(id);
+  if (repair == nullptr || repair->has_ended()) return false;
+  const auto& former_ids = context_.state().FindShard(repair->shard_id)->former_node_ids;
+  return repair->is_manual || repair->replaced_node_id != 0 ||
+         std::ranges::count(former_ids, task.target_id) != 0 ||
+         context_.partly_unreachable_ids.contains(task.target_id) ||
+         context_.unreachable_ids.contains(task.target_id);
 }
 
-void RepairScheduler::OccupySlots(const Task& task) {
-  workers_[task.source_id].running_target_ids.insert(task.target_id);
-  ++workers_[task.target_id].target_count;
-  workers_[task.source_id].third_placement_count += task.priority == Priority::kThirdPlacement;
+uint64_t RepairScheduler::GetUnitLimit() const {
+  return kUnitsPerSlot * context_.GetRepairConcurrency();
+}
+
+// Under a bandwidth limit, more copies at once would only all end later.
+uint64_t RepairScheduler::ComputeUnitCount(const Task& task, uint64_t size_bytes) const {
+  const bool shares_slot = size_bytes < kSmallShardLimitBytes && task.priority != Priority::kMove &&
+                           context_.state().GetRepairBytesPerSecond(context_.config) == 0;
+  return shares_slot ? 1 : kUnitsPerSlot;
+}
+
+void RepairScheduler::OccupySlots(Task& task, uint64_t unit_count) {
+  ReleaseSlots(task);
+  task.unit_count = unit_count;
+  WorkerState& source = workers_[task.source_id];
+  source.running_target_ids.insert(task.target_id);
+  source.source_unit_count += unit_count;
+  if (task.priority == Priority::kThirdPlacement) source.third_placement_unit_count += unit_count;
+  workers_[task.target_id].target_unit_count += unit_count;
+}
+
+void RepairScheduler::ReleaseSlots(Task& task) {
+  const uint64_t unit_count = std::exchange(task.unit_count, 0);
+  if (unit_count == 0) return;
+  WorkerState& source = workers_[task.source_id];
+  source.running_target_ids.erase(source.running_target_ids.find(task.target_id));
+  source.source_unit_count -= unit_count;
+  if (task.priority == Priority::kThirdPlacement) source.third_placement_unit_count -= unit_count;
+  if (source.queued_count != 0) startable_source_ids_.insert(task.source_id);
+  WorkerState& target = workers_[task.target_id];
+  target.target_unit_count -= unit_count;
+  startable_source_ids_.insert(target.waiting_source_ids.begin(), target.waiting_source_ids.end());
 }
 
 void RepairScheduler::ProposeStart(RepairId id) {
   Command command;
   command.set_started_repair_id(id);
-  context_.Propose(std::move(command));
+  context_.ProposeRepairCommand(std::move(command));
+}
+
+int RepairScheduler::ComputeStartQuota() const {
+  if (!context_.config.repair_yields_to_traffic) return INT32_MAX;
+  const health::ObserverRing& ring = context_.arbiter.ring();
+  if (!ring.has_one_machine()) {
+    return std::max<int>(kMinStartQuota, static_cast<int>(ring.size()) / kWorkersPerStart);
+  }
+  // This machine's run queue tells the workers' load only if they all share it.
+  return context_.loop.GetRunnableThreadsPerCore() > 1 ? kSaturatedStartQuota : kMinStartQuota;
 }
 
 void RepairScheduler::UpdateTask(RepairId id) {
@@ -144,21 +214,10 @@ void RepairScheduler::FinishTask(RepairId id, const Repair* repair) {
   }
   auto entry = tasks_.find(id);
   if (entry == tasks_.end()) return;
-  const Task& task = entry->second;
+  Task& task = entry->second;
   context_.index.loads()[task.target_id].incoming_bytes -= static_cast<int64_t>(task.size_bytes);
   running_count_ -= task.is_started;
-  if (!task.is_started) {
-    Dequeue(id, task);
-  } else if (!task.is_rejoin) {
-    std::multiset<NodeId>& target_ids = workers_[task.source_id].running_target_ids;
-    target_ids.erase(target_ids.find(task.target_id));
-    WorkerState& target = workers_[task.target_id];
-    --target.target_count;
-    workers_[task.source_id].third_placement_count -= task.priority == Priority::kThirdPlacement;
-    startable_source_ids_.insert(task.source_id);
-    startable_source_ids_.insert(target.waiting_source_ids.begin(),
-                                 target.waiting_source_ids.end());
-  }
+  task.is_started ? ReleaseSlots(task) : Dequeue(id, task);
   postponed_cutovers_.erase(id);
   tasks_.erase(entry);
 }
@@ -167,7 +226,7 @@ bool RepairScheduler::TryStartTask(NodeId source_id) {
   const uint64_t concurrency = context_.GetRepairConcurrency();
   const bool is_paused = context_.state().repair_settings.is_paused();
   WorkerState& source = workers_[source_id];
-  if (source.running_target_ids.size() >= concurrency) return false;
+  if (source.source_unit_count >= GetUnitLimit()) return false;
   // Copies between two workers share one network path, so a source spreads over its targets.
   const QueueKey* best = nullptr;
   NodeId best_target_id;
@@ -179,23 +238,23 @@ bool RepairScheduler::TryStartTask(NodeId source_id) {
     if ((is_second || key.first == Priority::kThirdPlacement) &&
         tasks_.at(key.second).size_bytes >= kMinLargeShardBytes) {
       // A sole placement does not wait for third placements that started before it was needed.
-      const uint64_t ignored_count = is_second ? source.third_placement_count : 0;
-      if (source.running_target_ids.size() - ignored_count >= (concurrency + 1) / 2) continue;
+      const uint64_t ignored_count = is_second ? source.third_placement_unit_count : 0;
+      if ((source.source_unit_count - ignored_count) / kUnitsPerSlot >= (concurrency + 1) / 2) {
+        continue;
+      }
       if (const NodeId id = ChooseRedirection(key.second); id != 0) target_id = id;
     }
     const std::tuple rank{key.first, source.running_target_ids.count(target_id), key.second};
-    if (workers_[target_id].target_count < concurrency && (!best || rank < best_rank)) {
+    if (workers_[target_id].target_unit_count < GetUnitLimit() && (!best || rank < best_rank)) {
       best = &key;
       best_target_id = target_id;
       best_rank = rank;
     }
   }
   if (best == nullptr || (is_paused && best->first != Priority::kManual)) return false;
-  if (context_.config.repair_yields_to_traffic && !start_quota_.TryAcquire()) {
-    startable_source_ids_.insert(source_id);
-    return false;
-  }
+  if (best->first == Priority::kMove && queued_second_placement_count_ != 0) return false;
   StartTask(best->second, best_target_id);
+  --start_quota_;
   return true;
 }
 
@@ -204,7 +263,8 @@ int64_t RepairScheduler::ComputeTargetCost(NodeId id) {
   const uint64_t unsent_count = worker.queued_count + worker.running_target_ids.size();
   const WorkerLoad& load = context_.index.loads()[id];
   // On a delayed worker, an incoming copy also slows each copy that it has yet to send.
-  return load.placement_count + kCostPerIncomingCopy * static_cast<int64_t>(worker.target_count) +
+  return load.placement_count +
+         kCostPerIncomingCopy * static_cast<int64_t>(worker.target_unit_count / kUnitsPerSlot) +
          std::llround(load.pressure * (kCostPerPressure + static_cast<double>(unsent_count)));
 }
 
@@ -225,7 +285,7 @@ NodeId RepairScheduler::ChooseRedirection(RepairId id) {
   int64_t best_cost = ComputeTargetCost(task.target_id) - 1 - kRedirectionMargin;
   for (const NodeId node_id : policy.GetPartnerIds(task.source_id)) {
     const int64_t cost = ComputeTargetCost(node_id);
-    if (cost < best_cost && workers_[node_id].target_count < context_.GetRepairConcurrency() &&
+    if (cost < best_cost && workers_[node_id].target_unit_count < GetUnitLimit() &&
         !failed_target_ids_.contains(node_id) && std::ranges::count(former_ids, node_id) == 0 &&
         policy.IsValidTarget(state, context_.index.loads(), query, node_id)) {
       best_id = node_id;
@@ -239,18 +299,20 @@ void RepairScheduler::StartTask(RepairId id, NodeId target_id) {
   Task& task = tasks_.at(id);
   Dequeue(id, task);
   const NodeId planned_id = std::exchange(task.target_id, target_id);
-  MarkStarted(task);
+  MarkStarted(id, task);
   if (target_id == planned_id) return ProposeStart(id);
   context_.index.loads()[planned_id].incoming_bytes -= static_cast<int64_t>(task.size_bytes);
   context_.index.loads()[target_id].incoming_bytes += static_cast<int64_t>(task.size_bytes);
   Command command;
   command.mutable_repair_redirection()->set_repair_id(id);
   command.mutable_repair_redirection()->set_target_node_id(target_id);
-  context_.Propose(std::move(command));
+  context_.ProposeRepairCommand(std::move(command));
 }
 
 void RepairScheduler::OnApplied(const Snapshot& previous, const Changes& changes) {
   for (RepairId id : changes.repair_ids) UpdateTask(id);
+  context_.batches_repair_commands =
+      tasks_.size() >= context_.rejoining_shard_ids.size() + kMinBatchedTaskCount;
   const RepairSettings& settings = context_.state().repair_settings;
   if (settings.is_paused() != previous.repair_settings.is_paused() ||
       settings.concurrency() != previous.repair_settings.concurrency()) {
@@ -271,15 +333,18 @@ void RepairScheduler::StartQueuedTasks() {
     }
     sources.emplace(-static_cast<int>(priority), source.queued_count, id);
   };
-  if (!start_quota_.is_exhausted()) {
+  if (start_quota_ > 0) {
     for (const NodeId id : std::exchange(startable_source_ids_, {})) add_source(id);
   }
   while (!sources.empty()) {
     const NodeId id = std::get<NodeId>(sources.top());
     sources.pop();
-    if (start_quota_.is_exhausted()) {
+    // Starts of one source share its messages, and the syncs of its log.
+    uint64_t started_count = 0;
+    while (start_quota_ > 0 && started_count < kUnitsPerSlot && TryStartTask(id)) ++started_count;
+    if (start_quota_ == 0) {
       startable_source_ids_.insert(id);
-    } else if (TryStartTask(id)) {
+    } else if (started_count == kUnitsPerSlot) {
       add_source(id);
     }
   }
@@ -308,20 +373,22 @@ void RepairScheduler::HandleReport(NodeId source_id, const rpc::RepairReport& re
     return Abandon(entry->first, task,
                    fmt::format("{}: {}", context_.state().GetNodeName(source_id), report.reason()));
   }
-  if (report.bytes_total() != 0 && std::exchange(task.is_rejoin, false)) {
-    OccupySlots(task);
-    if (std::max<uint64_t>(workers_[source_id].running_target_ids.size(),
-                           workers_[task.target_id].target_count) >
-        context_.GetRepairConcurrency()) {
+  if (report.bytes_total() != 0 && task.is_started && !task.is_cutover_requested) {
+    if (std::exchange(task.is_rejoin, false) &&
+        std::max(workers_[source_id].source_unit_count,
+                 workers_[task.target_id].target_unit_count) >= GetUnitLimit()) {
       return Abandon(entry->first, task, kNeedsCopyReason);
     }
+    // The shard may have grown since its size was reported.
+    const uint64_t unit_count = ComputeUnitCount(task, report.bytes_total());
+    if (unit_count > task.unit_count) OccupySlots(task, unit_count);
   }
   if (report.is_ready_for_cutover() && task.is_started) RequestCutover(entry->first, task);
 }
 
 bool RepairScheduler::TryStartCutover(RepairId id, int64_t& ready_at_us) {
   Task& task = tasks_.at(id);
-  const bool is_reachable = context_.CheckReachable(task.target_id);
+  const bool is_reachable = !NeedsProbes(id, task) || context_.CheckReachable(task.target_id);
   if (task.priority != Priority::kManual && context_.config.repair_mode == RepairMode::kOnline &&
       context_.GetVerdict(task.target_id).is_activation_postponed) {
     ready_at_us = context_.GetTimeUs();
@@ -342,7 +409,7 @@ bool RepairScheduler::TryStartCutover(RepairId id, int64_t& ready_at_us) {
   }
   Command command;
   command.set_cutover_repair_id(id);
-  context_.Propose(std::move(command));
+  context_.ProposeRepairCommand(std::move(command));
   return true;
 }
 
@@ -358,12 +425,18 @@ void RepairScheduler::RetryPostponedCutovers() {
   }
 }
 
-void RepairScheduler::OnAppliedEverywhere(LogIndex index) {
+void RepairScheduler::OnAppliedEverywhere() {
   RetryPostponedCutovers();  // The same reports tell which workers are reachable.
-  while (!unacknowledged_cutovers_.empty() && unacknowledged_cutovers_.begin()->first <= index) {
+  GrantCutovers();
+}
+
+void RepairScheduler::GrantCutovers() {
+  for (; grant_quota_ > 0 && !unacknowledged_cutovers_.empty() &&
+         unacknowledged_cutovers_.begin()->first <= context_.everywhere_applied_index;
+       --grant_quota_) {
     Command command;
     command.set_granted_repair_id(unacknowledged_cutovers_.begin()->second);
-    context_.Propose(std::move(command));
+    context_.ProposeRepairCommand(std::move(command));
     unacknowledged_cutovers_.erase(unacknowledged_cutovers_.begin());
   }
 }
@@ -388,19 +461,15 @@ bool RepairScheduler::HasTargetStayedSlow(RepairId id, Task& task) {
 
 void RepairScheduler::Tick() {
   RetryPostponedCutovers();
-  const double utilization = context_.loop.MeasureUtilization();
+  grant_quota_ = kGrantQuota;
+  GrantCutovers();
   if (tasks_.empty()) {
-    start_quota_ = {};
+    start_quota_ = kMinStartQuota;
     failed_target_ids_.clear();
-  } else if (start_quota_.is_exhausted()) {
-    // This machine's run queue tells the workers' load only if they all share it.
-    const bool is_machine_saturated =
-        context_.arbiter.ring().has_one_machine() && context_.loop.GetRunnableThreadsPerCore() > 1;
-    start_quota_.AdjustLimit(is_machine_saturated || utilization > kMaxLoopUtilization ||
-                             context_.arbiter.client_load().AreSessionsExhausted());
+  } else if (context_.IsApplied(start_ticket_)) {
+    start_quota_ = ComputeStartQuota();
     StartQueuedTasks();
-  } else {
-    start_quota_.ResetUsage();
+    start_ticket_ = context_.proposed_count;
   }
   const int64_t now_us = context_.GetTimeUs();
   if (now_us - checked_at_us_ < kCheckIntervalUs) return;

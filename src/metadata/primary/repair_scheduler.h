@@ -4,7 +4,6 @@
 #include <set>
 
 #include "metadata/primary/context.h"
-#include "metadata/primary/start_quota.h"
 
 namespace kintsugi::metadata {
 
@@ -15,9 +14,12 @@ int64_t GetReachabilityTimeoutUs(const NodeConfig& config);
 inline constexpr const char* kNeedsCopyReason =
     "the placement needs a copy, which must wait in the queue";
 
-// Takes queued repairs and moves through their stages. Each worker is the source of at most
-// repair_concurrency running ones, and the target of as many. Every step follows an event, and
-// costs time in proportion to a worker's partners at most.
+// Takes queued repairs and moves through their stages. Each worker has repair_concurrency slots as
+// a source, and as many as a target. A task holds one of each until it is ready for its cutover.
+// Every step follows an event, and costs time in proportion to a worker's partners at most.
+//
+// The repairs of small shards mostly wait for round trips, so several share a slot. No move starts
+// while a second placement is queued.
 //
 // Large shards use only half of a source's slots, which leaves a choice among targets. A shard has
 // only one source, so its copy is redirected at its start if the planned target is overloaded.
@@ -30,8 +32,8 @@ class RepairScheduler {
   explicit RepairScheduler(PrimaryContext& context);
 
   void HandleReport(NodeId source_id, const rpc::RepairReport& report);
-  // Every coordinator with a live session has applied `index`.
-  void OnAppliedEverywhere(LogIndex index);
+  // Call it after setting PrimaryContext::everywhere_applied_index.
+  void OnAppliedEverywhere();
   void OnApplied(const Snapshot& previous, const Changes& changes);
   void RetryPostponedCutovers();
   void Tick();
@@ -48,6 +50,7 @@ class RepairScheduler {
     Priority priority = Priority::kSecondPlacement;
     uint64_t size_bytes = 0;
     uint64_t reported_bytes = 0;
+    uint64_t unit_count = 0;  // Of the slots that it holds. See kUnitsPerSlot.
     bool is_started = false;
     bool is_rejoin = false;  // Started, but not counted against repair_concurrency.
     bool is_cutover_requested = false;
@@ -60,9 +63,9 @@ class RepairScheduler {
     std::set<NodeId> waiting_source_ids;          // The sources with a queue for this target.
     std::multiset<NodeId> running_target_ids;     // One for each copy that this worker sends.
     uint64_t queued_count = 0;                    // In `queues`.
-    int64_t early_cutovers_until_us = 0;
-    uint64_t target_count = 0;
-    uint64_t third_placement_count = 0;  // In `running_target_ids`.
+    uint64_t source_unit_count = 0;
+    uint64_t target_unit_count = 0;
+    uint64_t third_placement_unit_count = 0;  // In `source_unit_count`.
   };
 
   void UpdateTask(RepairId id);
@@ -70,9 +73,16 @@ class RepairScheduler {
   void Enqueue(RepairId id, const Task& task);
   void Dequeue(RepairId id, const Task& task);
   void AdmitTask(const Repair& repair, Task& task);
-  void MarkStarted(Task& task);
-  void OccupySlots(const Task& task);
+  void MarkStarted(RepairId id, Task& task);
+  uint64_t GetUnitLimit() const;
+  uint64_t ComputeUnitCount(const Task& task, uint64_t size_bytes) const;
+  void OccupySlots(Task& task, uint64_t unit_count);
+  void ReleaseSlots(Task& task);
   void ProposeStart(RepairId id);
+  int ComputeStartQuota() const;
+  void GrantCutovers();
+  // Whether the cutover waits until every coordinator has just heard from the target.
+  bool NeedsProbes(RepairId id, const Task& task) const;
   void RequestCutover(RepairId id, Task& task);
   void StartQueuedTasks();
   bool TryStartTask(NodeId source_id);
@@ -98,7 +108,12 @@ class RepairScheduler {
   int64_t retried_at_us_ = 0;
   std::set<std::pair<LogIndex, RepairId>> unacknowledged_cutovers_;
   size_t running_count_ = 0;
-  StartQuota start_quota_;
+  size_t queued_second_placement_count_ = 0;
+  // What is left for this tick. `start_quota_` is renewed only once `start_ticket_` is applied, so
+  // the rate of starts falls as the commit latency rises.
+  int start_quota_ = 0;
+  int grant_quota_ = 0;
+  PrimaryContext::Ticket start_ticket_ = 0;
   int64_t checked_at_us_ = 0;
 };
 

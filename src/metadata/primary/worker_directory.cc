@@ -26,6 +26,35 @@ constexpr int64_t kPositionRoundIntervalUs = 2 * kMicrosecondsPerMillisecond;
 constexpr int64_t kHealthIntervalUsPerWorker = 60;
 constexpr size_t kMaxPendingOutputBytes = size_t{256} << 20;
 
+// If `change` is a step of a repair, returns the workers that act on it. Witnesses and former
+// placements never do.
+std::optional<InvolvedNodes> ListRepairParticipants(const Snapshot& previous, const Snapshot& state,
+                                                    const ShardChange& change) {
+  using Stage = Repair::Stage;
+  if (change.previous == nullptr || change.current == nullptr) return std::nullopt;
+  const RepairId id =
+      change.previous->repair_id != 0 ? change.previous->repair_id : change.current->repair_id;
+  const Repair* before = previous.repairs.Find(id);
+  const Repair* repair = state.repairs.Find(id);
+  if (repair == nullptr || repair->stage == Stage::kAbandoned ||
+      (before != nullptr && before->stage == repair->stage) ||
+      change.current->evicted_node_id != 0) {
+    return std::nullopt;
+  }
+  const bool is_done = repair->stage == Stage::kDone;
+  if (change.current->epoch != change.previous->epoch + (is_done ? 1 : 0)) return std::nullopt;
+  InvolvedNodes ids;
+  if (is_done) {
+    for (const Member& member : change.previous->members.placements())
+      ids.push_back(member.node_id);
+  } else if (repair->holds_locks()) {
+    ids.push_back(repair->source_node_id);
+  }
+  const bool has_started = repair->holds_locks() && (before == nullptr || !before->holds_locks());
+  if (is_done || has_started) ids.push_back(repair->target.node_id);
+  return ids;
+}
+
 }  // namespace
 
 WorkerDirectory::WorkerDirectory(PrimaryContext& context, const SuspicionTracker& suspicions,
@@ -209,7 +238,7 @@ void WorkerDirectory::HandleMessage(NodeId id, rpc::WorkerMessage& message) {
     // A deposed primary must not say that a shard that it has not seen no longer exists.
     if (shard_id <= state.last_shard_id) worker.feed.AddRoute(state, shard_id);
   }
-  if (worker.feed.has_changes()) Flush(worker);
+  if (!message.route_shard_ids().empty() && worker.feed.has_changes()) Flush(worker);
   on_message_(id, message);
 }
 
@@ -256,7 +285,8 @@ void WorkerDirectory::SendHealthConfigs() {
   });
 }
 
-void WorkerDirectory::FeedShardChanges(std::span<const ShardChange> changes,
+void WorkerDirectory::FeedShardChanges(const Snapshot& previous,
+                                       std::span<const ShardChange> changes,
                                        std::vector<NodeId>& affected_ids) {
   if (changes.empty()) return;
   const State& state = context_.state();
@@ -268,11 +298,24 @@ void WorkerDirectory::FeedShardChanges(std::span<const ShardChange> changes,
       const auto worker = workers_.find(id);
       const bool is_connected = worker != workers_.end() && worker->second.link != nullptr;
       feeds[id] = is_connected ? &worker->second.feed : nullptr;
-      if (is_connected) affected_ids.push_back(id);
     }
     return *feeds[id];
   };
+  std::vector<bool> is_affected(feeds.size());
   for (const ShardChange& change : changes) {
+    const auto mark_affected = [&](const InvolvedNodes& ids) {
+      for (const NodeId id : ids) {
+        if (find_feed(id) == nullptr || is_affected[id]) continue;
+        is_affected[id] = true;
+        affected_ids.push_back(id);
+      }
+    };
+    if (const auto participant_ids = ListRepairParticipants(previous, state, change)) {
+      mark_affected(*participant_ids);
+    } else {
+      mark_affected(change.previous_node_ids);
+      mark_affected(change.current_node_ids);
+    }
     std::string config;
     for (const NodeId id : change.current_node_ids) {
       WorkerFeed* feed = find_feed(id);
@@ -333,7 +376,7 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
       if (concerns_all || worker.feed.has_changes()) affected_ids.push_back(id);
     }
   }
-  FeedShardChanges(shard_changes, affected_ids);
+  FeedShardChanges(previous, shard_changes, affected_ids);
   if (context_.IsApplied(round_ticket_)) {
     for (NodeId id : std::exchange(round_node_ids_, {})) {
       Worker& worker = workers_.at(id);

@@ -65,8 +65,10 @@ class WorkerDirectory {
   void ProposePosition(NodeId id);
   // Proposes the requested positions together, once the previous round is applied.
   void StartPositionRound();
-  // Adds the workers whose feeds have changed to `affected_ids`.
-  void FeedShardChanges(std::span<const ShardChange> changes, std::vector<NodeId>& affected_ids);
+  // Adds the workers that must learn of a change at once to `affected_ids`. The others get theirs
+  // with the next message.
+  void FeedShardChanges(const Snapshot& previous, std::span<const ShardChange> changes,
+                        std::vector<NodeId>& affected_ids);
   void Flush(Worker& worker, UpdateQueue::SharedBytes serialized_references = nullptr);
   UpdateQueue::SharedBytes GetSerializedReferences();
 

@@ -49,7 +49,11 @@ class LoadModelTest : public testing::Test {
         model_.RecordReport(id, MakeReport(id), now_us_);
       }
       const auto find_follower = [&](NodeId, ShardId id) { return shards_.at(id).follower_id; };
-      for (const ShardId id : model_.ChooseSwaps(now_us_, find_follower)) {
+      const auto is_reachable = [&](NodeId) {
+        ++reachability_test_count_;
+        return are_followers_reachable_;
+      };
+      for (const ShardId id : model_.ChooseSwaps(now_us_, find_follower, is_reachable)) {
         std::swap(shards_.at(id).leader_id, shards_.at(id).follower_id);
         ++swap_count;
       }
@@ -61,6 +65,8 @@ class LoadModelTest : public testing::Test {
   std::map<ShardId, Shard> shards_;
   std::array<double, kWorkerCount + 1> capacities_{};
   NodeId reporting_count_ = kWorkerCount;
+  bool are_followers_reachable_ = true;
+  size_t reachability_test_count_ = 0;
   int64_t now_us_ = 1;
   std::mt19937 random_{1};
 };
@@ -98,6 +104,17 @@ TEST_F(LoadModelTest, UnevenButLightLoadMovesNothing) {
   capacities_.fill(20'000);
   shards_.at(1).rate = 3000;
   EXPECT_EQ(RunRounds(100), 0);
+}
+
+TEST_F(LoadModelTest, TestsOnlyTheChosenFollowerAndWaitsUntilItIsReachable) {
+  RunRounds(40);
+  EXPECT_EQ(reachability_test_count_, 0);
+  capacities_[1] = 1800;
+  are_followers_reachable_ = false;
+  EXPECT_EQ(RunRounds(4), 0);
+  EXPECT_LE(reachability_test_count_, 4);
+  are_followers_reachable_ = true;
+  EXPECT_GT(RunRounds(1), 0);
 }
 
 TEST_F(LoadModelTest, SilentWorkersGetNoLeadership) {
