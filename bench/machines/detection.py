@@ -61,15 +61,20 @@ def choose_rate(machine: Machine, rates: Rates, avoid: str = "") -> str:
     return rates[avoid]
 
 
-def read_metrics(machine: Machine) -> Counter[str]:
-    """Returns the sums over the coordinators, without the metrics that the binary lacks."""
+def fetch_metrics_text(machine: Machine) -> str:
+    """Returns the metrics of this machine's coordinators."""
     texts = []
     for index, host in enumerate(machine.coordinator_hosts):
         if host == machine.host:
             port = machine.port + COORDINATOR_PORT_OFFSET + index + METRICS_PORT_OFFSET
             with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as response:
                 texts.append(response.read().decode())
-    text = "".join(machine.barrier.gather_values("".join(texts)).values())
+    return "".join(texts)
+
+
+def read_metrics(machine: Machine) -> Counter[str]:
+    """Returns the sums over the coordinators, without the metrics that the binary lacks."""
+    text = "".join(machine.barrier.gather_values(fetch_metrics_text(machine)).values())
     return Counter({name: sum(map(int, values)) for name, metric in METRICS.items()
                     if (values := re.findall(rf"^{metric} (\d+)$", text, re.MULTILINE))})
 

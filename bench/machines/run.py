@@ -17,6 +17,7 @@ from deployment import erase_cluster, rebalance_cluster, start_cluster, stop_clu
 from detection import compare_false_suspicion, compare_faults
 from hardware import measure_hardware
 from machine import Machine, Report
+from main_job import run_main_job
 from memory_limit import limit_memory
 from noise import run_noise
 from placements import check_placements
@@ -30,7 +31,7 @@ STEPS: dict[str, Callable[..., Report | None]] = {
     "rebalance": rebalance_cluster, "stop": stop_cluster, "erase": erase_cluster,
     "limit-memory": limit_memory, "reference": run_reference_scenario,
     "faults": compare_faults, "false-suspicion": compare_false_suspicion,
-    "target": run_target_scenario, "noise": run_noise,
+    "target": run_target_scenario, "noise": run_noise, "main-job": run_main_job,
 }
 
 

@@ -14,7 +14,6 @@ from pathlib import Path
 
 from packet_delay import run_ip_commands
 
-COORDINATOR_COUNT = 3
 SETUP_STEPS = [
     "start,racks={racks},workers_per_machine={workers_per_machine},sql_thread_count=2,"
     "background_thread_count=2,cache_size_bytes=67108864",
@@ -30,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", dest="binaries", action="append", type=Path, metavar="BINARY",
                         help="repeatable; the default is build/kintsugi")
     for name, default in {"rounds": 1, "machines": 20, "workers-per-machine": 5, "racks": 10,
-                          "shards": 1000, "parcels": 20000}.items():
+                          "coordinators": 3, "shards": 1000, "parcels": 20000}.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     parser.add_argument("--output-directory", type=Path, default=Path("build/stand-in"),
                         help="for the reports and the nodes' logs")
@@ -62,15 +61,16 @@ def create_network(hosts: list[str]) -> None:
 
 def run_turn(arguments: argparse.Namespace, directory: Path) -> int:
     """Returns the exit code of the first machine that fails, or 0."""
-    hosts = [f"10.81.0.{index + 1}" for index in range(1 + COORDINATOR_COUNT + arguments.machines)]
+    first_worker_index = 1 + arguments.coordinators
+    hosts = [f"10.81.0.{index + 1}" for index in range(first_worker_index + arguments.machines)]
     create_network(hosts)
     binary = arguments.binaries[arguments.turn % len(arguments.binaries)]
     output_directory = arguments.output_directory / f"turn-{arguments.turn + 1}"
     print(json.dumps({"binary": str(binary), "output_directory": str(output_directory)}),
           flush=True)
     command = [*UNPRIVILEGED_COMMAND, sys.executable, str(Path(__file__).with_name("run.py")),
-               f"--client={hosts[0]}", f"--coordinators={','.join(hosts[1:1 + COORDINATOR_COUNT])}",
-               f"--workers={','.join(hosts[1 + COORDINATOR_COUNT:])}", f"--binary={binary}",
+               f"--client={hosts[0]}", f"--coordinators={','.join(hosts[1:first_worker_index])}",
+               f"--workers={','.join(hosts[first_worker_index:])}", f"--binary={binary}",
                f"--output-directory={output_directory}",
                *(step.format(**vars(arguments)) for step in SETUP_STEPS), *arguments.steps]
     os.environ["KINTSUGI_SECRET"] = secrets.token_hex(16)
