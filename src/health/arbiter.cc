@@ -19,6 +19,8 @@ constexpr double kMinBudgetRequestCount = 100;
 constexpr double kBudgetPerTransientCost = 4;
 // The share of all requests that may miss their latency target while a slow rack is drained.
 constexpr double kMaxDrainCostRate = 0.02;
+// From this cost rate above kMaxDrainCostRate, all time counts as intolerable.
+constexpr double kFullyIntolerableCostRate = 0.3;
 
 // Durations in failure timeouts.
 constexpr int64_t kMaxSilence = 4;
@@ -35,9 +37,9 @@ constexpr int64_t kMinFlappingTime = 20;
 // A worker that answers, and is inactive for this long, is about to have its placements rebuilt.
 constexpr int64_t kMinLastingSlowness = 6;
 constexpr int64_t kMaxPauseOfSlowWorker = 2;
-// Noise is widespread while that many racks have had a symptom within this time.
-constexpr int64_t kNoiseWindow = 30;
-constexpr size_t kMinNoisyRackCount = 4;
+// The cluster is noisy while that many racks have had a symptom within this time.
+constexpr int64_t kNoiseWindow = 100;
+constexpr size_t kMinNoisyRackCount = 2;
 // Peers may act on a verdict after it has ended.
 constexpr int64_t kMaxRemovalDelay = 1;
 
@@ -71,8 +73,9 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
   for (const auto& [id, condition] : conditions) {
     if (condition.IsSilent()) silent_ids_.insert(id);
   }
+  RecordSymptomTimes(conditions);
   if (KINTSUGI_SAFETY_RULE("limit_suspects")) IgnoreGeneralFaults(conditions);
-  EndEpisodes(conditions);
+  EndEpisodes(conditions, elapsed_us);
   for (const auto& [id, condition] : conditions) {
     History& history = histories_[id];
     const bool is_rack_lost =
@@ -92,10 +95,7 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
     }
     episode.is_deactivated =
         episode.is_deactivated || ShouldDeactivate(id, condition, rack_silences[id]);
-    episode.is_confirmed |=
-        episode.is_deactivated &&
-        (std::min(episode.silence_us, now_us - episode.started_at_us) >= failure_timeout_us_ ||
-         rack_silences[id] == RackSilence::kSeveralMachines || !IsRecent(episode));
+    episode.is_confirmed |= episode.is_deactivated && ShouldConfirm(episode, rack_silences[id]);
   }
   UpdateVerdicts(elapsed_us);
 }
@@ -140,17 +140,18 @@ bool Arbiter::IsRecent(const Episode& episode) const {
   return now_us_ - episode.started_at_us < kMaxTransientEpisode * failure_timeout_us_;
 }
 
-bool Arbiter::IsNoiseWidespread() const {
-  std::set<std::string_view> racks;
-  for (const auto& [id, history] : histories_) {
-    if (!history.suspicious_at_us ||
-        now_us_ - *history.suspicious_at_us > kNoiseWindow * failure_timeout_us_) {
-      continue;
-    }
-    racks.insert(ring_.FindWorker(id)->rack);
-    if (racks.size() >= kMinNoisyRackCount) return true;
+bool Arbiter::IsClusterNoisy(std::string_view excluded_rack) const {
+  return symptom_times_us_.size() - symptom_times_us_.count(excluded_rack) >= kMinNoisyRackCount;
+}
+
+void Arbiter::RecordSymptomTimes(const Conditions& conditions) {
+  for (const auto& [id, condition] : conditions) {
+    const ObserverRing::Worker& worker = *ring_.FindWorker(id);
+    if (worker.is_up) symptom_times_us_[worker.rack] = now_us_;
   }
-  return false;
+  std::erase_if(symptom_times_us_, [this](const auto& entry) {
+    return now_us_ - entry.second > kNoiseWindow * failure_timeout_us_;
+  });
 }
 
 // Silence is judged by itself, so that slow machines elsewhere do not hide the loss of a rack.
@@ -167,9 +168,11 @@ void Arbiter::IgnoreGeneralFaults(Conditions& conditions) const {
   });
 }
 
-void Arbiter::EndEpisodes(const Conditions& conditions) {
+void Arbiter::EndEpisodes(const Conditions& conditions, int64_t elapsed_us) {
   for (auto& [id, history] : histories_) {
-    if (history.episode.symptom == HEALTHY || conditions.contains(id)) continue;
+    if (conditions.contains(id)) continue;
+    history.intolerable_time_us = std::fdim(history.intolerable_time_us, elapsed_us);
+    if (history.episode.symptom == HEALTHY) continue;
     const Episode episode = std::exchange(history.episode, {});
     if (!IsRecent(episode)) {
       history.peak_transient_cost_us = {};  // Its earlier episodes were signs of this failure.
@@ -203,8 +206,8 @@ void Arbiter::UpdateBudget() {
 // The workers of a machine or a rack have one cause, and their requests wait together. Heartbeats
 // do not show the queue of a worker that is short of CPU time, so exhausted sessions count against
 // the most delayed rack. After another rack's failover they are its backlog, and each further
-// deactivation would add to that. Under widespread noise some rack is always the most delayed one,
-// whatever has filled the sessions, so only a lasting coincidence counts.
+// deactivation would add to that. In a noisy cluster some rack is always the most delayed one,
+// whatever has filled the sessions, so only its own requests count as late.
 void Arbiter::ExtendEpisodes(const Conditions& conditions, int64_t elapsed_us) {
   struct Group {
     size_t worker_count = 0;
@@ -219,16 +222,16 @@ void Arbiter::ExtendEpisodes(const Conditions& conditions, int64_t elapsed_us) {
     ++group.worker_count;
     max_delay_sum_us = std::max(max_delay_sum_us, group.delay_sum_us += condition.delay_us);
   }
-  const ExhaustionBlame blame = !client_load_.AreSessionsExhausted() ? ExhaustionBlame::kNone
-                                : IsNoiseWidespread()                ? ExhaustionBlame::kPossible
-                                                                     : ExhaustionBlame::kProbable;
   for (const auto& [id, condition] : conditions) {
     const std::string& rack = ring_.FindWorker(id)->rack;
     const Group& group = groups[rack];
-    const bool is_blamed = blame != ExhaustionBlame::kNone &&
-                           group.delay_sum_us == max_delay_sum_us && !FindOtherRacksLoss(rack);
+    ExhaustionBlame blame = ExhaustionBlame::kNone;
+    if (client_load_.AreSessionsExhausted() && group.delay_sum_us == max_delay_sum_us &&
+        !FindOtherRacksLoss(rack)) {
+      blame = IsClusterNoisy(rack) ? ExhaustionBlame::kPossible : ExhaustionBlame::kProbable;
+    }
     ExtendEpisode(histories_[id], condition, elapsed_us, ComputeRequestShare(group.worker_count),
-                  is_blamed ? blame : ExhaustionBlame::kNone);
+                  blame);
   }
 }
 
@@ -241,7 +244,6 @@ void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elaps
                      ? 0
                      : static_cast<int64_t>(kSlownessDetectionTime * failure_timeout_us_);
   }
-  if (episode.IsSuspicious()) history.suspicious_at_us = now_us_;
   episode.has_stalled |= condition.symptom == STALL;
   double cost_us = 0;
   if (condition.IsSilent()) {
@@ -259,18 +261,25 @@ void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elaps
                   ? ComputeExhaustionCostUs(elapsed_us)
                   : EstimateWaitingCostUs(condition, elapsed_us, request_share, client_load_);
   }
-  const double slow_time_us =
-      elapsed_us * (blame == ExhaustionBlame::kPossible ? 1 : condition.EstimateSeverity());
-  episode.slow_time_us += slow_time_us;
-  if (!history.backoff.is_postponed() && condition.symptom != SILENCE) {
-    history.active_slow_time_us.AddAmount(slow_time_us, now_us_);
-  }
   episode.cost_us += cost_us;
   if (blame == ExhaustionBlame::kProbable || !IsTolerableDuringDrain(condition, request_share)) {
     history.recent_cost_us.AddAmount(cost_us, now_us_);
-  } else if (blame == ExhaustionBlame::kNone) {
-    episode.tolerable_time_us += slow_time_us;
   }
+
+  const double severity = blame == ExhaustionBlame::kPossible ? 1 : condition.EstimateSeverity();
+  episode.slow_time_us += elapsed_us * severity;
+  if (!history.backoff.is_postponed()) {
+    history.active_slow_time_us.AddAmount(elapsed_us * severity, now_us_);
+  }
+  const double cost_rate = std::max(
+      EstimateWaitingCostUs(condition, 1, request_share, client_load_), request_share * severity);
+  const double weight =
+      condition.delay_us >= failure_timeout_us_
+          ? 1
+          : std::min((cost_rate - kMaxDrainCostRate) / kFullyIntolerableCostRate, 1.0);
+  history.intolerable_time_us =
+      std::clamp<double>(history.intolerable_time_us + elapsed_us * weight, 0,
+                         kMaxTransientEpisode * failure_timeout_us_);
 }
 
 bool Arbiter::ShouldDeactivate(NodeId node_id, const Condition& condition,
@@ -279,19 +288,29 @@ bool Arbiter::ShouldDeactivate(NodeId node_id, const Condition& condition,
   if (rack_silence == RackSilence::kSeveralMachines) return true;
   const bool is_rack_silent = rack_silence == RackSilence::kOneMachine;
   const History& history = histories_.at(node_id);
+  const double cost_us = IsClusterNoisy(ring_.FindWorker(node_id)->rack)
+                             ? history.episode.silence_cost_us
+                             : history.recent_cost_us.GetValue(now_us_);
   const bool is_over_budget =
-      history.recent_cost_us.GetValue(now_us_) >=
-          (is_rack_silent ? ComputeMinBudgetUs() : budget_us_) ||
+      cost_us >= (is_rack_silent ? ComputeMinBudgetUs() : budget_us_) ||
       history.episode.silence_us >=
           (is_rack_silent ? kMaxRackSilence : kMaxSilence) * failure_timeout_us_ ||
-      history.episode.slow_time_us -
-              (history.needs_drain ? history.episode.tolerable_time_us : 0) >=
-          kMaxTransientEpisode * failure_timeout_us_;
+      history.intolerable_time_us >= kMaxTransientEpisode * failure_timeout_us_;
   if (!is_over_budget || condition.IsSilent()) return is_over_budget;
   // A worker that answers is waited for if new writes would otherwise be in only one rack.
   return !AreSurvivorsOverloaded(node_id) && ring_.HasWitnessCandidates(node_id, [this](NodeId id) {
     return HasSymptom(id) || suspects_.contains(id);
   });
+}
+
+// A confirmation aborts open transactions. A bulk load itself causes mild stalls for long.
+bool Arbiter::ShouldConfirm(const Episode& episode, RackSilence rack_silence) const {
+  const int64_t duration_us = now_us_ - episode.started_at_us;
+  return rack_silence == RackSilence::kSeveralMachines ||
+         std::min(episode.silence_us, duration_us) >= failure_timeout_us_ ||
+         (!IsRecent(episode) &&
+          (episode.symptom != STALL ||
+           2 * episode.slow_time_us >= kMaxTransientEpisode * failure_timeout_us_));
 }
 
 std::optional<size_t> Arbiter::FindOtherRacksLoss(const std::string& rack) const {
@@ -335,10 +354,9 @@ void Arbiter::UpdateDrains() {
     const Episode& episode = history.episode;
     if (drained_count >= GetMaxDrainedCount()) return;
     if (history.needs_drain || !episode.IsSuspicious()) continue;
-    history.needs_drain =
-        history.active_slow_time_us.GetValue(now_us_) >= threshold_us ||
-        (episode.slow_time_us >= kMaxTransientEpisode * failure_timeout_us_ &&
-         2 * episode.tolerable_time_us > episode.slow_time_us && !episode.is_deactivated);
+    history.needs_drain = history.active_slow_time_us.GetValue(now_us_) >= threshold_us ||
+                          (episode.slow_time_us >= kMaxTransientEpisode * failure_timeout_us_ &&
+                           !episode.is_deactivated);
     drained_count += history.needs_drain;
   }
 }

@@ -4,6 +4,8 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "health/activation_backoff.h"
@@ -26,6 +28,9 @@ inline constexpr int64_t kMaxUpdateIntervalUs = 50'000;
 // the cost of other workers' recent symptoms that ended by themselves. Machines pause
 // independently, so a silent rack is not waited for. A worker that stays slow at a low cost is
 // drained instead, and so its shards keep all their placements.
+//
+// In a noisy cluster some worker is always the slowest, and removing it only adds load. So the
+// budget then applies only to one uninterrupted silence, and any other symptom must last.
 class Arbiter {
  public:
   // All timeouts and budgets are proportional to `failure_timeout_us`.
@@ -47,6 +52,8 @@ class Arbiter {
   // Whether its observers agree on a silence, also one that is too short or too general for a
   // suspicion.
   bool IsSilent(NodeId node_id) const { return silent_ids_.contains(node_id); }
+  // Whether several racks other than `excluded_rack` have had symptoms recently.
+  bool IsClusterNoisy(std::string_view excluded_rack = {}) const;
 
   void set_has_degraded_shards(bool value) { has_degraded_shards_ = value; }
   void set_client_load(const ClientLoad& load) { client_load_ = load; }
@@ -62,8 +69,7 @@ class Arbiter {
     Symptom symptom = HEALTHY;  // The latest.
     int64_t started_at_us = 0;
     double cost_us = 0;
-    double slow_time_us = 0;       // Weighted by the severity.
-    double tolerable_time_us = 0;  // The part of slow_time_us that a drain could have tolerated.
+    double slow_time_us = 0;  // Weighted by the severity.
     // Of the current silence, or zero.
     int64_t silence_us = 0;
     double silence_cost_us = 0;
@@ -75,8 +81,9 @@ class Arbiter {
   };
   struct History {
     Episode episode;
-    std::optional<int64_t> suspicious_at_us;  // The last time that it had a suspicious symptom.
     DecayingValue<2'000'000> recent_cost_us;  // Episodes in close succession add up.
+    // Rises while waiting costs more than a drain may, and falls otherwise.
+    double intolerable_time_us = 0;
     DecayingValue<120'000'000> peak_transient_cost_us;
     DecayingValue<30'000'000> active_slow_time_us;  // Weighted by the severity.
     bool needs_drain = false;  // It stays slow, at a cost that is too low for a deactivation.
@@ -92,16 +99,16 @@ class Arbiter {
   bool HasSymptom(NodeId node_id) const;
   bool MayBeTentative(const History& history) const;
   bool IsRecent(const Episode& episode) const;
-  // Whether so many racks have had symptoms lately that each further one is probably transient.
-  bool IsNoiseWidespread() const;
+  void RecordSymptomTimes(const Conditions& conditions);
   // Drops the workers that are not suspected yet, if too many have the same kind of symptom.
   void IgnoreGeneralFaults(Conditions& conditions) const;
-  void EndEpisodes(const Conditions& conditions);
+  void EndEpisodes(const Conditions& conditions, int64_t elapsed_us);
   void UpdateBudget();
   void ExtendEpisodes(const Conditions& conditions, int64_t elapsed_us);
   void ExtendEpisode(History& history, Condition condition, int64_t elapsed_us,
                      double request_share, ExhaustionBlame blame) const;
   bool ShouldDeactivate(NodeId node_id, const Condition& condition, RackSilence rack_silence) const;
+  bool ShouldConfirm(const Episode& episode, RackSilence rack_silence) const;
   // Returns the number of workers outside `rack` that are up and have lost their placements, or
   // nothing if no shard waits for the repair of a worker outside it.
   std::optional<size_t> FindOtherRacksLoss(const std::string& rack) const;
@@ -122,6 +129,8 @@ class Arbiter {
   std::map<NodeId, History> histories_;  // Of the workers that have ever been suspected.
   Suspects suspects_;
   std::set<NodeId> silent_ids_;
+  // The time of each rack's latest symptom, if that is recent.
+  std::map<std::string, int64_t, std::less<>> symptom_times_us_;
   ClientLoad client_load_;
   double budget_us_ = 0;
   int64_t now_us_ = 0;

@@ -21,6 +21,7 @@ constexpr int64_t kDelayReportPeriod = 2;  // While only the delays change.
 constexpr int64_t kMaxReportedDelay = 100;
 constexpr int64_t kIdleTickPeriod = 8;  // Of a node without peers.
 constexpr int64_t kReportLifetime = 35;
+constexpr int64_t kMaxUntestedStall = 2;
 
 constexpr int64_t kClientLoadLifetimeUs = 2 * kMicrosecondsPerSecond;
 
@@ -160,6 +161,10 @@ void Monitor::ReceiveDatagrams() {
 void Monitor::HandleDatagram(const Datagram& datagram, int64_t received_at_us) {
   if (datagram.has_heartbeat()) {
     observer_.HandleHeartbeat(datagram, received_at_us);
+    if (handlers_.on_peer_stall &&
+        datagram.heartbeat().stall_us() > kMaxUntestedStall * interval_us_) {
+      owner_loop_.Post(lifetime_.Guard([this] { handlers_.on_peer_stall(); }));
+    }
   } else if (datagram.has_report()) {
     StoreReport(datagram, received_at_us);
   } else if (datagram.has_load() && handlers_.on_client_load) {

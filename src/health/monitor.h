@@ -26,12 +26,14 @@ class Monitor {
     std::vector<Endpoint> peers;
     std::vector<Endpoint> report_recipients;
   };
-  // Only a coordinator sets them.
+  // A coordinator sets the first two, and a worker the last.
   struct Handlers {
     // Runs when any finding changes. The reports include this node's.
-    Function<void(Reports)> on_reports;
+    Function<void(Reports)> on_reports = {};
     // Gets the sum of the coordinators' latest loads.
-    Function<void(ClientLoad)> on_client_load;
+    Function<void(ClientLoad)> on_client_load = {};
+    // Must start a log sync, so that a stall of a disk that the peer shares is discounted.
+    Callback on_peer_stall = {};
   };
 
   Monitor(const NodeConfig& config, EventLoop& owner_loop, EventLoop& probe_loop,

@@ -43,12 +43,15 @@ struct Tallies {
     if (condition.IsSilent()) silences.AddReport(condition, is_observer_healthy);
     if (condition.symptom == HEALTHY || condition.symptom == SHORT_SILENCE) return;
     faults.AddReport(condition, is_observer_healthy);
-    if (is_observer_healthy) fault_symptom = condition.symptom;
+    if (!is_observer_healthy) return;
+    fault_symptom = condition.symptom;
+    if (!condition.IsSilent()) slowness_symptom = condition.symptom;
   }
 
   Tally faults;
   Tally silences;
   Symptom fault_symptom = HEALTHY;
+  Symptom slowness_symptom = NETWORK_DELAY;
   NodeId last_observer_id;
 };
 
@@ -75,6 +78,7 @@ ObserverRing::ObserverRing(const std::vector<Worker>& workers) {
     const Worker& worker = workers[index];
     up_counts_by_rack_[worker.rack] += worker.is_up;
     up_counts_by_zone_[worker.zone] += worker.is_up;
+    up_counts_by_host_[worker.host] += worker.is_up;
     down_count_ += !worker.is_up;
     if (!worker.is_up) racks_with_down_workers_.insert(worker.rack);
     has_one_machine_ &= worker.host == workers[0].host;
@@ -132,9 +136,11 @@ Conditions ObserverRing::FindAgreedConditions(const Reports& reports,
     if (tallies.faults.healthy_count + tallies.silences.healthy_count == 0) continue;
     const auto healthy_count = static_cast<int>(std::ranges::count_if(
         members_.at(id).counted_observer_ids, [&](NodeId other) { return !has_symptom(other); }));
+    const bool is_silent = tallies.silences.IsAgreed(healthy_count);
     if (tallies.faults.IsAgreed(healthy_count)) {
-      conditions[id] = tallies.faults.MakeCondition(tallies.fault_symptom);
-    } else if (tallies.silences.IsAgreed(healthy_count)) {
+      conditions[id] = tallies.faults.MakeCondition(is_silent ? tallies.fault_symptom
+                                                              : tallies.slowness_symptom);
+    } else if (is_silent) {
       conditions[id] = tallies.silences.MakeCondition(SHORT_SILENCE);
     }
   }
@@ -160,13 +166,21 @@ void ObserverRing::AddSilentDomainWorkers(const Conditions& conditions, Domain d
     if (worker.is_up && condition.IsSilent())
       silent_ids_by_domain[worker.*domain].push_back(node_id);
   }
-  for (const auto& [name, node_ids] : silent_ids_by_domain) {
-    std::set<std::string_view> hosts;
-    for (const NodeId node_id : node_ids) hosts.insert(members_.at(node_id).worker.host);
+  for (auto& [name, node_ids] : silent_ids_by_domain) {
+    std::map<std::string, size_t> counts_by_host;
+    for (const NodeId node_id : node_ids) ++counts_by_host[members_.at(node_id).worker.host];
+    if (counts_by_host.size() > 1) {
+      std::erase_if(counts_by_host, [this](const auto& entry) {
+        return 2 * entry.second <= up_counts_by_host_.at(entry.first);
+      });
+      std::erase_if(node_ids, [&](NodeId node_id) {
+        return !counts_by_host.contains(members_.at(node_id).worker.host);
+      });
+    }
     if (node_ids.size() < 2 || 2 * node_ids.size() <= up_counts.at(name)) continue;
     for (const NodeId node_id : node_ids) {
       silences[node_id] =
-          hosts.size() > 1 ? RackSilence::kSeveralMachines : RackSilence::kOneMachine;
+          counts_by_host.size() > 1 ? RackSilence::kSeveralMachines : RackSilence::kOneMachine;
     }
   }
 }

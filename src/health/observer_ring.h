@@ -53,6 +53,7 @@ class ObserverRing {
   // two observers in all. An observer for which `has_symptom` holds can only second a report.
   Conditions FindAgreedConditions(const Reports& reports, WorkerPredicate has_symptom) const;
   // Returns the silent workers of the racks and zones in which they are most, and at least two.
+  // Of several machines, only those count on which most workers are silent.
   std::map<NodeId, RackSilence> FindSilentRackWorkers(const Conditions& conditions) const;
   // Whether `node_ids` are more than one rack and a tenth of the workers.
   bool IsGeneralFault(const std::set<NodeId>& node_ids) const;
@@ -90,6 +91,7 @@ class ObserverRing {
   size_t down_count_ = 0;
   std::map<std::string, size_t> up_counts_by_rack_;
   std::map<std::string, size_t> up_counts_by_zone_;
+  std::map<std::string, size_t> up_counts_by_host_;
   std::set<std::string> racks_with_down_workers_;
   bool has_one_machine_ = true;
 };

@@ -11,11 +11,6 @@ namespace {
 
 using Role = consensus::Raft::Role;
 
-constexpr size_t kMinReportCount = 2;
-// Even a mild delay slows all metadata changes, so the primary is replaced if it lasts.
-constexpr double kMinSeverity = 0.1;
-// The share of the timeout for a primary that is awaited, and slow but not silent.
-constexpr double kAwaitedTimeoutShare = 0.1;
 // Bounds the rate of elections if every coordinator is slow as the primary.
 constexpr int64_t kMinTransferIntervalUs = 5 * kMicrosecondsPerSecond;
 
@@ -35,7 +30,8 @@ CoordinatorHealth::CoordinatorHealth(const NodeConfig& config, EventLoop& loop,
           config, loop, probe_loop,
           {.on_reports = [this](health::Reports reports) { HandleReports(std::move(reports)); },
            .on_client_load = [this](health::ClientLoad load) { arbiter_.set_client_load(load); }}),
-      arbiter_(config.failure_timeout_ms * kMicrosecondsPerMillisecond) {
+      arbiter_(config.failure_timeout_ms * kMicrosecondsPerMillisecond),
+      primary_arbiter_(config.failure_timeout_ms * kMicrosecondsPerMillisecond) {
   UpdateRing();
   monitor_.Start();
 }
@@ -110,19 +106,13 @@ void CoordinatorHealth::UpdateTopology() {
 
 void CoordinatorHealth::SupervisePrimary() {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
-  const int64_t elapsed_us =
-      std::min(now_us - std::exchange(supervised_at_us_, now_us), health::kMaxUpdateIntervalUs);
   const Node* self = log_.state().FindNode(config_.name);
   const Node* primary = log_.state().FindNode(log_.raft().leader_id());
   if (self == nullptr || primary == nullptr) return;
   const health::Condition condition = FindAgreedCondition(*primary);
-  if (std::exchange(supervised_id_, primary->id) != primary->id ||
-      condition.symptom == health::HEALTHY) {
-    primary_slow_time_us_ = 0;
-    return;
-  }
-  primary_slow_time_us_ += elapsed_us * std::max(condition.EstimateSeverity(), kMinSeverity);
-  if (!ShouldReplacePrimary(condition)) return;
+  health::PrimaryArbiter::Input input{.primary_id = primary->id, .condition = condition};
+  if (condition.symptom != health::HEALTHY) DescribeCluster(input);
+  if (!primary_arbiter_.Update(input, now_us)) return;
   // A primary with a stuck event loop cannot hand its role over, and one that still sends entries
   // cannot be voted out, so both sides act.
   if (primary != self) {
@@ -146,34 +136,24 @@ health::Condition CoordinatorHealth::FindAgreedCondition(const Node& subject) co
         reports_, observer_id, observer->incarnation, subject.id, subject.incarnation);
     if (condition.symptom != health::HEALTHY) conditions.push_back(condition);
   }
-  if (conditions.size() < kMinReportCount) return {};
-  health::Condition agreed = std::ranges::min(conditions, {}, &health::Condition::EstimateSeverity);
-  // Each observer estimates the delay of PACKET_LOSS from a few lost heartbeats. The minimum of
-  // such samples underestimates it, so their mean is used if all observers report that symptom.
-  int64_t delay_sum_us = 0;
-  for (const health::Condition& condition : conditions) {
-    if (condition.symptom != health::PACKET_LOSS) return agreed;
-    delay_sum_us += condition.delay_us;
+  const auto voter_count =
+      std::ranges::count_if(log_.raft().configuration().voters(),
+                            [](const consensus::Member& voter) { return !voter.is_standby(); });
+  return health::FindAgreedPrimaryCondition(std::move(conditions),
+                                            std::max<int64_t>(voter_count - 1, 0));
+}
+
+void CoordinatorHealth::DescribeCluster(health::PrimaryArbiter::Input& input) const {
+  input.timeout_us = arbiter_.ComputePrimaryTimeoutUs();
+  input.is_cluster_noisy = arbiter_.IsClusterNoisy();
+  input.may_be_awaited = sole_placement_count_ != 0;
+  for (const auto& [id, verdict] : arbiter_.suspects()) {
+    // A worker that is down, or chronically slow, has lost its placements already.
+    if (verdict.is_chronic || !log_.state().FindNode(id)->is_up) continue;
+    input.is_failover_waiting |= verdict.is_silent;
+    // The election for a silent worker overlaps the wait for its deactivation.
+    input.may_be_awaited |= verdict.is_deactivated || arbiter_.IsSilent(id);
   }
-  agreed.delay_us = delay_sum_us / std::ssize(conditions);
-  return agreed;
-}
-
-bool CoordinatorHealth::ShouldReplacePrimary(const health::Condition& condition) const {
-  const double timeout_share = primary_slow_time_us_ / arbiter_.ComputePrimaryTimeoutUs();
-  return timeout_share >= 1 ||
-         ((condition.IsSilent() || timeout_share >= kAwaitedTimeoutShare) && IsPrimaryAwaited());
-}
-
-bool CoordinatorHealth::IsPrimaryAwaited() const {
-  if (sole_placement_count_ != 0) return true;
-  // A worker that is down, or chronically slow, has lost its placements already. The election for a
-  // silent one overlaps the wait for its deactivation.
-  return std::ranges::any_of(arbiter_.suspects(), [this](const auto& entry) {
-    const auto& [id, verdict] = entry;
-    return (verdict.is_deactivated || health::Condition{arbiter_.GetSymptom(id)}.IsSilent()) &&
-           !verdict.is_chronic && log_.state().FindNode(id)->is_up;
-  });
 }
 
 }  // namespace kintsugi::metadata

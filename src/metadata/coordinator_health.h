@@ -5,6 +5,7 @@
 #include "health/arbiter.h"
 #include "health/client_load_meter.h"
 #include "health/monitor.h"
+#include "health/primary_arbiter.h"
 #include "metadata/primary/shard_index.h"
 #include "metadata/replicated_log.h"
 
@@ -32,11 +33,9 @@ class CoordinatorHealth {
   void CountShard(const Shard* shard, int delta);
   void UpdateTopology();
   void SupervisePrimary();
-  // Returns what at least two observers report, by the milder report.
   health::Condition FindAgreedCondition(const Node& subject) const;
-  bool ShouldReplacePrimary(const health::Condition& condition) const;
-  // Whether a failover, or the writes of a sole placement, wait for the primary or are about to.
-  bool IsPrimaryAwaited() const;
+  // Sets the fields of `input` that do not describe the primary.
+  void DescribeCluster(health::PrimaryArbiter::Input& input) const;
 
   const NodeConfig& config_;
   EventLoop& loop_;
@@ -45,13 +44,10 @@ class CoordinatorHealth {
   health::Monitor monitor_;
   health::Reports reports_;
   health::Arbiter arbiter_;
+  health::PrimaryArbiter primary_arbiter_;
   health::ClientLoadMeter load_meter_;
   int64_t degraded_shard_count_ = 0;
   int64_t sole_placement_count_ = 0;
-  // For how long the current primary has had symptoms, weighted by their severity.
-  double primary_slow_time_us_ = 0;
-  NodeId supervised_id_;
-  int64_t supervised_at_us_ = 0;
   int64_t next_transfer_time_us_ = 0;
 };
 

@@ -25,7 +25,7 @@ WorkerHealth::WorkerHealth(replication::Host& host, EventLoop& probe_loop, PeerN
     : host_(host),
       peers_(peers),
       placements_(placements),
-      monitor_(host.config(), host.loop(), probe_loop, {}),
+      monitor_(host.config(), host.loop(), probe_loop, {.on_peer_stall = [this] { TestDisk(); }}),
       hold_timer_(host.loop()),
       disk_test_timer_(host.loop()) {}
 
@@ -116,10 +116,14 @@ void WorkerHealth::UpdateTopology(const rpc::PrimaryMessage& update) {
   monitor_.SetTopology(topology_);
 }
 
-void WorkerHealth::TestDiskWhileSuspected() {
-  if (!is_suspected_) return;
+void WorkerHealth::TestDisk() {
   host_.log().RequestSync();
   monitor_.NoteActivity();
+}
+
+void WorkerHealth::TestDiskWhileSuspected() {
+  if (!is_suspected_) return;
+  TestDisk();
   disk_test_timer_.Start(kDiskTestIntervalUs, [this] { TestDiskWhileSuspected(); });
 }
 

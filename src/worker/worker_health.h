@@ -33,6 +33,7 @@ class WorkerHealth {
   // leaders delay new ones, for a limited time because the open ones may be long.
   void HoldNewTransactions(bool should_hold);
   void UpdateTopology(const rpc::PrimaryMessage& update);
+  void TestDisk();
   // A suspected worker may have no traffic that would show whether its disk has recovered.
   void TestDiskWhileSuspected();
 

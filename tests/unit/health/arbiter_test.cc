@@ -74,6 +74,19 @@ class ArbiterTest : public testing::Test {
     RunFor(20'000);
   }
 
+  // Requires CreateWorkers(400, 20, 40).
+  void ReportMachine(NodeId first_id, Symptom symptom, uint32_t delay_ms) {
+    for (NodeId id = first_id; id <= 400; id += 40) ReportWorker(id, symptom, delay_ms);
+  }
+  // Workers 2 and 3, which are in different racks, have a harmless symptom.
+  void MakeClusterNoisy() {
+    for (const NodeId id : {2, 3}) {
+      ReportWorker(id, NETWORK_DELAY, 15);
+      RunFor(100);
+      reports_.clear();
+    }
+  }
+
   std::vector<ObserverRing::Worker> workers_;
   Arbiter arbiter_{/*failure_timeout_us=*/300'000};
   Reports reports_;
@@ -325,33 +338,97 @@ TEST_F(ArbiterTest, DeactivatesADrainedWorkerOnceTheSessionsAreExhausted) {
   EXPECT_LT(MeasureDeactivationMs(100), 100);
 }
 
-TEST_F(ArbiterTest, BlamesExhaustedSessionsOnlyOnALastingSymptomWhileManyRacksAreNoisy) {
+TEST_F(ArbiterTest, DrainsTheMachineThatCoincidesWithExhaustedSessionsInANoisyCluster) {
   CreateWorkers(400, 20, 40);
-  const auto report_machine = [this](NodeId first_id) {
-    reports_.clear();
-    for (NodeId id = first_id; id <= 400; id += 40) ReportWorker(id, NETWORK_DELAY, 40);
-  };
   for (NodeId first_id = 1; first_id <= 12; ++first_id) {
     arbiter_.set_client_load({.session_count = 1024,
                               .statements_per_second = 30'000,
-                              .busy_session_count = first_id > 4 ? 1024 : 0});
-    report_machine(first_id);
+                              .busy_session_count = first_id > 2 ? 1024 : 0});
+    ReportMachine(first_id, NETWORK_DELAY, 40);
     EXPECT_FALSE(RunFor(1000).at(first_id).is_deactivated);
+    reports_.clear();
   }
-  report_machine(20);
-  EXPECT_NEAR(MeasureDeactivationMs(20), 3000, 100);
+  ReportMachine(20, NETWORK_DELAY, 40);
+  EXPECT_NEAR(MeasureTimeMs(20, &Verdict::is_chronic), 3000, 100);
+  EXPECT_FALSE(RunFor(20'000).at(20).is_deactivated);
   reports_.clear();
-  RunFor(10'000);
-  report_machine(30);
+  RunFor(31'000);
+  ReportMachine(30, NETWORK_DELAY, 40);
   EXPECT_LT(MeasureDeactivationMs(30), 200);
 }
 
-TEST_F(ArbiterTest, DeactivatesTheSlowWorkersThatExceedTheLimitOfDrains) {
+TEST_F(ArbiterTest, DrainsAVerySlowMachineOfANoisyClusterLongBeforeDeactivatingIt) {
+  CreateWorkers(400, 20, 40);
+  ReportMachine(10, NETWORK_DELAY, 150);
+  int64_t time_ms = 0;
+  for (; !GetVerdict(arbiter_.suspects(), 10).is_deactivated && time_ms < kNeverMs;
+       time_ms += 200) {
+    EXPECT_EQ(GetVerdict(arbiter_.suspects(), 10).is_chronic, time_ms >= 3000);
+    for (const NodeId id : {25, 26}) {
+      reports_.clear();
+      ReportMachine(10, NETWORK_DELAY, 150);
+      ReportWorker(id, NETWORK_DELAY, 15);
+      RunFor(100);
+    }
+  }
+  EXPECT_NEAR(time_ms, 30'000, 200);
+}
+
+TEST_F(ArbiterTest, DeactivatesAWorkerOfASmallNoisyClusterAfterThreeSeconds) {
+  MakeClusterNoisy();
+  ReportWorker(1, NETWORK_DELAY, 100);
+  EXPECT_NEAR(MeasureDeactivationMs(1), 3000, 100);
+}
+
+TEST_F(ArbiterTest, AddsUpNoPausesOfAMachineInANoisyCluster) {
+  CreateWorkers(400, 20, 40);
+  MakeClusterNoisy();
+  for (int count = 0; count < 20; ++count) {
+    ReportMachine(10, SILENCE, 100);
+    EXPECT_FALSE(RunFor(200).at(10).is_deactivated);
+    reports_.clear();
+    RunFor(100);
+  }
+}
+
+TEST_F(ArbiterTest, DeactivatesASilentRackOrMachineOfANoisyClusterWithoutFurtherDelay) {
+  CreateWorkers(400, 20, 40);
+  MakeClusterNoisy();
+  for (const NodeId first_id : {10, 30}) ReportMachine(first_id, SHORT_SILENCE, 40);
+  EXPECT_EQ(MeasureDeactivationMs(10), 0);
+  ReportMachine(15, SILENCE, 0);
+  EXPECT_NEAR(MeasureDeactivationMs(15), 1000, 10);
+}
+
+TEST_F(ArbiterTest, TakesAPausedMachineAndOneOtherWorkerForNoSilentRack) {
+  CreateWorkers(400, 20, 40);
+  ReportMachine(10, SILENCE, 100);
+  ReportWorker(30, SHORT_SILENCE, 40);
+  EXPECT_FALSE(RunFor(200).at(10).is_deactivated);
+}
+
+TEST_F(ArbiterTest, TakesASlowWorkerForSilentOnlyIfMostObserversDo) {
+  for (const NodeId id : {2, 3, 5}) AddFinding(id, 1, NETWORK_DELAY, 15);
+  AddFinding(6, 1, SILENCE, 100);
+  RunFor(1);
+  EXPECT_EQ(arbiter_.GetSymptom(1), NETWORK_DELAY);
+}
+
+TEST_F(ArbiterTest, ConfirmsAStallOnlyIfItStaysSevere) {
+  ReportWorker(1, STALL, 150);
+  MeasureDeactivationMs(1);
+  reports_.clear();
+  ReportWorker(1, STALL, 20);
+  EXPECT_FALSE(RunFor(20'000).at(1).is_confirmed);
+  reports_.clear();
+  ReportWorker(1, STALL, 150);
+  EXPECT_LT(MeasureTimeMs(1, &Verdict::is_confirmed), 1500);
+}
+
+TEST_F(ArbiterTest, KeepsTheMildlySlowWorkersThatExceedTheLimitOfDrains) {
   CreateWorkers(19, 19, 19);
   for (const NodeId id : {1, 10}) ReportWorker(id, NETWORK_DELAY, 32);
-  const Suspects suspects = RunFor(40'000);
-  EXPECT_FALSE(suspects.at(1).is_deactivated);
-  EXPECT_TRUE(suspects.at(10).is_deactivated);
+  EXPECT_EQ(RunFor(40'000), (Suspects{{1, {.is_chronic = true}}, {10, {}}}));
 }
 
 TEST_F(ArbiterTest, RestartEndsTheSuspicion) {
