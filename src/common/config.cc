@@ -215,7 +215,8 @@ const std::vector<Setting>& GetSettings() {
       DefineInteger("background_thread_count", &C::background_thread_count, 1, 256,
                     "Threads for replay and commits, and as many again for repair."),
       DefineInteger("long_statement_thread_count", &C::long_statement_thread_count, 1, 256,
-                    "Long statements that run at once. The number of cores is a limit too."),
+                    "Long reads that run at once, and as many long writes. The number of cores is "
+                    "a limit too."),
       DefineInteger("loop_utilization_percent", &C::loop_utilization_percent, 0, 100,
                     "How busy a worker's event loop gets before other threads execute short "
                     "statements for it. 0 means always, and 100 never."),

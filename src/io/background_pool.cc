@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "io/long_job_group.h"
 #include "io/read_monitor.h"
 #include "io/real_time.h"
 #include "io/thread_stacks.h"
@@ -40,7 +41,8 @@ void LowerThreadPriority() {
 
 BackgroundPool::BackgroundPool(size_t thread_count, size_t long_job_count)
     : max_thread_count_(thread_count),
-      long_jobs_(std::min(long_job_count, CountUsableCores()), InitializeLongJobThread) {}
+      long_reads_(std::min(long_job_count, CountUsableCores()), InitializeLongJobThread),
+      long_writes_(std::min(long_job_count, CountUsableCores()), InitializeLongJobThread) {}
 
 BackgroundPool::~BackgroundPool() {
   for (Queue& queue : queues_) {
@@ -75,6 +77,11 @@ void BackgroundPool::Submit(Lane lane, Callback job) {
     if (!queue.ClaimWakeUp()) return;
   }
   queue.has_work.notify_one();
+}
+
+void BackgroundPool::SubmitLongJob(uint64_t group_id, Callback job) {
+  LongJobPool& pool = (group_id & long_job_group::kWriteFlag) != 0 ? long_writes_ : long_reads_;
+  pool.Submit(group_id, std::move(job));
 }
 
 void BackgroundPool::RunJobs(Queue& queue, Lane lane) {

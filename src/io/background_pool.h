@@ -20,15 +20,14 @@ void LowerThreadPriority();
 class BackgroundPool {
  public:
   // `thread_count` bounds each lane separately, and Lane::kPageReads gets four times as many.
-  // Lane::kLong runs at most `long_job_count` jobs, and at most one per core.
+  // Lane::kLong runs at most `long_job_count` jobs, and at most one per core, for reads. It runs as
+  // many again for writes.
   explicit BackgroundPool(size_t thread_count, size_t long_job_count = 1);
   // Finishes the queued jobs.
   ~BackgroundPool();
 
   void Submit(Lane lane, Callback job);
-  void SubmitLongJob(uint64_t group_id, Callback job) {
-    long_jobs_.Submit(group_id, std::move(job));
-  }
+  void SubmitLongJob(uint64_t group_id, Callback job);
 
  private:
   struct Queue {
@@ -50,7 +49,8 @@ class BackgroundPool {
   const size_t max_thread_count_;
   std::array<Queue, static_cast<size_t>(Lane::kLong)> queues_;
   std::atomic<uint64_t> last_group_id_ = 0;
-  LongJobPool long_jobs_;
+  LongJobPool long_reads_;
+  LongJobPool long_writes_;
 };
 
 }  // namespace kintsugi

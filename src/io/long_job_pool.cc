@@ -4,11 +4,13 @@
 
 #include "common/check.h"
 #include "common/work_meter.h"
+#include "io/long_job_group.h"
 
 namespace kintsugi {
 namespace {
 
-// Bounds the memory of preempted jobs. Further jobs start when one ends.
+// Bounds the memory of preempted jobs. Further jobs start when one ends, unless their group has
+// long_job_group::kUnlimitedFlag.
 constexpr size_t kMaxPreemptedCount = 128;
 
 }  // namespace
@@ -77,10 +79,15 @@ LongJobPool::Thread* LongJobPool::TakeNextJob(uint64_t group_id, Group& group) {
     group.preempted_threads.pop_front();
     return thread;
   }
+  const size_t busy_thread_count = threads_.size() - idle_threads_.size();
+  if (busy_thread_count >= max_running_count_ + kMaxPreemptedCount &&
+      (group_id & long_job_group::kUnlimitedFlag) == 0) {
+    return nullptr;
+  }
   if (!idle_threads_.empty()) {
     thread = idle_threads_.back();
     idle_threads_.pop_back();
-  } else if (threads_.size() < max_running_count_ + kMaxPreemptedCount) {
+  } else {
     thread = &threads_.emplace_back();
     thread->pool = this;
     try {
@@ -91,8 +98,6 @@ LongJobPool::Thread* LongJobPool::TakeNextJob(uint64_t group_id, Group& group) {
       if (threads_.empty()) throw;
       return nullptr;
     }
-  } else {
-    return nullptr;
   }
   thread->group_id = group_id;
   thread->job = std::move(group.new_jobs.front());

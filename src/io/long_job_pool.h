@@ -13,7 +13,7 @@
 
 namespace kintsugi {
 
-// The threads of Lane::kLong. Thread-safe.
+// Threads of Lane::kLong. Thread-safe.
 //
 // At most `max_running_count` jobs run at a time. Groups of jobs get time slices in round-robin
 // order, so a group's share does not depend on how many jobs it has. SQLite cannot return from the
@@ -26,6 +26,7 @@ class LongJobPool {
   // Finishes the queued jobs.
   ~LongJobPool();
 
+  // See io/long_job_group.h for `group_id`.
   void Submit(uint64_t group_id, Callback job);
 
  private:

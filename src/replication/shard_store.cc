@@ -6,6 +6,7 @@
 #include "common/probe.h"
 #include "common/shard_probe.h"
 #include "common/shrinkable_limit.h"
+#include "io/long_job_group.h"
 #include "replication/paced_job.h"
 #include "replication/replay.h"
 #include "replication/replay_prefetcher.h"
@@ -126,7 +127,7 @@ bool ShardStore::StartDamageScan() {
     }
   };
   RunPacedJob(
-      host_, WorkClass::kRepair, kReplayJobGroupId,
+      host_, WorkClass::kRepair, long_job_group::kDamageScan,
       [is_recoverable, scan = std::move(scan), file = connection_.ShareFile()]() mutable {
         *is_recoverable = scan();
       },
@@ -153,7 +154,7 @@ bool ShardStore::VerifyPages() {
         verification_retry_time_us_ = host_.GetRunningTimeUs() + kVerificationRetryIntervalUs;
         if (status.ok()) health_.RecordVerifiedPages();
       },
-      ConnectionOwner::kStoreJob, kReplayJobGroupId);
+      ConnectionOwner::kStoreJob, long_job_group::kPageRecovery);
   return false;
 }
 
@@ -289,7 +290,9 @@ void ShardStore::Replay(Lsn lsn, Lsn commit_lsn, VerifyHandler on_verify, bool h
         }
       },
       ConnectionOwner::kStoreJob,
-      is_long || has_low_priority ? std::optional(kReplayJobGroupId) : std::nullopt);
+      has_low_priority ? long_job_group::kCatchUp
+      : is_long        ? std::optional(long_job_group::kReplay)
+                       : std::nullopt);
 }
 
 void ShardStore::Revert() {
@@ -481,7 +484,8 @@ void ShardStore::StartRevert() {
         if (log_.IsBehindFile(state().applied_epoch(), file_lsn_)) ResetLog();
         if (log_.checkpointed_lsn() < file_lsn_) host_.NoteCommit(shard_id_);
       },
-      ConnectionOwner::kStoreJob, recovers_pages ? std::optional(kReplayJobGroupId) : std::nullopt);
+      ConnectionOwner::kStoreJob,
+      recovers_pages ? std::optional(long_job_group::kPageRecovery) : std::nullopt);
 }
 
 // With equal intervals, all shards would commit at the same moment, and take every core.

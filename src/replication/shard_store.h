@@ -91,8 +91,6 @@ class ShardStore {
   void RunInBackground(Function<void(storage::Database&)> work, Callback done,
                        ConnectionOwner owner = ConnectionOwner::kLongStatement,
                        std::optional<uint64_t> long_job_group_id = {});
-  // The group of all of a worker's jobs that replay or undo mass writes.
-  static constexpr uint64_t kReplayJobGroupId = 0;
   // Applies some entries up to `lsn` in the background, unless busy. It commits them if they are at
   // most `commit_lsn` and a commit is due. `on_verify` gets the file as of each VERIFY entry.
   using VerifyHandler = Function<void(Lsn, std::shared_ptr<const storage::ShardSnapshot>)>;

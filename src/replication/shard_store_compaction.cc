@@ -4,6 +4,7 @@
 
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "io/long_job_group.h"
 #include "replication/paced_job.h"
 #include "replication/shard_store.h"
 #include "storage/pages/tree_scan.h"
@@ -11,7 +12,6 @@
 namespace kintsugi::replication {
 namespace {
 
-constexpr uint64_t kScanJobGroupId = UINT64_MAX - 3;
 const ShrinkableLimit<uint64_t> kPagesPerScanStep("compaction.pages_per_scan_step", 256, 2);
 const ShrinkableLimit<uint64_t> kMinMoveCount("compaction.moves_per_round", 1024, 2);
 // Each round reads all interior pages, so rounds double while no work waits for them.
@@ -59,7 +59,7 @@ void ShardStore::ScanDroppedTrees() {
   }
   auto status = std::make_shared<Status>();
   RunPacedJob(
-      host_, WorkClass::kMaintenance, kScanJobGroupId,
+      host_, WorkClass::kMaintenance, long_job_group::kTreeScan,
       [snapshot = std::move(snapshot), scan = reclamation_->scan, status] {
         *status = snapshot->ScanDroppedTrees(*scan, kPagesPerScanStep);
       },

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "io/long_job_group.h"
 #include "replication/migration_script.h"
 #include "replication/paced_job.h"
 #include "storage/execution/hidden_index.h"
@@ -14,8 +15,6 @@ namespace kintsugi::shard {
 namespace {
 
 constexpr int64_t kReportIntervalUs = 200 * kMicrosecondsPerMillisecond;
-// All builds of a worker share one session's CPU time.
-constexpr uint64_t kJobGroupId = UINT64_MAX;
 // A follower must replay these before it can lead. The limit also lets a repair target catch up.
 constexpr size_t kMaxUnappliedSliceCount = 6;
 constexpr int64_t kResidentIdleTimeoutUs = 200 * kMicrosecondsPerMillisecond;
@@ -189,7 +188,7 @@ void IndexBuilder::FetchEntries() {
   build_->is_waiting = true;
   auto result = std::make_shared<storage::ExecuteResult>();
   replication::RunPacedJob(
-      host_, WorkClass::kMaintenance, kJobGroupId,
+      host_, WorkClass::kMaintenance, long_job_group::kIndexBuild,
       [build = build_, result] { *result = build->backfill->FetchEntries(build->is_cancelled); },
       lifetime_.Guard([this, build = build_, result] {
         if (build != build_) return;

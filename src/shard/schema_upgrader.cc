@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "common/shard_probe.h"
+#include "io/long_job_group.h"
 #include "replication/migration_script.h"
 #include "replication/prepared_migration.h"
 #include "shard/schema_recovery.h"
@@ -13,7 +14,6 @@ namespace {
 // A smaller shard has too little space to return.
 constexpr uint64_t kMinEagerDropShardBytes = 128 << 10;
 constexpr uint64_t kMinLongMigrationShardBytes = 16 << 20;
-constexpr uint64_t kJobGroupId = UINT64_MAX - 1;
 // The delay after a failed migration is this multiple of its duration, and at least the minimum.
 constexpr int64_t kRetryDelayFactor = 4;
 constexpr int64_t kMinRetryDelayUs = kMicrosecondsPerSecond;
@@ -207,7 +207,8 @@ Step SchemaUpgrader::UpgradeSchema(uint64_t version, PendingRequest* request) {
         // TO, and so after each write that misses a page.
         scheduler_.CommitFile();
       }),
-      ConnectionOwner::kLongStatement, is_long ? std::optional(kJobGroupId) : std::nullopt);
+      ConnectionOwner::kLongStatement,
+      is_long ? std::optional(long_job_group::kMigration) : std::nullopt);
   return Step::kStalled;
 }
 

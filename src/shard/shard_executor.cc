@@ -1,6 +1,7 @@
 #include "shard/shard_executor.h"
 
 #include "common/probe.h"
+#include "io/long_job_group.h"
 #include "shard/statement_results.h"
 
 namespace kintsugi::shard {
@@ -242,7 +243,8 @@ Step ShardExecutor::Execute(const RequestPointer& request,
           queues_.writes().push_front(finished);
         }
       }),
-      ConnectionOwner::kLongStatement, request->GetJobGroupId());
+      ConnectionOwner::kLongStatement,
+      long_job_group::MakeConnectionOwnerId(request->GetJobGroupId()));
   return Step::kDone;
 }
 

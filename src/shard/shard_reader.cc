@@ -11,7 +11,6 @@ namespace {
 
 const ShrinkableLimit<uint64_t> kMaxShortResultBytes("reader.max_short_result_bytes", 256 << 10,
                                                      128);
-const ShrinkableLimit<size_t> kMaxSnapshotReadCount("reader.max_snapshot_read_count", 256, 1);
 // Replaying this many entries costs about as much as opening a connection.
 constexpr Lsn kCheapReplayEntryCount = 32;
 
@@ -88,7 +87,7 @@ Step ShardReader::RunOnFrozenCommit(const RequestPointer& request) {
       ((reader_ && reader_lsn_ == commit.lsn) || OpenReader(*commit.image, commit.lsn))) {
     return ExecuteRead(request, *reader_, /*visible_lsn=*/0);
   }
-  if (snapshot_reads_.size() >= kMaxSnapshotReadCount) return Step::kBlocked;
+  if (!snapshot_reads_.HasCapacityFor(*request)) return Step::kBlocked;
   snapshot_reads_.Start(request, {.image = commit.image}, /*commit=*/nullptr);
   return Step::kDone;
 }
@@ -114,7 +113,7 @@ std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
   if (const auto step = snapshot_resolver_.ResolveRead(*request, commit)) return step;
   if (!commit && (transaction == nullptr || write_count == transaction->write_ends.size()))
     return {};
-  if (snapshot_reads_.size() >= kMaxSnapshotReadCount) return Step::kBlocked;
+  if (!snapshot_reads_.HasCapacityFor(*request)) return Step::kBlocked;
 
   PrivateView::Definition view = {.last_lsn = store_.applied_lsn()};
   if (commit) {
@@ -198,7 +197,7 @@ Step ShardReader::FinishRead(const RequestPointer& request, storage::ExecuteResu
 }
 
 Step ShardReader::RunSnapshotRead(const RequestPointer& request) {
-  if (snapshot_reads_.size() >= kMaxSnapshotReadCount) return Step::kBlocked;
+  if (!snapshot_reads_.HasCapacityFor(*request)) return Step::kBlocked;
   if (store_.has_uncommitted_rows()) {
     if (writer_.is_busy() || scheduler_.holds_writes()) return Step::kStalled;
     // With an entry in flight, a commit would hold the writes until it is durable.
@@ -212,7 +211,7 @@ Step ShardReader::RunSnapshotRead(const RequestPointer& request) {
 }
 
 Step ShardReader::RunOnReplayedLog(const RequestPointer& request, const Transaction* transaction) {
-  if (snapshot_reads_.size() >= kMaxSnapshotReadCount) return Step::kBlocked;
+  if (!snapshot_reads_.HasCapacityFor(*request)) return Step::kBlocked;
   const PinnedCommitPointer commit = store_.PinLastCommit();
   if (!commit) return Step::kStalled;
   PrivateView::Definition view = {

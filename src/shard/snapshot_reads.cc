@@ -5,6 +5,7 @@
 #include "common/shard_probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
+#include "io/long_job_group.h"
 #include "replication/paced_job.h"
 #include "replication/responses.h"
 #include "shard/snapshot_errors.h"
@@ -15,6 +16,13 @@ namespace {
 
 const ShrinkableLimit<uint64_t> kPartSizeBytes("reader.part_size_bytes", 256 << 10, 128);
 constexpr uint64_t kReplayBatchBytes = 1 << 20;
+// Of one shard. The steps of writes may exceed it by as many again.
+const ShrinkableLimit<size_t> kMaxReadCount("reader.max_snapshot_read_count", 256, 1);
+
+bool ServesWrite(const PendingRequest& request) {
+  return request.request.has_write() ||
+         request.request.statement().transaction_state().has_written_table_id();
+}
 
 }  // namespace
 
@@ -97,6 +105,10 @@ struct SnapshotReads::Read {
 SnapshotReads::SnapshotReads(Host& host, ShardStore& store, Replicator& replicator,
                              RequestQueues& queues)
     : host_(host), store_(store), replicator_(replicator), queues_(queues) {}
+
+bool SnapshotReads::HasCapacityFor(const PendingRequest& request) const {
+  return reads_.size() < kMaxReadCount * (ServesWrite(request) ? 2 : 1);
+}
 
 void SnapshotReads::RefuseAll() {
   for (const auto& [key, read] : std::exchange(reads_, {})) {
@@ -186,8 +198,9 @@ void SnapshotReads::Fetch(const std::shared_ptr<Read>& read) {
     SendPart(*read);
   });
   if (read->is_long) {
-    replication::RunPacedJob(host_, WorkClass::kLong, read->request->GetJobGroupId(),
-                             std::move(work), std::move(done));
+    const uint64_t group_id = long_job_group::MakeStatementId(read->request->GetJobGroupId(),
+                                                              ServesWrite(*read->request));
+    replication::RunPacedJob(host_, WorkClass::kLong, group_id, std::move(work), std::move(done));
   } else {
     host_.loop().RunInBackground(Lane::kGeneral, std::move(work), std::move(done));
   }

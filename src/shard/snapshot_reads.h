@@ -22,6 +22,7 @@ class SnapshotReads {
   ~SnapshotReads() { KINTSUGI_CHECK(reads_.empty()); }
 
   size_t size() const { return reads_.size(); }
+  bool HasCapacityFor(const PendingRequest& request) const;
   void MarkAll();
   bool HasMarked() const;
 

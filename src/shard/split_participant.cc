@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "io/long_job_group.h"
 #include "replication/replay.h"
 #include "rpc/operations.h"
 #include "storage/execution/row_lock_set.h"
@@ -88,7 +89,7 @@ void SplitParticipant::RunImport() {
         status->ok() ? LogImport(std::move(*import)) : context_.scheduler.Revert();
       }),
       ConnectionOwner::kLongStatement,
-      is_long ? std::optional(ShardStore::kReplayJobGroupId) : std::nullopt);
+      is_long ? std::optional(long_job_group::kSplitImport) : std::nullopt);
 }
 
 void SplitParticipant::LogImport(RowImport import) {

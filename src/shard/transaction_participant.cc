@@ -5,6 +5,7 @@
 #include "common/memory_account.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "io/long_job_group.h"
 #include "replication/replay.h"
 #include "shard/commit_validator.h"
 #include "shard/snapshot_errors.h"
@@ -338,7 +339,9 @@ Step TransactionParticipant::RunCommitPrepared(const RequestPointer& request) {
           queues_.running() = nullptr;
       }),
       ConnectionOwner::kLongStatement,
-      transaction->is_long ? std::optional(ShardStore::kReplayJobGroupId) : std::nullopt);
+      transaction->is_long
+          ? std::optional(long_job_group::MakeConnectionOwnerId(request->GetJobGroupId()))
+          : std::nullopt);
   return Step::kDone;
 }
 

@@ -6,13 +6,12 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "io/long_job_group.h"
 #include "replication/paced_job.h"
 
 namespace kintsugi::worker {
 namespace {
 
-// All splits of a worker share one session's CPU time.
-constexpr uint64_t kJobGroupId = UINT64_MAX - 2;
 // The parent's writes may wait for one such batch.
 const ShrinkableLimit<uint64_t> kReplayBatchBytes("split.replay_batch_bytes", 64 << 10, 256);
 constexpr int64_t kMaxThrottleUs = 20 * kMicrosecondsPerMillisecond;
@@ -143,7 +142,7 @@ void ShardSplitter::StartCopy() {
   auto imports = std::make_shared<Result<Imports>>(Imports());
   auto run = [this, imports] {
     replication::RunPacedJob(
-        host_, WorkClass::kMaintenance, kJobGroupId,
+        host_, WorkClass::kMaintenance, long_job_group::kSplitCopy,
         [router = router_, imports] { *imports = router->CopyRows(); },
         lifetime_.Guard([this, imports] { FinishJob(std::move(*imports)); }));
   };

@@ -21,6 +21,10 @@ def read_peak_memory_bytes(pid):
     return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) * 1024
 
 
+def list_thread_names(pid):
+    return [(task / "comm").read_text().strip() for task in Path(f"/proc/{pid}/task").iterdir()]
+
+
 def has_exited(pid):
     """Whether the last thread has exited, which leaves no task or a zombie."""
     try:

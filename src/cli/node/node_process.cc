@@ -27,6 +27,7 @@
 #include "coordinator/coordinator.h"
 #include "io/background_pool.h"
 #include "io/file_system.h"
+#include "io/long_job_group.h"
 #include "io/real_time.h"
 #include "io/system_event_loop.h"
 #include "io/thread_stacks.h"
@@ -154,6 +155,8 @@ void StartLaneThreads(EventLoop& loop) {
     loop.RunInBackground(
         static_cast<Lane>(lane), [] {}, [] {});
   }
+  loop.RunLongJob(
+      long_job_group::kReplay, [] {}, [] {});
 }
 
 // Nothing is destroyed on exit: all that must survive is durable, as it has to be for a crash.

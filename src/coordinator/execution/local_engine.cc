@@ -7,6 +7,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "io/future.h"
+#include "io/long_job_group.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -117,16 +118,19 @@ Task<Status> LocalEngine::RunInBackground(LocalStatement statement, RowSink* sin
                                           Cancellation* cancellation) {
   KINTSUGI_PROBE("coordinator.local_step_in_background");
   CO_ASSIGN_OR_RETURN(std::unique_ptr<storage::Database> database, AcquireDatabase());
+  const bool serves_write = statement.statement.transaction_state().has_written_table_id();
   const auto run = std::make_shared<BackgroundRun>(std::move(database), std::move(statement));
   const std::unique_ptr<BackgroundRun, RunDetacher> detacher(run.get());
+  const uint64_t group_id =
+      long_job_group::MakeStatementId(reinterpret_cast<uintptr_t>(run.get()), serves_write);
   while (true) {
     while (sink != nullptr && sink->IsFull()) {
       CO_RETURN_IF_ERROR(co_await sink->WaitUntilWritable(cancellation));
     }
     const auto result = std::make_shared<storage::ExecuteResult>();
     const Promise<> fetched(loop_);
-    loop_.RunInBackground(
-        Lane::kLong, [run, result] { *result = run->Fetch(); }, [fetched] { fetched.Set(); });
+    loop_.RunLongJob(
+        group_id, [run, result] { *result = run->Fetch(); }, [fetched] { fetched.Set(); });
     CO_RETURN_IF_ERROR(co_await WaitForSignal(fetched, cancellation));
     CO_RETURN_IF_ERROR(DeliverRows(*result, sink));
     if (!result->has_more_rows) break;

@@ -309,6 +309,10 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
   if (session_.constraint_modes != nullptr) {
     *statement.mutable_transaction_state() = *session_.constraint_modes;
   }
+  if (const auto write = std::ranges::find_if(plan_.steps, &sql::Step::IsWrite);
+      write != plan_.steps.end() && !step.TakesLocks()) {
+    statement.mutable_transaction_state()->set_written_table_id(write->written_table_id);
+  }
   const SchemaTransaction& schema_transaction = session_.schema_transaction;
   if (schema_transaction.is_active() && schema_transaction.ReadsPrivateReferences(step)) {
     schema_transaction.AttachReferenceChange(statement);

@@ -62,6 +62,7 @@ Task<Status> PlanRun::SearchKeys(const sql::Step& step, ShardStatement& statemen
   search.column_count = 1;
   search.call_options = MakeCallOptions(step);
   FillStatement(step, search.statement);
+  search.statement.mutable_transaction_state()->set_written_table_id(step.written_table_id);
   search.statement.set_sql(step.key_search->sql);
   CO_RETURN_IF_ERROR(co_await AddInputs(step, 0, search.statement));
   KeyCollector collector;

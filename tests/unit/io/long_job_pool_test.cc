@@ -5,6 +5,8 @@
 #include <atomic>
 
 #include "common/work_meter.h"
+#include "io/background_pool.h"
+#include "io/long_job_group.h"
 
 namespace kintsugi {
 namespace {
@@ -51,6 +53,27 @@ TEST(LongJobPoolTest, MoreGroupsThanThreadsAllFinish) {
     }
   }
   EXPECT_EQ(started_count, 300);
+}
+
+TEST(LongJobPoolTest, AnUnlimitedGroupStartsWhileEveryThreadIsPreempted) {
+  EnableWorkClock();
+  std::atomic<bool> is_cancelled = false;
+  LongJobPool pool(/*max_running_count=*/1, [] {});
+  for (uint64_t group_id = 0; group_id < 150; ++group_id) {
+    pool.Submit(group_id, [&] { RunUntilCancelled(is_cancelled); });
+  }
+  pool.Submit(long_job_group::kIndexBuild, [&] { is_cancelled = true; });
+}
+
+TEST(LongJobPoolTest, AWriteNeedsNoTimeSliceOfAReport) {
+  std::atomic<bool> has_written = false;
+  BackgroundPool pool(/*thread_count=*/1, /*long_job_count=*/1);
+  pool.SubmitLongJob(long_job_group::MakeStatementId(UINT64_MAX, /*serves_write=*/false),
+                     [&] { has_written.wait(false); });
+  pool.SubmitLongJob(long_job_group::MakeStatementId(1, /*serves_write=*/true), [&] {
+    has_written = true;
+    has_written.notify_all();
+  });
 }
 
 TEST(WorkMeterTest, ATimeSliceStartsWhenTheThreadResumes) {
