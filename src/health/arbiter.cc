@@ -32,13 +32,17 @@ constexpr int64_t kMaxTransientEpisode = 10;
 // A worker is chronically slow after this long as a deactivated suspect, or as an active one.
 constexpr int64_t kMaxPostponement = 100;
 constexpr int64_t kMaxSuspicion = 1000;
-// Or once its recent episodes as an active worker add up to this.
+// Or once its recent episodes as an active worker add up to this. In a noisy cluster, the slowest
+// machine is often another one a minute later.
 constexpr int64_t kMinFlappingTime = 20;
+constexpr int64_t kMinFlappingTimeIfNoisy = 50;
 // A worker that answers, and is inactive for this long, is about to have its placements rebuilt.
 constexpr int64_t kMinLastingSlowness = 6;
 constexpr int64_t kMaxPauseOfSlowWorker = 2;
-// The cluster is noisy while that many racks have had a symptom within this time.
-constexpr int64_t kNoiseWindow = 100;
+// The cluster is noisy while that many racks have had a symptom within this time. A larger one has
+// more machines that an overload can slow down first, and loses less by waiting for one.
+constexpr int64_t kNoiseWindowPerWorker = 5;
+constexpr int64_t kMinNoiseWindow = 100;
 constexpr size_t kMinNoisyRackCount = 2;
 // Peers may act on a verdict after it has ended.
 constexpr int64_t kMaxRemovalDelay = 1;
@@ -149,9 +153,11 @@ void Arbiter::RecordSymptomTimes(const Conditions& conditions) {
     const ObserverRing::Worker& worker = *ring_.FindWorker(id);
     if (worker.is_up) symptom_times_us_[worker.rack] = now_us_;
   }
-  std::erase_if(symptom_times_us_, [this](const auto& entry) {
-    return now_us_ - entry.second > kNoiseWindow * failure_timeout_us_;
-  });
+  const int64_t window_us =
+      std::max(kMinNoiseWindow, kNoiseWindowPerWorker * static_cast<int64_t>(ring_.size())) *
+      failure_timeout_us_;
+  std::erase_if(symptom_times_us_,
+                [&](const auto& entry) { return now_us_ - entry.second > window_us; });
 }
 
 // Silence is judged by itself, so that slow machines elsewhere do not hide the loss of a rack.
@@ -354,9 +360,12 @@ void Arbiter::UpdateDrains() {
     const Episode& episode = history.episode;
     if (drained_count >= GetMaxDrainedCount()) return;
     if (history.needs_drain || !episode.IsSuspicious()) continue;
-    history.needs_drain = history.active_slow_time_us.GetValue(now_us_) >= threshold_us ||
-                          (episode.slow_time_us >= kMaxTransientEpisode * failure_timeout_us_ &&
-                           !episode.is_deactivated);
+    const double slow_time_us = history.active_slow_time_us.GetValue(now_us_);
+    const bool is_lasting = episode.slow_time_us >= kMaxTransientEpisode * failure_timeout_us_ &&
+                            !episode.is_deactivated;
+    history.needs_drain = IsClusterNoisy(ring_.FindWorker(id)->rack)
+                              ? slow_time_us >= kMinFlappingTimeIfNoisy * failure_timeout_us_
+                              : slow_time_us >= threshold_us || is_lasting;
     drained_count += history.needs_drain;
   }
 }

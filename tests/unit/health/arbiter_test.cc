@@ -338,40 +338,37 @@ TEST_F(ArbiterTest, DeactivatesADrainedWorkerOnceTheSessionsAreExhausted) {
   EXPECT_LT(MeasureDeactivationMs(100), 100);
 }
 
-TEST_F(ArbiterTest, DrainsTheMachineThatCoincidesWithExhaustedSessionsInANoisyCluster) {
+TEST_F(ArbiterTest, KeepsTheMachineThatCoincidesWithExhaustedSessionsInANoisyCluster) {
   CreateWorkers(400, 20, 40);
-  for (NodeId first_id = 1; first_id <= 12; ++first_id) {
-    arbiter_.set_client_load({.session_count = 1024,
-                              .statements_per_second = 30'000,
-                              .busy_session_count = first_id > 2 ? 1024 : 0});
+  MakeClusterNoisy();
+  RunFor(60'000);
+  arbiter_.set_client_load(
+      {.session_count = 1024, .statements_per_second = 30'000, .busy_session_count = 1024});
+  for (NodeId first_id = 4; first_id <= 8; ++first_id) {
     ReportMachine(first_id, NETWORK_DELAY, 40);
-    EXPECT_FALSE(RunFor(1000).at(first_id).is_deactivated);
+    EXPECT_EQ(RunFor(first_id == 8 ? 10'000 : 1000).at(first_id),
+              Verdict{.is_recent = first_id != 8});
     reports_.clear();
   }
-  ReportMachine(20, NETWORK_DELAY, 40);
-  EXPECT_NEAR(MeasureTimeMs(20, &Verdict::is_chronic), 3000, 100);
-  EXPECT_FALSE(RunFor(20'000).at(20).is_deactivated);
-  reports_.clear();
-  RunFor(31'000);
+  RunFor(601'000);
   ReportMachine(30, NETWORK_DELAY, 40);
   EXPECT_LT(MeasureDeactivationMs(30), 200);
 }
 
 TEST_F(ArbiterTest, DrainsAVerySlowMachineOfANoisyClusterLongBeforeDeactivatingIt) {
   CreateWorkers(400, 20, 40);
+  MakeClusterNoisy();
   ReportMachine(10, NETWORK_DELAY, 150);
-  int64_t time_ms = 0;
-  for (; !GetVerdict(arbiter_.suspects(), 10).is_deactivated && time_ms < kNeverMs;
-       time_ms += 200) {
-    EXPECT_EQ(GetVerdict(arbiter_.suspects(), 10).is_chronic, time_ms >= 3000);
-    for (const NodeId id : {25, 26}) {
-      reports_.clear();
-      ReportMachine(10, NETWORK_DELAY, 150);
-      ReportWorker(id, NETWORK_DELAY, 15);
-      RunFor(100);
-    }
-  }
-  EXPECT_NEAR(time_ms, 30'000, 200);
+  const int64_t drain_time_ms = MeasureTimeMs(10, &Verdict::is_chronic);
+  EXPECT_NEAR(drain_time_ms, 18'400, 200);
+  EXPECT_NEAR(drain_time_ms + MeasureDeactivationMs(10), 30'000, 200);
+}
+
+TEST_F(ArbiterTest, DeactivatesAMachineOfANoisyClusterThatIsAsSlowAsTheFailureTimeout) {
+  CreateWorkers(400, 20, 40);
+  MakeClusterNoisy();
+  ReportMachine(10, STALL, 300);
+  EXPECT_NEAR(MeasureDeactivationMs(10), 3000, 100);
 }
 
 TEST_F(ArbiterTest, DeactivatesAWorkerOfASmallNoisyClusterAfterThreeSeconds) {
