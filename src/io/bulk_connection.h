@@ -17,6 +17,9 @@ class BulkConnection : public Connection {
   // Tells that on_data can consume nothing more until `missing_bytes` more have arrived, so that
   // the connection may wait for them all. A handler that calls this must do so each time it runs.
   virtual void AwaitInput(size_t missing_bytes) = 0;
+  // For small requests and replies: TCP then delays the ACK of a reply even after a pause, so that
+  // the next request can carry it. See journal/packets-per-operation.md.
+  virtual void EnableDelayedAcks() = 0;
 };
 
 }  // namespace kintsugi

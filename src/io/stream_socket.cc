@@ -13,6 +13,8 @@ namespace {
 
 // An empty buffer with a larger capacity is freed.
 constexpr size_t kMaxIdleCapacityBytes = size_t{4} << 20;
+// Just below the kernel's TCP_ATO_MIN, which is 40 ms in jiffies.
+constexpr int64_t kAckTimeoutUs = 30 * kMicrosecondsPerMillisecond;
 
 void ClearBuffer(std::string& buffer) {
   buffer.clear();
@@ -117,6 +119,7 @@ void StreamSocket::ScheduleDelivery() {
 void StreamSocket::HandleReceived(std::string_view bytes) {
   driver_.CountReceive();
   if (!is_open()) return;
+  if (delays_acks_) last_transfer_time_us_ = loop_.GetMonotonicTimeUs();
   if (pacer_.RecordInput() && !output_.empty()) ScheduleFlush();
   if (tls_ == nullptr && input_.empty() && !is_paused_) {
     input_ = bytes.substr(CallDataHandler(bytes));  // Complete messages are never copied.
@@ -218,7 +221,17 @@ void StreamSocket::Flush() {
   PrepareOutput();
   if (sending_.empty() || !is_open()) return;
   is_sending_ = true;
+  if (delays_acks_) RestoreDelayedAcks();
   Send();
+}
+
+// Linux leaves its interactive mode when a delayed ACK times out, and returns to it only if a send
+// follows a receive within that timeout. Meanwhile it acknowledges each segment at once.
+void StreamSocket::RestoreDelayedAcks() {
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  if (now_us - std::exchange(last_transfer_time_us_, now_us) < kAckTimeoutUs) return;
+  const int is_enabled = 0;
+  setsockopt(descriptor(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
 }
 
 void StreamSocket::HandleSent(size_t size) {

@@ -72,6 +72,7 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   void AwaitInput(size_t missing_bytes) {
     if (tls_ == nullptr && is_open()) SetMissingBytes(missing_bytes);
   }
+  void EnableDelayedAcks() { delays_acks_ = true; }
   size_t GetPendingOutputSize() const { return output_.size() + GetUnsentBytes().size(); }
   bool IsIdle() const { return is_open() && input_.empty() && GetPendingOutputSize() == 0; }
   SendPacer& pacer() { return pacer_; }
@@ -123,6 +124,7 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   // Returns true, and schedules a later flush, if the pacer does not allow a send yet.
   bool DelaySend();
   void PrepareOutput();
+  void RestoreDelayedAcks();
   void Close(Status reason);
   void CloseDescriptor();
   void ReportClose();
@@ -140,6 +142,8 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   std::string sending_;  // As it goes on the wire; its first sent_size_ bytes have been sent.
   size_t sent_size_ = 0;
   SendPacer pacer_;
+  bool delays_acks_ = false;
+  int64_t last_transfer_time_us_ = 0;  // Of a send or a receive, if `delays_acks_`.
   Timer send_timer_{loop_};
   std::unique_ptr<TlsSession> tls_;
   std::string output_before_tls_;

@@ -46,6 +46,7 @@ class SocketConnection final : public BulkConnection {
   std::string& GetOutputBuffer() override { return socket_->GetOutputBuffer(); }
   void WriteDirectly(std::string_view bytes) override { socket_->WriteDirectly(bytes); }
   void AwaitInput(size_t missing_bytes) override { socket_->AwaitInput(missing_bytes); }
+  void EnableDelayedAcks() override { socket_->EnableDelayedAcks(); }
   size_t GetPendingOutputSize() const override { return socket_->GetPendingOutputSize(); }
   bool IsIdle() const override { return socket_->IsIdle(); }
   void SetSendInterval(int64_t interval_us, PacingRole role) override {

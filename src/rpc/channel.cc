@@ -374,6 +374,8 @@ class FramedChannel final : public Channel {
     was_opened_ = true;
     handshake_timer_.Cancel();
     transcript_ = {};
+    auto* socket = dynamic_cast<BulkConnection*>(connection_.get());
+    if (socket != nullptr && service_ != Service::kCopy) socket->EnableDelayedAcks();
     if (!queued_output_.empty()) connection_->Write(std::exchange(queued_output_, {}));
     if (is_paused_) connection_->PauseReading();
     if (shared_->handlers.on_open) shared_->handlers.on_open();

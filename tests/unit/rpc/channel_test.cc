@@ -1,9 +1,13 @@
 #include "rpc/channel.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <array>
+#include <filesystem>
 
+#include "io/socket_address.h"
 #include "io/system_event_loop.h"
 #include "rpc/handshake.pb.h"
 #include "unit/io/test_certificate.h"
@@ -13,6 +17,18 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+
+// Returns the descriptor of this process's socket that is connected to `address`, or -1.
+int FindSocketConnectedTo(const std::string& address) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    SocketAddress peer;
+    if (getpeername(descriptor, peer.get(), &peer.size) == 0 && peer.ToString() == address) {
+      return descriptor;
+    }
+  }
+  return -1;
+}
 
 class ChannelTest : public testing::Test {
  protected:
@@ -70,6 +86,20 @@ TEST_F(ChannelTest, DeliversMessagesQueuedBeforeTheHandshake) {
   EXPECT_THAT(received_,
               ElementsAre("first|payload", "second|", message.SerializeAsString() + "|tail"));
   EXPECT_EQ(accepted_->peer_name(), "client");
+}
+
+TEST_F(ChannelTest, ARequestAfterAPauseRestoresDelayedAcks) {
+  Connect();
+  ASSERT_TRUE(RunUntil([&] { return received_.size() == 2; }));
+  const int descriptor = FindSocketConnectedTo(server_->GetAddress());
+  loop_->RunUntil([] { return false; }, 100 * kMicrosecondsPerMillisecond);
+  int is_quick = 1;  // As after the timeout of a delayed ACK.
+  socklen_t size = sizeof(is_quick);
+  ASSERT_EQ(setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_quick, size), 0);
+  client_->SendSerialized("third");
+  ASSERT_TRUE(RunUntil([&] { return received_.size() == 3; }));
+  ASSERT_EQ(getsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_quick, &size), 0);
+  EXPECT_EQ(is_quick, 0);
 }
 
 // Frames begin and end at every kind of offset in a receive, and the socket fills up.
