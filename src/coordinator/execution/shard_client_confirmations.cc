@@ -14,15 +14,13 @@ namespace kintsugi::coordinator {
 namespace {
 
 // Repeating a read helps only if the leader reaches the follower and this loop does not. If the
-// follower is merely slow, it adds to the load.
-constexpr uint64_t kConfirmationTimeoutTickCount = 5;
-
-// A busy loop whose calls are spread over many workers would pay a packet for each confirmation, so
-// it leaves the proofs to the leaders.
-bool AreConfirmationsCostly(size_t call_count, size_t worker_count) {
-  constexpr size_t kBusyCallCount = 64;
-  constexpr size_t kCallsPerBatchedWorker = 2;
-  return call_count > kBusyCallCount && call_count < kCallsPerBatchedWorker * worker_count;
+// follower is merely slow, it adds to the load. So the timeout rises with the send interval, which
+// follows the calls' mean latency.
+uint64_t ComputeConfirmationTimeoutTickCount(int64_t send_interval_us) {
+  constexpr int64_t kMinTickCount = 5;
+  constexpr int64_t kMaxTickCount = 20;
+  constexpr int64_t kSendIntervalPerTickUs = 250;
+  return std::min(kMinTickCount + send_interval_us / kSendIntervalPerTickUs, kMaxTickCount);
 }
 
 void SetConfirmedBySender(rpc::Request& request, bool is_confirmed) {
@@ -47,15 +45,12 @@ void ShardClient::RequestConfirmation(ShardCall& call, const ShardLocation& loca
   const bool is_repeatable =
       request.has_read() || (call.IsTransactionalWrite() && !request.write().is_last_write() &&
                              request.write().lock_rules_version() != 0);
-  if (!is_repeatable || followers.empty() ||
-      AreConfirmationsCostly(calls_in_flight_.size(), connections_.size())) {
-    return;
-  }
+  if (!is_repeatable || followers.empty()) return;
   call.unconfirmed_follower_ids_ = {};
   size_t follower_count = 0;
   for (const Member& follower : followers) {
     WorkerConnection* connection = OpenConnection(follower.node_id);
-    if (connection == nullptr) return;
+    if (connection == nullptr || connection->is_confirmation_overdue) return;
     rpc::Confirmation& confirmation = *GetControlFields(*connection).add_confirmations();
     confirmation.set_sequence(request.sequence());
     confirmation.set_shard_id(request.shard_id());
@@ -100,17 +95,27 @@ void ShardClient::FinishProof(ShardCall& call, bool is_confirmed) {
 }
 
 void ShardClient::ExpireConfirmations() {
+  const uint64_t timeout_tick_count =
+      ComputeConfirmationTimeoutTickCount(send_interval_policy_.interval_us());
   for (const auto& [tick, sequence] : std::exchange(unconfirmed_reads_, {})) {
     const auto entry = calls_in_flight_.find(sequence);
     if (entry == calls_in_flight_.end()) continue;
-    const rpc::Request& request = entry->second->request_;
-    const std::optional<ShardLocation> location = cluster_.LocateShard(request.shard_id());
-    if (tick_count_ - tick < kConfirmationTimeoutTickCount && location &&
-        location->epoch == request.epoch()) {
-      unconfirmed_reads_.emplace_back(tick, sequence);
-    } else {
-      FinishProof(*entry->second, /*is_confirmed=*/false);
+    ShardCall& call = *entry->second;
+    const std::optional<ShardLocation> location = cluster_.LocateShard(call.request_.shard_id());
+    if (location && location->epoch == call.request_.epoch()) {
+      if (tick_count_ - tick < timeout_tick_count) {
+        unconfirmed_reads_.emplace_back(tick, sequence);
+        continue;
+      }
+      for (const NodeId follower_id : call.unconfirmed_follower_ids_) {
+        WorkerConnection* connection = FindOpenConnection(follower_id);
+        // The request for the confirmation may have been lost with an earlier channel.
+        if (connection != nullptr && !std::exchange(connection->is_confirmation_overdue, true)) {
+          SendPing(follower_id);
+        }
+      }
     }
+    FinishProof(call, /*is_confirmed=*/false);
   }
 }
 

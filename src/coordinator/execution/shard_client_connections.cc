@@ -240,6 +240,7 @@ void ShardClient::HandleBatch(WorkerConnection& connection, std::string_view mes
                            MakeError(sqlstate::kProtocolViolation, "malformed ResponseBatch"));
   }
   outages_.RecordAnswer(connection.node_id());
+  connection.is_confirmation_overdue = false;
   if (KINTSUGI_SAFETY_RULE("coordinator_merges_clocks")) {
     AdvanceClock(LogicalTime::FromMessage(response_batch_.clock()));
   }

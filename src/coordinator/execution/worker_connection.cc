@@ -24,6 +24,7 @@ void WorkerConnection::Open(EventLoop& loop, const rpc::Credentials& credentials
   connection_sequence_ = connection_sequence;
   last_receive_time_us_ = 0;
   silent_tick_count_ = 0;
+  is_confirmation_overdue = false;
   channel_ = rpc::Channel::Connect(loop, credentials, endpoint.address, endpoint.name,
                                    rpc::Service::kData, std::move(handlers));
 }

@@ -53,6 +53,8 @@ class WorkerConnection {
   // Bookkeeping of the ShardClient.
   size_t request_count = 0;
   bool is_flush_scheduled = false;
+  // A confirmation has timed out, and no batch has arrived since. Leaders prove reads meanwhile.
+  bool is_confirmation_overdue = false;
 
  private:
   const NodeId node_id_;

@@ -271,5 +271,28 @@ TEST_F(ParallelConfirmationTest, DiscardsTheRowsIfTheFollowerIsSilent) {
   ExpectReadWithTheLeadersProof();
 }
 
+TEST_F(ParallelConfirmationTest, LeavesProofsToTheLeaderUntilASilentFollowerAnswers) {
+  StartUnprovenRead();
+  worker2_.process().SetPaused(true);
+  ExpectReadWithTheLeadersProof();
+  rows_.clear();
+  StartTask(Call(rpc::Request::kRead, 1));
+  ExpectReadWithTheLeadersProof();
+
+  worker2_.process().SetPaused(false);
+  RunForMs(10);
+  worker2_.control_fields.Clear();
+  StartUnprovenRead();
+}
+
+TEST_F(ParallelConfirmationTest, RequestsConfirmationsWhileCallsAreSpreadOverManyWorkers) {
+  constexpr int kCallCount = 100;
+  client_.set_requests_confirmations(true);
+  client_.SendPing(400);
+  for (int index = 0; index < kCallCount; ++index) StartTask(Call(rpc::Request::kRead, 1));
+  RunForMs(10);
+  EXPECT_EQ(worker2_.control_fields.confirmations_size(), kCallCount);
+}
+
 }  // namespace
 }  // namespace kintsugi::coordinator
