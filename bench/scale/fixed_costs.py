@@ -25,7 +25,7 @@ WARMUP_SECONDS = 6
 SOCKET_PATTERN = re.compile(r"^\d+ +\d+ +(\S+) +(\S+) +users:.*?pid=(\d+).*\n(.*)", re.MULTILINE)
 
 
-def read_socket_field(details: str, pattern: str) -> int:
+def parse_field(details: str, pattern: str) -> int:
     match = re.search(rf"\b{pattern}(\d+)", details)
     return int(match[1]) if match else 0
 
@@ -40,10 +40,10 @@ def count_tcp_packets(nodes: list[Node]) -> Counter[str]:
     counts: Counter[str] = Counter()
     for local, remote, _, details in sockets:
         link = f"{roles[local, remote]} to {roles.get((remote, local), 'client')}"
-        data_count = read_socket_field(details, "data_segs_out:")
+        data_count = parse_field(details, "data_segs_out:")
         counts[f"packets: {link}, data"] += data_count
-        counts[f"packets: {link}, ACK"] += read_socket_field(details, "segs_out:") - data_count
-        counts["packets: TCP retransmissions"] += read_socket_field(details, r"retrans:\d+/")
+        counts[f"packets: {link}, ACK"] += parse_field(details, "segs_out:") - data_count
+        counts["packets: TCP retransmissions"] += parse_field(details, r"retrans:\d+/")
     return counts
 
 
@@ -60,9 +60,10 @@ def read_thread_counters(nodes: list[Node]) -> Counter[str]:
             with contextlib.suppress(OSError):  # The thread has exited.
                 status = (task / "status").read_text()
                 name = f"{node['role']} {status.split()[1]}"
-                counts[f"wake-ups: {name}"] += read_socket_field(
+                counts[f"wake-ups: {name}"] += parse_field(
                     status, r"voluntary_ctxt_switches:\s*")
-                counts[f"CPU us: {name}"] += int((task / "schedstat").read_text().split()[0]) // 1000
+                run_time_ns = int((task / "schedstat").read_text().split()[0])
+                counts[f"CPU us: {name}"] += run_time_ns // 1000
     return counts
 
 

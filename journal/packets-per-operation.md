@@ -1,0 +1,55 @@
+# Packets and wake-ups at 400 workers
+
+## Problem
+
+At the target size a worker gets 170 to 300 operations/s over nine or more connections, so no two messages share a packet or a wake-up.
+The virtual network of [the main job's machines](main-job.md) takes more CPU time than the nodes.
+
+## Where they go (a078d397)
+
+`bench/scale/fixed_costs.py` runs 40 workers with 160 shards each and nine coordinators on one machine, at 170 operations/s for each worker. A temporary
+build charged each iteration of a worker's loop to its cause. All figures are per worker and second, from one run at a load average of 40. Coordinators' fixed
+costs weigh ten times as much as they do with 400 workers.
+
+| purpose | packets, all nodes | wake-ups of the worker | CPU time, ms |
+|---|---|---|---|
+| Reads and writes: requests and responses | 340 | 152 | 27.6 |
+| Read confirmations | 255 | 113 | 8.6 |
+| Pure ACKs between coordinators and workers | 143 | | |
+| Entries and their results | 80 | 73 | 5.7 |
+| Commit notices | 15 | 11 | 0.8 |
+| Pure ACKs between workers | 62 | | |
+| Log syncs: the thread, and the loop afterwards | | 332 and 76 | 13.5 and 4.4 |
+| Replays and commits of files | | 24 and 16 | 4.2 |
+| UDP heartbeats, also when idle | 286 | 67 | 12.4 |
+| The heartbeat thread's test of the loop | | 59 | 1.6 |
+| Load samples and ticks | | 88 | 4.4 |
+| Reports to the primary with their pass over all placements, standby pings and feeds, also when idle | 20 | 7 | 2.7 |
+| Iterations with several causes | | 30 | 5.1 |
+| Coordinators' SQL threads | | | 30.8 |
+| Raft, and coordinators' other threads | 60 | | 8.0 |
+| **All**, without the clients' 510 packets | **1,251** | **1,024** | **131**, or 770 us for an operation |
+
+So a quarter of the packets are independent of the load, not over half. An iteration that does nothing takes 27 us, and a confirmation 76, because every
+wake-up finds cold caches. The real machines agree: at 67,000 operations/s a worker sent 870 to 1,040 packets/s, 266 of them heartbeats.
+Each coordinator also received 3,000 to 4,300 observers' reports a second, a tenth of its packets, which one machine without noise does not show.
+
+## Changes
+
+With 15 coordinators, which stand for the 9 to 18 active SQL threads of the real cluster. One run each; packet counts repeat within 3%.
+
+| | packets between nodes | of which pure ACKs | worker's loop: wake-ups; CPU time, ms |
+|---|---|---|---|
+| Proofs by the leader, as under load before | 1,380 at 168 operations/s | 351 | 591; 62.5 |
+| The same with delayed ACKs | 1,363 at 177 | 291 | 644; 65.1 |
+| Parallel confirmations | 1,377 at 172 | 336 | 537; 55.5 |
+| Both | 1,269 at 167 | 247 | 531; 54.9 |
+
+**Delayed ACKs.** I expected an ACK for each response that no request follows within 40 ms, which is 45% of them. It was 70%. Once a delayed ACK has timed out, Linux
+acknowledges at once, until a send follows a receive within 40 ms. A send after a pause now clears `TCP_QUICKACK`. Only channels between nodes do that, so the
+load generator stays an ordinary client. The 40 ms cannot be raised: `TCP_DELACK_MAX_US` only lowers them.
+
+**Parallel confirmations at any load.** A SQL thread with between 64 calls and two per worker left the proofs to the leaders, to spare three coordinators. At the target size that is
+nearly always. It costs a second round trip and a second wake-up of the leader, and its ACKs travel on links that are even quieter. The price of the change is that
+coordinators handle 28% more packets; `read_proof = "confirmation"` still moves them to the workers. A confirmation's timeout of 50 ms was below the p99 there,
+and each timeout repeats a read. It now rises to 200 ms with the mean latency, and a follower that has let one expire is not asked again until it answers.
