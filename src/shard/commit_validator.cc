@@ -24,8 +24,9 @@ bool AreReadsCurrent(const PendingRequest& request, const Transaction& transacti
       KINTSUGI_SAFETY_RULE("reads_conflict_with_later_writes")) {
     return false;
   }
-  return std::ranges::none_of(transactions.FindBlockers(&transaction, locks),
-                              &Transaction::has_prepared_writes) ||
+  return std::ranges::none_of(
+             transactions.FindBlockers(&transaction, locks, /*is_prepared_only=*/true),
+             &Transaction::has_prepared_writes) ||
          !KINTSUGI_SAFETY_RULE("reads_conflict_with_prepared_writes");
 }
 
@@ -38,10 +39,7 @@ CommitVerdict ValidateCommit(const PendingRequest& request, const Transaction& t
     return CommitVerdict::kAbort;
   }
   CommitVerdict verdict = CommitVerdict::kProceed;
-  if (std::ranges::none_of(transactions.transactions(),
-                           [](const auto& entry) { return entry.second->has_read_locks; })) {
-    return verdict;
-  }
+  if (!transactions.has_readers()) return verdict;
   const std::vector<ShardLock> write_locks =
       SelectWriteLocks(transactions.ListLocks(transaction), transaction.has_untracked_writes);
   for (const Transaction* reader : transactions.FindBlockers(&transaction, write_locks)) {
@@ -56,7 +54,8 @@ void LockReads(const PendingRequest& request, Transaction& transaction,
                TransactionTable& transactions) {
   if (!request.request.has_read_locks() || !KINTSUGI_SAFETY_RULE("lock_validated_reads")) return;
   transactions.AddLocks(transaction, ListReadLocks(request, transaction, transactions));
-  transaction.has_read_locks = transaction.has_row_locks = true;
+  transactions.MarkReader(transaction);
+  transaction.has_row_locks = true;
 }
 
 }  // namespace kintsugi::shard

@@ -14,6 +14,7 @@ const ShrinkableLimit<size_t> kMaxRequestCount("leader.max_request_count", 32768
 constexpr size_t kMaxWaitingCountForReads = 1 << 18;
 // These bound the time for which one shard holds the event loop.
 const ShrinkableLimit<int> kRequestsPerPoll("leader.requests_per_poll", 64, 1);
+constexpr int64_t kBlockedRequestsPerRequest = 16;  // These count as one request.
 constexpr int64_t kWorkPerPoll = 100'000;
 const ShrinkableLimit<uint64_t> kMaxUnsyncedLogBytes("leader.max_unsynced_log_bytes", 32 << 20,
                                                      4 << 10);
@@ -36,6 +37,7 @@ void Leader::Resign() {
     host_.clients().Respond(request->connection_id,
                             MakeResponse(request->request.sequence(), rpc::WRONG_LEADER));
   };
+  queues_.WakeLockWaiters();
   queues_.VisitWaitingRequests(refuse);
   for (const RequestPointer& request : queues_.ListRunningRequests()) {
     request->is_cancelled = true;
@@ -146,7 +148,7 @@ bool Leader::HasCapacityFor(const rpc::Request& request) const {
     return true;
   }
   // Waiting writes must not keep out a read, whose transaction may hold the locks that they need.
-  const size_t waiting_count = queues_.writes().size() + queues_.blocked().size();
+  const size_t waiting_count = queues_.GetWaitingWriteCount();
   return request.has_read() && request_count - waiting_count < kMaxRequestCount &&
          waiting_count < kMaxWaitingCountForReads &&
          KINTSUGI_SAFETY_RULE("reads_pass_waiting_writes");
@@ -164,8 +166,7 @@ void Leader::Submit(RequestPointer request) {
     participant_.KeepAlive(request->request.transaction());
   }
   request->arrival_event_number = context_.transactions.DrawEventNumber();
-  RequestQueues::Queue& queue = queues_.GetQueue(*request);
-  queue.push_back(std::move(request));
+  queues_.AddRequest(std::move(request));
 }
 
 void Leader::Cancel(ConnectionId connection_id, uint64_t sequence) {
@@ -173,6 +174,7 @@ void Leader::Cancel(ConnectionId connection_id, uint64_t sequence) {
     if (request->connection_id != connection_id || request->request.sequence() != sequence) return;
     request->is_cancelled = has_cancellations_ = true;
   };
+  queues_.WakeLockWaiter(connection_id, sequence);
   queues_.VisitWaitingRequests(cancel);
   std::ranges::for_each(queues_.ListRunningRequests(), cancel);
   reader_.snapshot_reads().Cancel(connection_id, sequence);
@@ -186,6 +188,7 @@ void Leader::DropConnection(ConnectionId connection_id) {
   auto is_dropped = [connection_id](const RequestPointer& request) {
     return request->connection_id == connection_id;
   };
+  queues_.WakeLockWaiters();
   queues_.EraseWaitingRequests(is_dropped);
   for (const RequestPointer& request : queues_.ListRunningRequests()) {
     if (!is_dropped(request)) continue;
@@ -206,12 +209,8 @@ NextPoll Leader::Poll() {
   bool may_have_pending_drop = false;
   if (!needs_tick) {
     const int64_t now_us = host_.GetRunningTimeUs();
-    if (std::exchange(last_tick_time_us_, now_us) != now_us) {
-      queues_.RequestWake();
-      participant_.AbortIdleTransactions();
-      reader_.snapshot_reads().ExpireReads();
-      has_cancellations_ |= participant_.ExpireStalledLockWaits();
-    }
+    if (std::exchange(last_tick_time_us_, now_us) != now_us) HandleTick();
+    has_backlog_ = false;
     const uint64_t reference_version = host_.cluster().reference_version;
     if (std::exchange(last_reference_version_, reference_version) != reference_version)
       queues_.RequestWake();
@@ -219,10 +218,10 @@ NextPoll Leader::Poll() {
     // Before the writes, which would never leave the file current for its snapshot.
     if (index_builder_.is_building()) index_builder_.Poll(MayRunWrites());
     if (split_.has_work()) split_.Poll(MayRunWrites());
-    if (queues_.needs_wake()) WakeBlockedRequests();
+    if (queues_.needs_wake()) queues_.WakeBlockedRequests();
     if (ShouldCollectBatch()) queues_.batch() = std::make_shared<StatementBatch>();
-    RunQueue(queues_.reads(), &Leader::MayRunReads);
-    RunQueue(queues_.writes(), &Leader::MayRunWrites);
+    RunQueue(/*runs_writes=*/false);
+    RunQueue(/*runs_writes=*/true);
     if (queues_.needs_wake() && !queues_.blocked().empty()) host_.SchedulePoll(store_.shard_id());
     // Delivering the decision of a hidden write would reveal it.
     if (store_.is_state_current() && !IsFrozen()) is_resolving = participant_.PollResolver();
@@ -251,6 +250,21 @@ NextPoll Leader::Poll() {
   return has_deferred_work ? NextPoll::kOnHeartbeat : next_poll;
 }
 
+void Leader::HandleTick() {
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  // Woken requests return to the front, so waking them on each tick could starve the others.
+  if (!has_backlog_) {
+    last_tick_wake_number_ = context_.transactions.DrawEventNumber();
+    queues_.RequestWake();
+  }
+  queues_.lock_waiters().StartChecks(now_us);
+  if (queues_.running()) queues_.WakeLockWaiters(now_us);
+  participant_.AbortIdleTransactions();
+  reader_.snapshot_reads().ExpireReads();
+  if (queues_.needs_wake()) queues_.WakeBlockedRequests();
+  has_cancellations_ |= participant_.ExpireStalledLockWaits();
+}
+
 void Leader::PollScheduler() {
   if (const ShardStore::FrozenCommit* frozen = store_.frozen_commit()) {
     if (store_.is_busy()) return;
@@ -269,8 +283,8 @@ void Leader::PollWithoutState() {
   if (queues_.GetRequestCount() == 0) return;
   store_.NoteWaitingWork();
   if (!IsFrozen()) return;
-  if (queues_.needs_wake()) WakeBlockedRequests();
-  RunQueue(queues_.reads(), &Leader::MayRunReads);
+  if (queues_.needs_wake()) queues_.WakeBlockedRequests();
+  RunQueue(/*runs_writes=*/false);
 }
 
 std::shared_ptr<const storage::ShardSnapshot> Leader::TakeImage(Lsn min_lsn, Lsn& lsn) {
@@ -318,20 +332,33 @@ bool Leader::PrepareState() {
   return true;
 }
 
-void Leader::RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() const) {
-  if (queue.empty()) return;
+void Leader::RunQueue(bool runs_writes) {
+  if (runs_writes ? queues_.GetWaitingWriteCount() == 0 : queues_.reads().empty()) return;
   const int64_t work_limit = GetThreadWork() + kWorkPerPoll;
-  for (int count = 0; !queue.empty() && (this->*may_run)(); ++count) {
-    if (count == kRequestsPerPoll || GetThreadWork() >= work_limit ||
-        (queues_.batch() && !CanJoinBatch(*queue.front()))) {
+  int64_t budget = kRequestsPerPoll * kBlockedRequestsPerRequest;
+  while (runs_writes ? MayRunWrites() : MayRunReads()) {
+    RequestQueues::Queue& queue = runs_writes ? queues_.SelectWriteQueue() : queues_.reads();
+    if (queue.empty()) return;
+    const RequestPointer& request = queue.front();
+    if (budget <= 0 || GetThreadWork() >= work_limit) {
+      has_backlog_ |= request->queue_number < last_tick_wake_number_;
       return host_.SchedulePoll(store_.shard_id());
     }
-    const Step step = Run(queue.front());
+    if (queues_.batch() && !CanJoinBatch(*request)) return host_.SchedulePoll(store_.shard_id());
+    const int64_t earlier_work = GetThreadWork();
+    request->EndWait();
+    const Step step = Run(request);
+    queues_.NoteStep(request, step);
     if (step == Step::kStalled) return;
-    if (step == Step::kBlocked) queues_.Block(std::move(queue.front()));
+    if (step != Step::kBlocked || GetThreadWork() != earlier_work)
+      budget -= kBlockedRequestsPerRequest;
+    if (step == Step::kBlocked) {
+      budget -= request->lock_wait ? request->lock_wait->weight : 1;
+      queues_.Block(std::move(queue.front()));
+    }
     queue.pop_front();
     // Waiters take released locks before later requests do.
-    if (queues_.needs_wake()) WakeBlockedRequests();
+    if (queues_.needs_wake()) queues_.WakeBlockedRequests();
   }
 }
 
@@ -441,11 +468,6 @@ bool Leader::MayRunWrites() const {
          !store_.pool()->disk_budget().ShouldAwaitTrim();
 }
 
-void Leader::WakeBlockedRequests() {
-  participant_.StartLockPass();
-  queues_.WakeBlockedRequests();
-}
-
 // Lets cancelled statements pass a stalled queue. They need the state, but not the connection.
 void Leader::AnswerCancelledRequests() {
   has_cancellations_ = false;
@@ -471,6 +493,7 @@ void Leader::FailRequestsWithoutDescriptor() {
                                   "too many open files: the worker of shard {} has reached its "
                                   "limit on file descriptors (RLIMIT_NOFILE)",
                                   store_.shard_id());
+  queues_.WakeLockWaiters();
   queues_.EraseWaitingRequests([&](const RequestPointer& request) {
     if (!rpc::IsReadOrWrite(request->request) || request->IsExactlyOnce()) return false;
     host_.clients().Respond(request->connection_id,
@@ -484,12 +507,13 @@ size_t Leader::GetRequestCount() const {
          replicator_.held_response_count();
 }
 
-bool Leader::ShouldCollectBatch() const {
+bool Leader::ShouldCollectBatch() {
   if (queues_.reads().size() + queues_.writes().size() < host_.GetMinBatchSize()) return false;
   // Draining, and requests that cannot join, need a poll that leaves the connection free.
   if (!MayRunWrites() || scheduler_.has_resident() || handover_.holds_transactions()) return false;
+  const RequestQueues::Queue& writes = queues_.SelectWriteQueue();
   return (queues_.reads().empty() || CanJoinBatch(*queues_.reads().front())) &&
-         (queues_.writes().empty() || CanJoinBatch(*queues_.writes().front()));
+         (writes.empty() || CanJoinBatch(*writes.front()));
 }
 
 bool Leader::CanJoinBatch(const PendingRequest& request) const {

@@ -84,14 +84,14 @@ class Leader {
   // Does what is possible while PrepareState() is false.
   void PollWithoutState();
   bool IsFrozen() const { return store_.frozen_commit() != nullptr; }
-  void RunQueue(RequestQueues::Queue& queue, bool (Leader::*may_run)() const);
+  void HandleTick();
+  void RunQueue(bool runs_writes);
   Step Run(const RequestPointer& request);
   // Makes a statement wait for the reference writes that precede the shard's latest rows.
   void RaiseReferenceVersion(rpc::Request& message);
   Step RunVerify(const RequestPointer& request);
   bool MayRunReads() const;
   bool MayRunWrites() const;
-  void WakeBlockedRequests();
   void AnswerCancelledRequests();
   void FailRequestsWithoutDescriptor();
   size_t GetRequestCount() const;
@@ -100,7 +100,7 @@ class Leader {
   // Batches move short statements off a busy event loop. They pass the usual checks on the loop,
   // execute together in the background, and are logged and answered on the loop in that order.
   // Nothing else uses the shard's connection or log meanwhile.
-  bool ShouldCollectBatch() const;
+  bool ShouldCollectBatch();
   bool CanJoinBatch(const PendingRequest& request) const;
   void StartBatch();
   void FinishBatch();
@@ -133,6 +133,9 @@ class Leader {
   Handover handover_;
   uint64_t last_snapshot_before_epoch_ = 0;  // A number of the SnapshotRegistry.
   int64_t last_tick_time_us_ = 0;
+  uint64_t last_tick_wake_number_ = 0;  // An event number, of the last wake that a tick requested.
+  // Whether the last poll lacked the time for a request that was queued before that wake.
+  bool has_backlog_ = false;
   uint64_t last_reference_version_ = 0;
   uint64_t max_writer_reference_version_ = 0;  // See Request.sender_reference_version.
   Lifetime lifetime_;

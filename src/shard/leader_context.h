@@ -23,7 +23,7 @@ struct LeaderContext {
   ConnectionScheduler scheduler{store, replicator, transactions};
   ShardHistory history{host.snapshots(), store};
   EntryWriter writer{host, store, replicator};
-  RequestQueues queues{host, store, scheduler};
+  RequestQueues queues{host, store, scheduler, transactions};
   Responder responder{host, store, replicator, scheduler, transactions};
 
   // The leadership is being handed over, and nothing more is logged in this epoch.

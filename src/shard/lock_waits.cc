@@ -19,6 +19,12 @@ constexpr int64_t kMinRepeatedReservationUs = 5 * kMicrosecondsPerSecond;
 // After this, NOWAIT assumes that a running write of its table and key has locked its row.
 constexpr int64_t kRunningWriteTimeoutUs = kMicrosecondsPerSecond;
 constexpr int64_t kProbeIntervalUs = 20 * kMicrosecondsPerMillisecond;
+// A request that nobody is known to wait for is rarely part of a cycle. In a long queue it repeats
+// its probes at this interval for each unit of the queue's weight, up to kLongProbeIntervalUs.
+constexpr int64_t kProbeIntervalPerWeightUs = 200;
+// Checking this many blockers or locks costs one unit of LockWait::weight.
+constexpr int64_t kBlockersPerWeight = 8;
+constexpr int64_t kLocksPerWeight = 32;
 // A probe may circle in a cycle that its initiator is not part of, so its hops are limited. Only
 // one probe each second has enough of them for a long cycle.
 constexpr uint32_t kMaxHopCount = 1 << 15;
@@ -52,6 +58,20 @@ bool HasTimedOut(const PendingRequest& request, int64_t waited_us) {
   return timeout_us != 0 && waited_us >= timeout_us;
 }
 
+// Requires that a transaction other than `transaction` blocks `request`.
+LockWait MakeLockWait(PendingRequest& request, const Transaction* transaction,
+                      const LockTable& lock_table, int64_t blocker_count) {
+  const std::span<const ShardLock> locks = request.GetLocks();
+  const auto lock = std::ranges::find_if(
+      locks, [&](ShardLock needed) { return lock_table.HasConflict(transaction, needed); });
+  KINTSUGI_CHECK(lock != locks.end());
+  const int64_t timeout_us =
+      request.request.write().lock_timeout_ms() * kMicrosecondsPerMillisecond;
+  return {.lock = *lock,
+          .deadline_us = timeout_us != 0 ? request.blocked_since_us + timeout_us : INT64_MAX,
+          .weight = 1 + blocker_count / kBlockersPerWeight + std::ssize(locks) / kLocksPerWeight};
+}
+
 bool IsReportDue(const PendingRequest& request, int64_t now_us) {
   return request.IsReportDue(now_us) && request.request.write().process_id() != 0;
 }
@@ -71,18 +91,20 @@ rpc::BlockerReport MakeReport(const std::vector<Transaction*>& blockers) {
 
 LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* transaction) {
   if (transactions_.transactions().empty()) return Verdict::kGranted;
+  KINTSUGI_PROBE("transaction.locks_checked");
   std::vector<Transaction*> blockers =
       request.IsFence() ? FindFenceBlockers(request)
                         : transactions_.FindBlockers(transaction, request.GetLocks());
-  PassOtherTables(request, transaction, blockers);
-  const bool must_yield =
-      has_shard_waiter_ && transaction != nullptr && transaction->lock_tags.empty();
-  const Reservation* reservation =
-      transaction != nullptr ? FindReservation(request, *transaction) : nullptr;
-  const bool is_reserved = reservation != nullptr;
-  if (blockers.empty() && !must_yield && !is_reserved) return Verdict::kGranted;
-
+  const bool may_pass = PassOtherTables(request, transaction, blockers);
+  const bool had_blockers = !blockers.empty();
   AbortIdleBlockers(request, blockers);
+  const bool may_yield = blockers.empty() && transaction != nullptr;
+  const bool must_yield =
+      may_yield && transaction->lock_tags.empty() && HasEarlierShardWaiter(request);
+  const auto reservation = may_yield ? FindReservation(request, transaction) : nullptr;
+  const bool is_reserved = reservation != nullptr;
+  if (!had_blockers && !must_yield && !is_reserved) return Verdict::kGranted;
+
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   const int64_t waited_us = request.MeasureWaitUs(now_us);
   if (blockers.empty() && is_reserved) {
@@ -98,24 +120,51 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
 
   const bool is_exclusive = !request.LocksRows() && !request.IsFence();
   // New transactions do not yield to a request that waits for a client.
-  has_shard_waiter_ |= is_exclusive && request.key_hashes().empty() &&
-                       std::ranges::none_of(blockers, &Transaction::is_idle);
+  if (is_exclusive && request.key_hashes().empty() &&
+      std::ranges::none_of(blockers, &Transaction::is_idle)) {
+    EraseEndedShardWaits();
+    request.shard_wait = std::make_shared<bool>();
+    shard_waits_[request.queue_number] = request.shard_wait;
+  }
   if (is_exclusive || request.locks_several_rows) {
-    UpdateReservation(request, blockers, now_us);
+    UpdateReservation(request, transaction, blockers, now_us);
   }
   if (IsReportDue(request, now_us)) SendReport(request, MakeReport(blockers), now_us);
-  if (transaction != nullptr && CanDeadlock(request) &&
-      now_us - request.last_probe_time_us >= kProbeIntervalUs) {
-    const int64_t earlier_wait_us = std::max<int64_t>(
-        std::exchange(request.last_probe_time_us, now_us) - request.blocked_since_us, 0);
-    request.last_probe_initiator = {};
-    rpc::DeadlockProbe probe;
-    if (waited_us / kLongProbeIntervalUs == earlier_wait_us / kLongProbeIntervalUs)
-      probe.set_hop_count(kMaxHopCount - kShortProbeHopCount);
-    *probe.mutable_initiator() = transaction->id;
-    SendProbes(std::move(probe), blockers);
+  if (transaction != nullptr && CanDeadlock(request))
+    StartProbes(request, *transaction, blockers, now_us);
+  if (!request.IsFence() && !may_pass) {
+    request.lock_wait =
+        MakeLockWait(request, transaction, *transactions_.lock_table(), std::ssize(blockers));
   }
   return Verdict::kWait;
+}
+
+void LockWaits::EraseEndedShardWaits() {
+  while (!shard_waits_.empty() && shard_waits_.begin()->second.expired())
+    shard_waits_.erase(shard_waits_.begin());
+}
+
+bool LockWaits::HasEarlierShardWaiter(const PendingRequest& request) {
+  EraseEndedShardWaits();
+  return !shard_waits_.empty() && shard_waits_.begin()->first < request.queue_number;
+}
+
+void LockWaits::StartProbes(PendingRequest& request, const Transaction& transaction,
+                            const std::vector<Transaction*>& blockers, int64_t now_us) {
+  const int64_t interval_us = request.is_awaited
+                                  ? kProbeIntervalUs
+                                  : std::clamp(queue_.total_weight() * kProbeIntervalPerWeightUs,
+                                               kProbeIntervalUs, kLongProbeIntervalUs);
+  if (request.last_probe_time_us != 0 && now_us - request.last_probe_time_us < interval_us) return;
+  const int64_t waited_us = now_us - request.blocked_since_us;
+  const int64_t earlier_wait_us = std::max<int64_t>(
+      std::exchange(request.last_probe_time_us, now_us) - request.blocked_since_us, 0);
+  request.last_probe_initiator = {};
+  rpc::DeadlockProbe probe;
+  if (waited_us / kLongProbeIntervalUs == earlier_wait_us / kLongProbeIntervalUs)
+    probe.set_hop_count(kMaxHopCount - kShortProbeHopCount);
+  *probe.mutable_initiator() = transaction.id;
+  SendProbes(std::move(probe), blockers);
 }
 
 void LockWaits::SendReport(PendingRequest& request, rpc::BlockerReport report, int64_t now_us) {
@@ -124,19 +173,20 @@ void LockWaits::SendReport(PendingRequest& request, rpc::BlockerReport report, i
   host_.clients().SendBlockerReport(request.connection_id, std::move(report));
 }
 
-void LockWaits::PassOtherTables(const PendingRequest& request, const Transaction* transaction,
+bool LockWaits::PassOtherTables(const PendingRequest& request, const Transaction* transaction,
                                 std::vector<Transaction*>& blockers) const {
-  if (blockers.empty() || request.LocksRows() || !request.NamesItsTables()) return;
+  if (blockers.empty() || request.LocksRows() || !request.NamesItsTables()) return false;
   const bool has_locks = transaction != nullptr && !transaction->lock_tags.empty();
   const auto may_pass = [has_locks](const Transaction* blocker) {
     return !blocker->has_exclusive_locks && (blocker->is_idle || has_locks);
   };
-  if (std::ranges::none_of(blockers, may_pass)) return;
+  if (std::ranges::none_of(blockers, may_pass)) return false;
   const std::vector<Transaction*> table_holders =
       transactions_.FindBlockers(transaction, request.ListTableLocks(/*includes_scans=*/true));
   std::erase_if(blockers, [&](Transaction* blocker) {
     return may_pass(blocker) && std::ranges::count(table_holders, blocker) == 0;
   });
+  return true;
 }
 
 void LockWaits::AbortIdleBlockers(const PendingRequest& request,
@@ -158,7 +208,7 @@ void LockWaits::AbortIdleBlockers(const PendingRequest& request,
   });
 }
 
-void LockWaits::UpdateReservation(PendingRequest& request,
+void LockWaits::UpdateReservation(PendingRequest& request, const Transaction* transaction,
                                   const std::vector<Transaction*>& blockers, int64_t now_us) {
   auto& round = request.earlier_transactions;
   const auto has_ended = [](const auto& transaction) { return transaction->has_ended; };
@@ -173,26 +223,38 @@ void LockWaits::UpdateReservation(PendingRequest& request,
     round.emplace();
     for (const Transaction* blocker : blockers) round->push_back(transactions_.Find(blocker->id));
   }
-  if (now_us >= request.reservation_end_us) return;
+  // It would yield to the earlier reservation anyway, and each one costs every request a search.
+  if (now_us >= request.reservation_end_us || FindReservation(request, transaction)) return;
   KINTSUGI_PROBE("transaction.locks_reserved");
-  Reservation& reservation = reservations_.emplace_back();
+  request.reservation = std::make_shared<LockReservation>();
+  reservations_[request.queue_number] = request.reservation;
+  LockReservation& reservation = *request.reservation;
+  reservation.end_time_us = request.reservation_end_us;
   for (const ShardLock& lock : request.GetLocks()) reservation.locks[lock.tag] |= lock.modes;
   for (const Transaction* blocker : blockers) reservation.blocker_keys.push_back(blocker->key());
   reservation.report = MakeReport(blockers);
   reservation.report.set_is_yielding(true);
 }
 
-const LockWaits::Reservation* LockWaits::FindReservation(PendingRequest& request,
-                                                         const Transaction& transaction) const {
+std::shared_ptr<const LockReservation> LockWaits::FindReservation(PendingRequest& request,
+                                                                  const Transaction* transaction) {
   if (request.is_awaited) return nullptr;
-  for (const Reservation& reservation : reservations_) {
+  auto entry = reservations_.begin();
+  while (entry != reservations_.end() && entry->first < request.queue_number) {
+    std::shared_ptr<const LockReservation> reservation = entry->second.lock();
+    if (!reservation || host_.loop().GetMonotonicTimeUs() >= reservation->end_time_us) {
+      entry = reservations_.erase(entry);
+      continue;
+    }
     const auto is_reserved = [&](ShardLock lock) {
-      return storage::HasConflict(reservation.locks, lock);
+      return storage::HasConflict(reservation->locks, lock);
     };
     if (std::ranges::any_of(request.GetLocks(), is_reserved) &&
-        std::ranges::count(reservation.blocker_keys, transaction.key()) == 0) {
-      return &reservation;
+        (transaction == nullptr ||
+         std::ranges::count(reservation->blocker_keys, transaction->key()) == 0)) {
+      return reservation;
     }
+    ++entry;
   }
   return nullptr;
 }
@@ -224,6 +286,8 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
   bool has_expired_wait = false;
   for (const RequestPointer& request : queue) {
     if (!request->request.has_write() || request->is_cancelled) continue;
+    if (request->blocked_since_us != 0 && !HasTimedOut(*request, request->MeasureWaitUs(now_us)))
+      continue;
     if (!has_conflict(*request) || !HasTimedOut(*request, request->MeasureWaitUs(now_us))) continue;
     request->is_cancelled = request->has_lock_timed_out = has_expired_wait = true;
   }

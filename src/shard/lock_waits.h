@@ -1,12 +1,22 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <memory>
 #include <vector>
 
+#include "shard/lock_wait_queue.h"
 #include "shard/request.h"
 #include "shard/transaction_table.h"
 
 namespace kintsugi::shard {
+
+struct LockReservation {
+  storage::LockMap locks;
+  int64_t end_time_us = 0;
+  std::vector<TransactionKey> blocker_keys;
+  rpc::BlockerReport report;  // For the requests that yield.
+};
 
 // Decides whether a WRITE must wait for locks, and finds deadlocks among those that do.
 //
@@ -26,16 +36,12 @@ class LockWaits {
  public:
   enum class Verdict { kGranted, kWait, kTimedOut };
 
-  LockWaits(Host& host, TransactionTable& transactions)
-      : host_(host), transactions_(transactions) {}
+  LockWaits(Host& host, TransactionTable& transactions, const LockWaitQueue& queue)
+      : host_(host), transactions_(transactions), queue_(queue) {}
 
-  // Call it before the waiting requests are checked again, in their order of arrival.
-  void StartPass() {
-    has_shard_waiter_ = false;
-    reservations_.clear();
-  }
   // `transaction` is null for a request outside one. It also aborts blockers that are idle too
-  // long.
+  // long. With kWait it sets `request.lock_wait`, unless something else than a release may soon end
+  // the wait.
   Verdict Check(PendingRequest& request, const Transaction* transaction);
   // Check() does not run while a long statement has the connection. This cancels the WRITEs of
   // `queue` that have waited too long for a transaction or for `running`, and returns whether there
@@ -45,31 +51,36 @@ class LockWaits {
   void ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& request);
 
  private:
-  struct Reservation {
-    storage::LockMap locks;
-    std::vector<TransactionKey> blocker_keys;
-    rpc::BlockerReport report;  // For the requests that yield.
-  };
+  // By the queue number of the request that owns the value.
+  template <typename Value>
+  using RequestMap = std::map<uint64_t, std::weak_ptr<Value>>;
 
+  // Erases them up to the first that has not ended.
+  void EraseEndedShardWaits();
+  // Whether an earlier request waits for the whole shard.
+  bool HasEarlierShardWaiter(const PendingRequest& request);
+  void StartProbes(PendingRequest& request, const Transaction& transaction,
+                   const std::vector<Transaction*>& blockers, int64_t now_us);
   void SendReport(PendingRequest& request, rpc::BlockerReport report, int64_t now_us);
   // Removes the blockers that hold none of the tables of an exclusive request, if waiting for them
-  // could last or deadlock.
-  void PassOtherTables(const PendingRequest& request, const Transaction* transaction,
+  // could last or deadlock. Returns whether that condition holds for any blocker.
+  bool PassOtherTables(const PendingRequest& request, const Transaction* transaction,
                        std::vector<Transaction*>& blockers) const;
   void AbortIdleBlockers(const PendingRequest& request, std::vector<Transaction*>& blockers);
-  void UpdateReservation(PendingRequest& request, const std::vector<Transaction*>& blockers,
-                         int64_t now_us);
-  // Returns null if the request need not yield.
-  const Reservation* FindReservation(PendingRequest& request, const Transaction& transaction) const;
+  void UpdateReservation(PendingRequest& request, const Transaction* transaction,
+                         const std::vector<Transaction*>& blockers, int64_t now_us);
+  // Returns the reservation of an earlier request to which this one must yield, or null.
+  std::shared_ptr<const LockReservation> FindReservation(PendingRequest& request,
+                                                         const Transaction* transaction);
   std::vector<Transaction*> FindFenceBlockers(PendingRequest& request) const;
   // Sets the target of `probe` to each blocker in turn.
   void SendProbes(rpc::DeadlockProbe probe, const std::vector<Transaction*>& blockers);
 
   Host& host_;
   TransactionTable& transactions_;
-  // Of the requests that this pass has checked so far.
-  bool has_shard_waiter_ = false;
-  std::vector<Reservation> reservations_;
+  const LockWaitQueue& queue_;
+  RequestMap<const void> shard_waits_;
+  RequestMap<const LockReservation> reservations_;
 };
 
 }  // namespace kintsugi::shard

@@ -13,6 +13,15 @@
 
 namespace kintsugi::shard {
 
+struct LockReservation;
+
+// A request's wait for one lock, which is enough to keep it from running.
+struct LockWait {
+  ShardLock lock;
+  int64_t deadline_us = INT64_MAX;  // Of its lock timeout.
+  int64_t weight = 1;               // The cost of checking it again, in units of about 3 us.
+};
+
 // A client's request from its arrival to its response.
 struct PendingRequest {
   std::span<const uint64_t> key_hashes() const {
@@ -101,6 +110,11 @@ struct PendingRequest {
     if (blocked_since_us == 0) blocked_since_us = now_us;
     return now_us - blocked_since_us;
   }
+  void EndWait() {
+    lock_wait.reset();
+    reservation = nullptr;
+    shard_wait = nullptr;
+  }
   // Whether it is time for an rpc::BlockerReport.
   bool IsReportDue(int64_t now_us) const {
     constexpr int64_t kReportIntervalUs = 100'000;
@@ -140,6 +154,7 @@ struct PendingRequest {
   uint32_t origin = 0;
   uint64_t sequence_floor = 0;
   LogicalTime sender_clock;
+  uint64_t queue_number = 0;  // Its position in the order of arrival. Unique, and never zero.
   uint64_t arrival_event_number = 0;  // See TransactionTable::DrawEventNumber().
   // Those of its snapshot. Null means the latest.
   std::shared_ptr<const storage::ReferenceSnapshot> references;
@@ -171,7 +186,10 @@ struct PendingRequest {
   // For a fence: the transactions that were open when it first ran. For a request for several keys
   // or the shard: its blockers at `round_start_us`.
   std::optional<std::vector<std::shared_ptr<Transaction>>> earlier_transactions;
-  // See LockWaits.
+  // These three describe the wait of its last attempt, and end with the next one. See LockWaits.
+  std::optional<LockWait> lock_wait;
+  std::shared_ptr<LockReservation> reservation;
+  std::shared_ptr<const void> shard_wait;
   int64_t round_start_us = 0;
   int64_t reservation_end_us = 0;
   bool is_awaited = false;  // A probe has shown that another request waits for its transaction.

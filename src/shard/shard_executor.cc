@@ -82,7 +82,7 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
 
 std::optional<Step> ShardExecutor::AdmitWrite(PendingRequest& request, Transaction* transaction) {
   const rpc::Request& message = request.request;
-  if (store_.state().HasUnsafePreparedTransaction()) return Step::kBlocked;
+  if (participant_.HasUnsafePreparedTransaction()) return Step::kBlocked;
   if (message.write().locks_deferred_references() && transaction != nullptr) {
     return LockDeferredReferences(request, *transaction);
   }

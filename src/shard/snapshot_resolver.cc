@@ -125,8 +125,7 @@ std::optional<Step> SnapshotResolver::AskAboutPreparedTransactions(PendingReques
 std::optional<Step> SnapshotResolver::AwaitOutcomes(
     PendingRequest& request, absl::FunctionRef<bool(const Transaction&)> needs_outcome) {
   const Transaction* awaited = nullptr;
-  for (Transaction* holder : context_.transactions.FindKeyHolders(nullptr, request.GetReadKeys())) {
-    if (!holder->is_prepared) continue;
+  for (Transaction* holder : context_.transactions.FindPreparedKeyHolders(request.GetReadKeys())) {
     if (needs_outcome(*holder)) {
       awaited = holder;
       ReportWait(request, *holder);

@@ -26,6 +26,7 @@ constexpr uint32_t kPreciseLockTimeoutMs = 50;
 // A transaction that is busy on other shards sends a keep-alive only each second.
 constexpr int64_t kMinIdleTimeoutMs = 2000;
 constexpr int64_t kKeepAliveTimeoutUs = 5 * kMicrosecondsPerSecond;
+constexpr int64_t kIdleCheckIntervalUs = 100 * kMicrosecondsPerMillisecond;
 // A batch may have both an IDLE keep-alive and the request that followed it.
 constexpr int64_t kMinIdleDurationUs = 300 * kMicrosecondsPerMillisecond;
 
@@ -51,7 +52,7 @@ TransactionParticipant::TransactionParticipant(LeaderContext& context)
       writer_(context.writer),
       queues_(context.queues),
       responder_(context.responder),
-      lock_waits_(host_, transactions_),
+      lock_waits_(host_, transactions_, queues_.lock_waiters()),
       resolver_(host_, store_, context.replicator, transactions_,
                 [this](rpc::Request message) { SubmitOwnRequest(std::move(message)); }),
       wake_timer_(host_.loop()) {}
@@ -97,24 +98,27 @@ bool TransactionParticipant::NeedsRowLocks(const PendingRequest& request,
                                            const Transaction* transaction) const {
   if (!request.LocksRows() || request.request.statement().sql().empty()) return false;
   if (transaction != nullptr && !transaction->locks_shard) return true;
-  return !transactions_.FindKeyHolders(transaction, request.GetReadKeys()).empty();
+  return transactions_.HasKeyHolders(transaction, request.GetReadKeys());
 }
 
 std::unique_ptr<storage::LockCollector> TransactionParticipant::MakeLockCollector(
     const PendingRequest& request, const Transaction* transaction) const {
   const rpc::Request& message = request.request;
-  storage::LockMap foreign_locks;
-  if (message.write().skips_locked_rows() || message.read().skips_locked_rows()) {
-    foreign_locks = transactions_.CopyForeignLocks(transaction);
+  const bool skips_rows = message.write().skips_locked_rows() || message.read().skips_locked_rows();
+  storage::ConflictPredicate is_locked;
+  if (skips_rows && !transactions_.lock_table()->empty()) {
+    is_locked = [lock_table = transactions_.lock_table(), transaction](ShardLock lock) {
+      return lock_table->IsLockedByOthers(transaction, lock);
+    };
   }
   const bool has_many_locks =
       transaction != nullptr && transaction->lock_tags.size() > kMaxLockedValueCount;
   // A wider lock would wait for the rows that it has skipped.
-  const size_t max_value_count = !foreign_locks.empty() ? SIZE_MAX
-                                 : has_many_locks       ? kMaxFurtherValueCount
-                                                        : kMaxLockedValueCount.value();
-  return std::make_unique<storage::LockCollector>(message, max_value_count,
-                                                  std::move(foreign_locks));
+  const bool may_escalate = !skips_rows || !transactions_.HasKeyHolders(transaction, {});
+  const size_t max_value_count = !may_escalate    ? SIZE_MAX
+                                 : has_many_locks ? kMaxFurtherValueCount
+                                                  : kMaxLockedValueCount.value();
+  return std::make_unique<storage::LockCollector>(message, max_value_count, std::move(is_locked));
 }
 
 std::optional<Step> TransactionParticipant::AcquireLocks(PendingRequest& request,
@@ -158,6 +162,7 @@ std::optional<Step> TransactionParticipant::AwaitLocks(PendingRequest& request,
   if (timeout_ms != 0 && timeout_ms < kPreciseLockTimeoutMs && !wake_timer_.is_pending()) {
     wake_timer_.Start(timeout_ms * kMicrosecondsPerMillisecond, [this] {
       queues_.RequestWake();
+      queues_.lock_waiters().StartChecks(host_.loop().GetMonotonicTimeUs());
       host_.SchedulePoll(store_.shard_id());
     });
   }
@@ -176,7 +181,7 @@ Status TransactionParticipant::AddWrite(Transaction& transaction, storage::Logge
   transaction.write_ends.push_back({transaction.writes.size(), request_bytes});
   transaction.is_long |= transaction.writes.is_long();
   if (transaction.write_ends.size() > kLockEscalationWriteCount && !transaction.locks_shard &&
-      transactions_.FindKeyHolders(&transaction, {}).empty()) {
+      !transactions_.HasKeyHolders(&transaction, {})) {
     transactions_.LockKeys(transaction, {}, lock_mode::kExclusive);
   }
   return {};
@@ -274,7 +279,7 @@ Step TransactionParticipant::RunPrepare(const PendingRequest& request) {
 
 void TransactionParticipant::MarkPrepared(Transaction& transaction, ShardId deciding_shard_id,
                                           bool has_writes) {
-  transaction.is_prepared = true;
+  transactions_.MarkPrepared(transaction);
   transaction.deciding_shard_id = deciding_shard_id;
   transaction.has_prepared_writes = has_writes;
   if (!has_writes) return;
@@ -474,9 +479,14 @@ std::shared_ptr<Transaction> TransactionParticipant::FindCommittableTransaction(
   return nullptr;
 }
 
+bool TransactionParticipant::HasUnsafePreparedTransaction() {
+  if (may_have_unsafe_prepared_)
+    may_have_unsafe_prepared_ = store_.state().HasUnsafePreparedTransaction();
+  return may_have_unsafe_prepared_;
+}
+
 bool TransactionParticipant::HasOpenTransactions() const {
-  return std::any_of(transactions_.transactions().begin(), transactions_.transactions().end(),
-                     [](const auto& entry) { return !entry.second->is_prepared; });
+  return transactions_.transactions().size() > transactions_.prepared_count();
 }
 
 void TransactionParticipant::MarkTransactions() {
@@ -514,12 +524,17 @@ void TransactionParticipant::KeepAlive(const rpc::TransactionId& id,
 }
 
 void TransactionParticipant::HandleProbe(const rpc::DeadlockProbe& probe) {
-  for (const RequestPointer& request : queues_.blocked()) {
-    if (MakeTransactionKey(request->request.transaction()) == MakeTransactionKey(probe.target())) {
-      request->is_awaited = true;
-      return lock_waits_.ForwardProbe(probe, *request);
-    }
+  const TransactionKey key = MakeTransactionKey(probe.target());
+  PendingRequest* request = queues_.lock_waiters().FindWaiter(key);
+  if (request == nullptr) {
+    const auto blocked = std::ranges::find(queues_.blocked(), key, [](const RequestPointer& other) {
+      return MakeTransactionKey(other->request.transaction());
+    });
+    if (blocked == queues_.blocked().end()) return;
+    request = blocked->get();
   }
+  request->is_awaited = true;
+  lock_waits_.ForwardProbe(probe, *request);
 }
 
 void TransactionParticipant::AbortIdleTransactions() {
@@ -527,6 +542,8 @@ void TransactionParticipant::AbortIdleTransactions() {
       std::max(host_.config().idle_transaction_timeout_ms, kMinIdleTimeoutMs) *
       kMicrosecondsPerMillisecond;
   const int64_t now_us = host_.GetRunningTimeUs();
+  if (now_us < next_idle_check_time_us_) return;
+  next_idle_check_time_us_ = now_us + kIdleCheckIntervalUs;
   std::vector<std::pair<std::shared_ptr<Transaction>, std::string_view>> aborts;
   for (const auto& [key, transaction] : transactions_.transactions()) {
     if (transaction->is_prepared) continue;
@@ -563,7 +580,7 @@ void TransactionParticipant::SubmitOwnRequest(rpc::Request message) {
   KeepAlive(message.transaction());
   auto request = std::make_shared<PendingRequest>();
   request->request = std::move(message);
-  queues_.writes().push_back(std::move(request));
+  queues_.AddRequest(std::move(request));
   host_.SchedulePoll(store_.shard_id());
 }
 

@@ -53,6 +53,8 @@ class TransactionParticipant {
   Step RunForget(const PendingRequest& request);
   Step RunRollbackTo(const PendingRequest& request);
 
+  // See ShardState::HasUnsafePreparedTransaction().
+  bool HasUnsafePreparedTransaction();
   bool HasOpenTransactions() const;
   void MarkTransactions();
   // Whether a transaction that was open at the last MarkTransactions() still is.
@@ -70,8 +72,6 @@ class TransactionParticipant {
   void AbortIdleTransactions();
   // See LockWaits::ExpireWaitsBehind().
   bool ExpireStalledLockWaits();
-  // Call it before the blocked requests run again.
-  void StartLockPass() { lock_waits_.StartPass(); }
   // See TransactionResolver::Poll().
   bool PollResolver() { return resolver_.Poll(); }
 
@@ -101,6 +101,8 @@ class TransactionParticipant {
   TransactionResolver resolver_;
   // A transaction with a later start_time_us waits before it begins on this shard.
   int64_t max_start_time_us_ = INT64_MAX;
+  int64_t next_idle_check_time_us_ = 0;
+  bool may_have_unsafe_prepared_ = true;  // No current leader prepares such a transaction.
   Timer wake_timer_;
   Lifetime lifetime_;
 };

@@ -11,6 +11,7 @@ namespace kintsugi::shard {
 namespace {
 
 constexpr size_t kMaxAbortRecordCount = 256;
+constexpr LockModes kAllModes = ~LockModes{0};
 
 constexpr LockModes AddIntention(LockModes modes) { return modes | GetIntention(modes); }
 
@@ -76,21 +77,30 @@ std::shared_ptr<Transaction> TransactionTable::Begin(const rpc::TransactionId& i
                                                      ConnectionId connection_id) {
   auto transaction = std::make_shared<Transaction>();
   transaction->id = id;
+  transaction->number = DrawEventNumber();
   transaction->connection_id = connection_id;
   KINTSUGI_CHECK(transactions_.emplace(transaction->key(), transaction).second);
   return transaction;
 }
 
+void TransactionTable::MarkPrepared(Transaction& transaction) {
+  KINTSUGI_CHECK(!transaction.has_ended && !transaction.is_prepared);
+  transaction.is_prepared = true;
+  ++prepared_count_;
+  for (const uint64_t tag : transaction.lock_tags)
+    lock_table_->UpdateModes(transaction, tag, kAllModes, /*added_modes=*/0);
+}
+
+void TransactionTable::MarkReader(Transaction& transaction) {
+  if (!std::exchange(transaction.has_read_locks, true)) ++reader_count_;
+}
+
 void TransactionTable::End(Transaction& transaction) {
   if (std::exchange(transaction.has_ended, true)) return;
-  for (const uint64_t tag : transaction.lock_tags) {
-    const auto entry = holders_.find(tag);
-    auto& holders = entry->second;
-    holders.erase(std::ranges::find(holders, &transaction, &Holder::transaction));
-    if (holders.empty()) holders_.erase(entry);
-  }
-  // This frees a large table.
-  if (holders_.empty()) holders_.clear();
+  for (const uint64_t tag : transaction.lock_tags) lock_table_->RemoveHolder(transaction, tag);
+  if (transaction.is_prepared) --prepared_count_;
+  if (transaction.has_read_locks) --reader_count_;
+  if (release_handler_) release_handler_(transaction);
   transaction.registration = nullptr;
   transaction.lock_share = nullptr;
   transactions_.erase(transaction.key());
@@ -117,27 +127,32 @@ std::string_view TransactionTable::FindAbortCause(const rpc::TransactionId& id) 
 }
 
 std::vector<Transaction*> TransactionTable::FindBlockers(const Transaction* requester,
-                                                         std::span<const ShardLock> locks) const {
+                                                         std::span<const ShardLock> locks,
+                                                         bool is_prepared_only) const {
   std::vector<Transaction*> blockers;
   absl::flat_hash_set<const Transaction*> known_blockers;
-  for (const ShardLock& lock : locks) {
-    const auto entry = holders_.find(lock.tag);
-    if (entry == holders_.end()) continue;
-    const LockModes conflicting_modes = GetConflictingModes(lock.modes);
-    for (const auto& [holder, modes] : entry->second) {
-      if ((modes & conflicting_modes) != 0 && holder != requester &&
-          known_blockers.insert(holder).second) {
-        blockers.push_back(holder);
-      }
-    }
-  }
+  const auto add_blocker = [&](Transaction* holder) {
+    if (holder != requester && known_blockers.insert(holder).second) blockers.push_back(holder);
+    return true;
+  };
+  for (const ShardLock& lock : locks)
+    lock_table_->VisitBlockers(lock, add_blocker, is_prepared_only);
   return blockers;
 }
 
-std::vector<Transaction*> TransactionTable::FindKeyHolders(
-    const Transaction* requester, std::span<const uint64_t> key_hashes) const {
-  if (!has_locks()) return {};
-  return FindBlockers(requester, MakeKeyLocks(key_hashes, lock_mode::kExclusive));
+bool TransactionTable::HasKeyHolders(const Transaction* requester,
+                                     std::span<const uint64_t> key_hashes) const {
+  return !lock_table_->empty() &&
+         std::ranges::any_of(MakeKeyLocks(key_hashes, lock_mode::kExclusive), [&](ShardLock lock) {
+           return lock_table_->HasConflict(requester, lock);
+         });
+}
+
+std::vector<Transaction*> TransactionTable::FindPreparedKeyHolders(
+    std::span<const uint64_t> key_hashes) const {
+  if (prepared_count_ == 0) return {};
+  return FindBlockers(nullptr, MakeKeyLocks(key_hashes, lock_mode::kExclusive),
+                      /*is_prepared_only=*/true);
 }
 
 void TransactionTable::LockKeys(Transaction& transaction, std::span<const uint64_t> key_hashes,
@@ -161,13 +176,7 @@ void TransactionTable::AddLocks(Transaction& transaction, std::span<const ShardL
 
 bool TransactionTable::AddLock(Transaction& transaction, ShardLock lock) {
   KINTSUGI_CHECK(!transaction.has_ended);
-  auto& holders = holders_[lock.tag];
-  auto* const holder = std::ranges::find(holders, &transaction, &Holder::transaction);
-  if (holder != holders.end()) {
-    holder->modes |= lock.modes;
-    return false;
-  }
-  holders.push_back({&transaction, lock.modes});
+  if (!lock_table_->UpdateModes(transaction, lock.tag, kAllModes, lock.modes)) return false;
   transaction.lock_tags.push_back(lock.tag);
   return true;
 }
@@ -175,28 +184,26 @@ bool TransactionTable::AddLock(Transaction& transaction, ShardLock lock) {
 void TransactionTable::ShareKeys(Transaction& transaction) {
   using namespace lock_mode;  // NOLINT(google-build-using-namespace)
   for (const uint64_t tag : transaction.lock_tags) {
-    LockModes& modes =
-        std::ranges::find(holders_.at(tag), &transaction, &Holder::transaction)->modes;
-    if ((modes & kExclusive) != 0) modes |= kAccess;
-    if ((modes & GetIntention(kExclusive)) != 0) modes |= GetIntention(kAccess);
-    modes &= ~AddIntention(kExclusive);
+    const LockModes modes = lock_table_->GetModes(transaction, tag);
+    const LockModes shared_modes =
+        ((modes & kExclusive) != 0 ? kAccess : 0) |
+        ((modes & GetIntention(kExclusive)) != 0 ? GetIntention(kAccess) : 0);
+    lock_table_->UpdateModes(transaction, tag, ~AddIntention(kExclusive), shared_modes);
   }
   transaction.locks_shard = transaction.has_exclusive_locks = false;
   transaction.has_row_locks = true;
+  if (release_handler_) release_handler_(transaction);
 }
 
 bool TransactionTable::OverlapsOwnWrites(const Transaction& transaction,
                                          std::span<const ShardLock> locks) const {
   using namespace lock_mode;  // NOLINT(google-build-using-namespace)
   return std::ranges::any_of(locks, [&](ShardLock lock) {
-    const auto entry = holders_.find(lock.tag);
-    if (entry == holders_.end()) return false;
-    const auto* holder = std::ranges::find(entry->second, &transaction, &Holder::transaction);
-    if (holder == entry->second.end()) return false;
+    const LockModes held_modes = lock_table_->GetModes(transaction, lock.tag);
     // Without kWrite, these come from FOR UPDATE and the like.
     const LockModes ignored_modes =
-        (holder->modes & kWrite) != 0 ? 0 : kShare | kNoKeyUpdate | kUpdate;
-    return (holder->modes & ~ignored_modes & GetConflictingModes(lock.modes)) != 0;
+        (held_modes & kWrite) != 0 ? 0 : kShare | kNoKeyUpdate | kUpdate;
+    return held_modes != 0 && (held_modes & ~ignored_modes & GetConflictingModes(lock.modes)) != 0;
   });
 }
 
@@ -205,8 +212,7 @@ bool TransactionTable::HasDeferredLocks(const Transaction& transaction,
   using namespace lock_mode;  // NOLINT(google-build-using-namespace)
   return std::ranges::any_of(locks, [&](ShardLock lock) {
     if ((lock.modes & kDeferredReference) == 0) return false;
-    const LockModes held_modes =
-        std::ranges::find(holders_.at(lock.tag), &transaction, &Holder::transaction)->modes;
+    const LockModes held_modes = lock_table_->GetModes(transaction, lock.tag);
     return (held_modes & (kKeyShare | kShare | kNoKeyUpdate | kUpdate | kWrite)) == 0;
   });
 }
@@ -215,19 +221,7 @@ std::vector<ShardLock> TransactionTable::ListLocks(const Transaction& transactio
   std::vector<ShardLock> locks;
   locks.reserve(transaction.lock_tags.size());
   for (const uint64_t tag : transaction.lock_tags) {
-    locks.push_back(
-        {tag, std::ranges::find(holders_.at(tag), &transaction, &Holder::transaction)->modes});
-  }
-  return locks;
-}
-
-storage::LockMap TransactionTable::CopyForeignLocks(const Transaction* requester) const {
-  storage::LockMap locks;
-  locks.reserve(holders_.size());
-  for (const auto& [tag, holders] : holders_) {
-    for (const auto& [holder, modes] : holders) {
-      if (holder != requester) locks[tag] |= modes;
-    }
+    locks.push_back({tag, lock_table_->GetModes(transaction, tag)});
   }
   return locks;
 }
@@ -254,7 +248,7 @@ void TransactionTable::RestoreLocks(Transaction& transaction,
   KINTSUGI_CHECK(prepared.lock_tags_size() == prepared.lock_modes_size());
   for (int index = 0; index < prepared.lock_tags_size(); ++index) {
     AddLock(transaction, {prepared.lock_tags(index), prepared.lock_modes(index)});
-    transaction.has_read_locks |= (prepared.lock_modes(index) & lock_mode::kRead) != 0;
+    if ((prepared.lock_modes(index) & lock_mode::kRead) != 0) MarkReader(transaction);
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
@@ -10,8 +9,10 @@
 #include <string_view>
 #include <vector>
 
+#include "common/function.h"
 #include "common/shard_lock.h"
 #include "replication/lock_totals.h"
+#include "shard/lock_table.h"
 #include "shard/replication_names.h"
 #include "storage/execution/row_lock_set.h"
 
@@ -33,6 +34,7 @@ struct Transaction {
   TransactionKey key() const { return MakeTransactionKey(id); }
 
   rpc::TransactionId id;
+  uint64_t number = 0;  // Rises with each TransactionTable::Begin().
   ConnectionId connection_id = 0;
   int32_t process_id = 0;  // See rpc::Write.
   // The statements of the WRITEs that succeeded. PREPARE moves them into the shard's state.
@@ -46,8 +48,8 @@ struct Transaction {
   bool needs_undo = false;         // One of its writes has failed without undo information.
   int cold_repeat_count = 0;       // How often repeating `writes` has needed the disk.
   bool has_own_migration = false;  // The next repetition of `writes` renews their digests.
-  bool is_prepared = false;
-  bool is_marked = false;  // A Handover measures when it ends.
+  bool is_prepared = false;        // See TransactionTable::MarkPrepared().
+  bool is_marked = false;          // A Handover measures when it ends.
   bool has_ended = false;
 
   // The keys whose rows it may have changed or locked, unless it `covers_shard`.
@@ -107,6 +109,11 @@ class TransactionTable {
   const Map& transactions() const { return transactions_; }
   std::shared_ptr<Transaction> Find(const rpc::TransactionId& id) const;
   std::shared_ptr<Transaction> Begin(const rpc::TransactionId& id, ConnectionId connection_id);
+  void MarkPrepared(Transaction& transaction);
+  size_t prepared_count() const { return prepared_count_; }
+  // Sets Transaction::has_read_locks.
+  void MarkReader(Transaction& transaction);
+  bool has_readers() const { return reader_count_ != 0; }
   // Releases the transaction's locks.
   void End(Transaction& transaction);
   // Ends a transaction whose coordinator has not asked for that. `cause` must be a literal.
@@ -114,13 +121,19 @@ class TransactionTable {
   // Explains why a transaction that has written to this shard is not in the table.
   std::string_view FindAbortCause(const rpc::TransactionId& id) const;
 
-  bool has_locks() const { return !holders_.empty(); }
+  std::shared_ptr<const LockTable> lock_table() const { return lock_table_; }
+  // `handler` is called whenever a transaction has ended or weakened its locks.
+  void set_release_handler(Function<void(const Transaction&)> handler) {
+    release_handler_ = std::move(handler);
+  }
   // Returns the transactions other than `requester` whose locks conflict with `locks`.
   std::vector<Transaction*> FindBlockers(const Transaction* requester,
-                                         std::span<const ShardLock> locks) const;
-  // Returns those that have any lock within `key_hashes`. No keys means the whole shard.
-  std::vector<Transaction*> FindKeyHolders(const Transaction* requester,
-                                           std::span<const uint64_t> key_hashes) const;
+                                         std::span<const ShardLock> locks,
+                                         bool is_prepared_only = false) const;
+  // Whether another transaction has any lock within `key_hashes`. No keys means the whole shard.
+  bool HasKeyHolders(const Transaction* requester, std::span<const uint64_t> key_hashes) const;
+  // Returns the prepared transactions that have one.
+  std::vector<Transaction*> FindPreparedKeyHolders(std::span<const uint64_t> key_hashes) const;
   // These require that there are no blockers. `mode` is kAccess or kExclusive.
   void LockKeys(Transaction& transaction, std::span<const uint64_t> key_hashes, LockModes mode);
   void AddLocks(Transaction& transaction, std::span<const ShardLock> locks);
@@ -131,7 +144,6 @@ class TransactionTable {
   // Whether `locks`, which `transaction` has, defer a lock on a row that others could still lock.
   bool HasDeferredLocks(const Transaction& transaction, std::span<const ShardLock> locks) const;
   std::vector<ShardLock> ListLocks(const Transaction& transaction) const;
-  storage::LockMap CopyForeignLocks(const Transaction* requester) const;
 
   // These store the locks in a PREPARE entry, and take them from one.
   void SaveLocks(const Transaction& transaction, rpc::PreparedTransaction& prepared) const;
@@ -147,18 +159,17 @@ class TransactionTable {
     std::string_view cause;
   };
 
-  struct Holder {
-    Transaction* transaction = nullptr;
-    LockModes modes = 0;
-  };
-
   // Returns whether the transaction had no lock on that tag.
   bool AddLock(Transaction& transaction, ShardLock lock);
 
   Map transactions_;
   std::vector<AbortRecord> recent_aborts_;
   int64_t max_discarded_start_time_us_ = INT64_MIN;  // Of the older AbortRecords.
-  absl::flat_hash_map<uint64_t, absl::InlinedVector<Holder, 1>> holders_;  // By tag. None is empty.
+  // Statements with SKIP LOCKED share it, and may outlive the leader.
+  const std::shared_ptr<LockTable> lock_table_ = std::make_shared<LockTable>();
+  Function<void(const Transaction&)> release_handler_;
+  size_t prepared_count_ = 0;
+  size_t reader_count_ = 0;
   uint64_t last_event_number_ = 0;
 };
 

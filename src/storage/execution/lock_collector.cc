@@ -162,9 +162,9 @@ class LockCollector::RowValues {
 };
 
 LockCollector::LockCollector(const rpc::Request& request, size_t max_value_count,
-                             LockMap foreign_locks)
+                             ConflictPredicate is_locked)
     : request_(request),
-      foreign_locks_(std::move(foreign_locks)),
+      is_locked_(std::move(is_locked)),
       locks_(max_value_count),
       is_complete_(rules_.ParseFromString(request.write().lock_rules())) {}
 
@@ -269,8 +269,9 @@ bool LockCollector::HasSeveralRows() const {
 }
 
 bool LockCollector::IsRowLocked(std::span<sqlite3_value*> arguments) const {
+  if (!is_locked_) return false;
   const std::optional<LockCall> call = ParseLockCall(arguments);
-  return call && HasConflict(foreign_locks_, call->value, call->modes);
+  return call && IsValueLocked(is_locked_, call->value, call->modes);
 }
 
 void LockCollector::NoteProposedRow(std::string_view note) {

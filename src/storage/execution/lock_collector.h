@@ -20,8 +20,10 @@ namespace kintsugi::storage {
 // conflict commute: see src/shard/README.md.
 class LockCollector final : public RowChangeConsumer {
  public:
-  // `request` must outlive it. `foreign_locks` are those of other transactions, for IsRowLocked().
-  LockCollector(const rpc::Request& request, size_t max_value_count, LockMap foreign_locks = {});
+  // `request` must outlive it. IsRowLocked() calls `is_locked`, on the executing thread. If that
+  // is null, no row is locked.
+  LockCollector(const rpc::Request& request, size_t max_value_count,
+                ConflictPredicate is_locked = nullptr);
 
   Status AddChange(const RowChange& change) override;
   // Implement kintsugi_lock_row() and kintsugi_is_row_locked(). The arguments are the table's id,
@@ -75,7 +77,7 @@ class LockCollector final : public RowChangeConsumer {
   void AwaitAllRemovals();
 
   const rpc::Request& request_;
-  const LockMap foreign_locks_;
+  const ConflictPredicate is_locked_;
   rpc::LockRules rules_;
   RowLockSet locks_;
   bool is_complete_;

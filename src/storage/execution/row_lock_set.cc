@@ -79,11 +79,10 @@ bool HasConflict(const LockMap& held_locks, ShardLock lock) {
   return held != held_locks.end() && (held->second & GetConflictingModes(lock.modes)) != 0;
 }
 
-bool HasConflict(const LockMap& held_locks, const LockedValue& value, LockModes modes) {
-  return HasConflict(held_locks, {MakeValueTag(value), modes}) ||
-         HasConflict(held_locks,
-                     {MakeKeyTag(value.table_id, value.key_hash), GetIntention(modes)}) ||
-         HasConflict(held_locks, {MakeTableTag(value.table_id), GetIntention(modes)});
+bool IsValueLocked(const ConflictPredicate& is_locked, const LockedValue& value, LockModes modes) {
+  return is_locked({MakeValueTag(value), modes}) ||
+         is_locked({MakeKeyTag(value.table_id, value.key_hash), GetIntention(modes)}) ||
+         is_locked({MakeTableTag(value.table_id), GetIntention(modes)});
 }
 
 void RowLockSet::LockValue(const LockedValue& value, LockModes modes) {

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -52,9 +53,13 @@ struct LockedValue {
   uint64_t value_hash = 0;
 };
 
-// Whether a request for `lock`, or for `modes` on `value`, would wait for one of `held_locks`.
+// Whether a request for `lock` would wait for one of `held_locks`.
 bool HasConflict(const LockMap& held_locks, ShardLock lock);
-bool HasConflict(const LockMap& held_locks, const LockedValue& value, LockModes modes);
+
+// Returns whether a request for the lock would wait.
+using ConflictPredicate = std::function<bool(ShardLock)>;
+// Whether a request for `modes` on `value` would wait, on any level.
+bool IsValueLocked(const ConflictPredicate& is_locked, const LockedValue& value, LockModes modes);
 
 // The locks of one statement on three levels: tables, their distribution keys, and values. Too many
 // locks on one level of a table escalate to the level above.
