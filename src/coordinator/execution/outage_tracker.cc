@@ -17,6 +17,8 @@ constexpr int kMinWaitingSessionCount = 4;
 // one waits this long for the probes, which pause while no statement needs a worker that is down.
 constexpr int64_t kRefusalDurationUs = kMicrosecondsPerSecond;
 constexpr int64_t kProbeIntervalUs = 200 * kMicrosecondsPerMillisecond;
+// Probes that are this late show a pause of this thread, during which it could read no answer.
+constexpr int64_t kMaxProbeDelayUs = 300 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -46,6 +48,18 @@ void OutageTracker::RecordSilence(NodeId node_id, int64_t start_time_us) {
   ScheduleProbes();
 }
 
+void OutageTracker::RestartSilences() {
+  for (auto& [node_id, start_time_us] : silence_start_times_us_) {
+    start_time_us = loop_.GetMonotonicTimeUs();
+  }
+}
+
+void OutageTracker::DiscountOwnPause() {
+  if (loop_.GetMonotonicTimeUs() - kMaxProbeDelayUs < probe_time_us_) return;
+  probe_time_us_ = INT64_MAX;
+  RestartSilences();
+}
+
 std::optional<int64_t> OutageTracker::FindFailureTimeUs(NodeId node_id) const {
   std::optional<int64_t> time_us;
   for (const auto* start_times_us : {&silence_start_times_us_, &stall_start_times_us_}) {
@@ -63,6 +77,7 @@ bool OutageTracker::HaveMostWorkersFailed() const {
 std::optional<OutageTracker::Outage> OutageTracker::FindOutage(ShardId shard_id) {
   const std::optional<ShardLocation> location = cluster_.LocateShard(shard_id);
   if (!location || HaveMostWorkersFailed()) return std::nullopt;
+  DiscountOwnPause();
   const auto has_restarted = [this](const Member& placement) {
     return placement.incarnation != cluster_.GetIncarnation(placement.node_id);
   };
@@ -115,10 +130,14 @@ Status OutageTracker::MakeOutageError(ShardId shard_id) const {
 }
 
 void OutageTracker::ScheduleProbes() {
-  if (!probe_timer_.is_pending()) probe_timer_.Start(kProbeIntervalUs, [this] { SendProbes(); });
+  if (probe_timer_.is_pending()) return;
+  probe_time_us_ = loop_.GetMonotonicTimeUs() + kProbeIntervalUs;
+  probe_timer_.Start(kProbeIntervalUs, [this] { SendProbes(); });
 }
 
 void OutageTracker::SendProbes() {
+  DiscountOwnPause();
+  probe_time_us_ = INT64_MAX;
   for (const auto& [node_id, start_time_us] : silence_start_times_us_) {
     if (waiting_sessions_.empty() && stall_start_times_us_.contains(node_id)) continue;
     send_ping_(node_id);

@@ -39,6 +39,8 @@ class OutageTracker {
   void RecordAnswer(NodeId node_id) {
     if (!silence_start_times_us_.empty()) silence_start_times_us_.erase(node_id);
   }
+  // Times every silence from now on, because so far it may have been this coordinator's own fault.
+  void RestartSilences();
 
   bool HasFailedWorker() const {
     return !silence_start_times_us_.empty() || !stall_start_times_us_.empty();
@@ -58,6 +60,7 @@ class OutageTracker {
   // Returns nullopt unless the worker is silent or stalled.
   std::optional<int64_t> FindFailureTimeUs(NodeId node_id) const;
   bool HaveMostWorkersFailed() const;
+  void DiscountOwnPause();
   void ScheduleProbes();
   void SendProbes();
 
@@ -71,7 +74,8 @@ class OutageTracker {
   std::map<std::pair<ShardId, NodeId>, int64_t> fault_start_times_us_;
   // The sessions that have waited for an outage since the last probes.
   absl::flat_hash_set<const Cancellation*> waiting_sessions_;
-  int64_t refusal_end_time_us_ = 0;  // Until then, statements do not wait for an outage.
+  int64_t refusal_end_time_us_ = 0;    // Until then, statements do not wait for an outage.
+  int64_t probe_time_us_ = INT64_MAX;  // When the next probes are due.
   Timer probe_timer_;
 };
 

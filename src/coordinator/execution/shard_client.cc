@@ -60,9 +60,9 @@ ShardClient::ShardClient(EventLoop& loop, ClusterView& cluster, rpc::Credentials
 ShardClient::~ShardClient() = default;
 
 void ShardClient::SetSession(uint32_t origin, uint64_t session_id) {
-  origin_ = origin;
   if (std::exchange(session_id_, session_id) != session_id) worker_reference_version_ = 0;
   if (session_id == 0) return;
+  origin_ = origin;
   next_sequence_ = std::max(next_sequence_, (session_id << kSessionIdShift) + 1);
 }
 

@@ -67,7 +67,10 @@ class ShardClient {
   rpc::TransactionId MakeTransactionId(int64_t start_time_us);
   uint64_t MakeSnapshotId() { return next_sequence_++; }
   // On the monotonic clock. No transaction can commit without a lease, so none is kept alive.
-  void set_lease_expiry_us(int64_t time_us) { lease_expiry_us_ = time_us; }
+  void set_lease_expiry_us(int64_t time_us) {
+    if (!HasLease()) outages_.RestartSilences();
+    lease_expiry_us_ = time_us;
+  }
   // Adds an edge from the process of each waiting WRITE to those of its blockers.
   void DescribeWaits(rpc::WaitGraph& graph) const;
   // The oldest unanswered call of each statement, by that statement's cancellation.

@@ -43,6 +43,8 @@ const char* GetWaitEventName(const rpc::Request& request) {
 }  // namespace
 
 WorkerConnection* ShardClient::OpenConnection(NodeId node_id) {
+  // Before the first session, the worker would refuse the connection's sequence as outdated.
+  if (origin_ == 0) return nullptr;
   if (node_id >= connections_.size()) connections_.resize(node_id + 1);
   if (connections_[node_id] == nullptr) {
     connections_[node_id] = std::make_unique<WorkerConnection>(node_id);

@@ -88,6 +88,47 @@ TEST_F(OutageTest, AProbeEndsTheOutage) {
   EXPECT_THAT(outcomes_, ElementsAre("OK"));
 }
 
+TEST_F(OutageTest, NoWorkerIsPingedBeforeTheFirstSession) {
+  ShardClient client(process_.loop(), cluster_view(), {"coordinator", "secret"},
+                     kUnavailableTimeoutMs);
+  client.SetSession(257, 0);
+  client.SendPing(1);
+  RunForMs(100);
+  EXPECT_EQ(worker1_.batch_count, 0);
+  client.SetSession(257, 2);
+  client.SendPing(1);
+  RunForMs(100);
+  EXPECT_EQ(worker1_.batch_count, 1);
+}
+
+TEST_F(OutageTest, SilenceWithoutALeaseIsNoOutage) {
+  client_.set_lease_expiry_us(0);
+  SetWorkersPaused(true);
+  for (const NodeId node_id : {1, 2}) {
+    client_.outages().RecordSilence(node_id, process_.loop().GetMonotonicTimeUs());
+  }
+  RunForMs(2500);
+  SetWorkersPaused(false);
+  client_.set_lease_expiry_us(INT64_MAX);
+  StartSessions(kSessionCount);
+  RunForMs(300);
+  EXPECT_THAT(outcomes_, IsEmpty());
+  EXPECT_EQ(worker1_.requests.size() + worker2_.requests.size(), kSessionCount);
+}
+
+TEST_F(OutageTest, APauseOfTheCoordinatorIsNoOutage) {
+  for (const NodeId node_id : {1, 2}) {
+    client_.outages().RecordSilence(node_id, process_.loop().GetMonotonicTimeUs());
+  }
+  process_.SetPaused(true);
+  RunForMs(1500);
+  process_.SetPaused(false);
+  StartSessions(kSessionCount);
+  RunForMs(300);
+  EXPECT_THAT(outcomes_, IsEmpty());
+  EXPECT_EQ(worker1_.requests.size() + worker2_.requests.size(), kSessionCount);
+}
+
 TEST_F(OutageTest, ASlowFailoverFailsNothing) {
   worker1_.process().SetPaused(true);
   StartSessions(kSessionCount);

@@ -93,6 +93,7 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
     client_.SetSession(256, 1);
   }
 
+  ClusterView& cluster_view() { return *this; }
   void RunForMs(int64_t duration_ms) { scheduler_.RunFor(duration_ms * 1000); }
 
   // Waits for the worker's next request, which must be `operation`.
