@@ -8,6 +8,7 @@
 
 #include "common/probe.h"
 #include "consensus/generation.h"
+#include "metadata/changed_columns.h"
 #include "metadata/generation.h"
 #include "metadata/placement.h"
 #include "metadata/replica.h"
@@ -22,6 +23,9 @@ namespace {
 constexpr int64_t kFirstDrainTimeoutUs = 30 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxDrainTimeoutUs = 1600 * kMicrosecondsPerMillisecond;
 constexpr int kShortAttemptCount = 8;
+// An announcement that takes longer is withdrawn until the slow coordinator has answered or lost
+// its session, because it makes the readers of its columns pass barriers.
+constexpr int64_t kAnnouncementTimeoutUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kNoDeadline = std::numeric_limits<int64_t>::max();
 constexpr int64_t kWorkerRetryIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxWaitUs = 60 * kMicrosecondsPerSecond;
@@ -49,9 +53,11 @@ Status PlaceNewGroups(const Snapshot& snapshot, const NodeConfig& config, Schema
 void LockHandle::Release() {
   if (id_ == 0) return;
   client_->lock_owners_.erase(id_);
+  const LockId id = std::exchange(id_, 0);
+  if (client_->held_lock_ids_.erase(id) == 0) return;
   Command command;
-  command.set_session_id(static_cast<SessionId>(id_ >> 40));
-  command.set_released_lock_id(std::exchange(id_, 0));
+  command.set_session_id(static_cast<SessionId>(id >> 40));
+  command.set_released_lock_id(id);
   client_->service_.PostToReplica(
       [command = std::move(command)](Replica& replica) { replica.Submit(command, nullptr); });
 }
@@ -221,7 +227,55 @@ Task<Status> Client::WaitUntilAppliedEverywhere(LogIndex index) {
   co_return Status();
 }
 
+Task<Result<LockHandle>> Client::AnnounceReferenceChange(SchemaChange& change) {
+  LockRequest request;
+  request.set_mode(LOCK_ANNOUNCEMENT);
+  {
+    const storage::ReferenceChangeView rows(change.reference_change());
+    for (const TableId id : rows.ListTableIds()) {
+      if (snapshot_->catalog->FindTable(id) != nullptr) request.add_table_ids(id);
+    }
+    // The writer's schema locks keep the compared rows current.
+    change.set_changed_column_mask(
+        change.has_catalog()
+            ? kRowSetMask
+            : FindChangedColumns(*snapshot_->catalog, *snapshot_->references, rows));
+  }
+  request.set_changed_column_mask(change.changed_column_mask());
+  if (request.table_ids().empty()) co_return LockHandle();
+  const int64_t deadline_us = loop_.GetMonotonicTimeUs() +
+                              service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
+  CO_ASSIGN_OR_RETURN(LockHandle handle, co_await RequestLock(request, kNoDeadline));
+  bool is_announced = true;
+  if (KINTSUGI_SAFETY_RULE("reference_write_announced")) {
+    CO_ASSIGN_OR_RETURN(is_announced,
+                        co_await WaitUntilDrained(
+                            handle.id(), loop_.GetMonotonicTimeUs() + kAnnouncementTimeoutUs));
+  }
+  if (!is_announced) {
+    KINTSUGI_PROBE("metadata.announcement_withdrawn");
+    handle.Release();
+    if (const Status status = co_await WaitUntilAppliedEverywhere(snapshot_->index); status.ok()) {
+      CO_ASSIGN_OR_RETURN(handle, co_await RequestLock(request, kNoDeadline));
+      CO_ASSIGN_OR_RETURN(is_announced, co_await WaitUntilDrained(handle.id(), deadline_us));
+    }
+  }
+  if (!is_announced) {
+    co_return MakeError(
+        sqlstate::kSerializationFailure,
+        "not every coordinator confirmed the announcement of a reference write in time");
+  }
+  KINTSUGI_PROBE("metadata.reference_write_announced");
+  change.add_required_lock_ids(handle.id());
+  change.add_released_lock_ids(handle.id());
+  co_return std::move(handle);
+}
+
 Task<Status> Client::CommitSchemaChange(SchemaChange change) {
+  LockHandle announcement;
+  if (change.has_reference_change()) {
+    CO_ASSIGN_OR_RETURN(announcement, co_await AnnounceReferenceChange(change));
+  }
   if (change.has_catalog() && change.expected_catalog_version() == snapshot_->catalog->version()) {
     CO_RETURN_IF_ERROR(PlaceNewGroups(*snapshot_, service_.config_, change));
   }
@@ -230,9 +284,11 @@ Task<Status> Client::CommitSchemaChange(SchemaChange change) {
       std::ranges::any_of(change.sequence_resets(), [this](const SequenceReset& reset) {
         return snapshot_->sequences.Find(reset.sequence_id()) != nullptr;
       });
+  const auto released_lock_ids = change.released_lock_ids();
   Command command;
   *command.mutable_schema_change() = std::move(change);
   CO_ASSIGN_OR_RETURN(CommandResult result, co_await Propose(std::move(command)));
+  for (const LockId id : released_lock_ids) held_lock_ids_.erase(id);
   if (sets_existing_sequence) {
     CO_RETURN_IF_ERROR(co_await WaitUntilAssignmentStored(result.index()));
   }
@@ -278,6 +334,7 @@ Task<Result<LockHandle>> Client::RequestLock(LockRequest request, int64_t deadli
   const int64_t timeout_us = service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
   if (!HasLease()) CO_RETURN_IF_ERROR(co_await WaitForLease(timeout_us));
   LockHandle handle(*this, LockId{session_id_} << 40 | LockId{loop_index_} << 32 | ++lock_count_);
+  held_lock_ids_.insert(handle.id());
   if (process_id != 0) lock_owners_[handle.id()].process_id = process_id;
   Command command;
   command.set_session_id(session_id_);

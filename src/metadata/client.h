@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -93,8 +94,9 @@ class Client {
 
   // 0 while this coordinator has no session. A new id means that all earlier locks are gone.
   SessionId session_id() const { return session_id_; }
-  // On the monotonic clock. Before that time, snapshot() includes every schema change and reference
-  // write that any coordinator has acknowledged. Without a lease, no statement may start.
+  // On the monotonic clock. Before that time, snapshot() includes every schema change that any
+  // coordinator has acknowledged, and every committed reference write or its announcement. Without
+  // a lease, no statement may start.
   int64_t lease_expiry_us() const { return lease_expiry_us_; }
   bool HasLease() { return loop_.GetMonotonicTimeUs() < lease_expiry_us_; }
   // Fails after `timeout_us` with 40001 and a message that says what the coordinator waits for.
@@ -111,8 +113,8 @@ class Client {
   // with 08007 after request_timeout_ms.
   Task<Status> WaitUntilAppliedEverywhere(LogIndex index);
   LogIndex everywhere_applied_index() const { return everywhere_applied_index_; }
-  // Both of the above. Fails with kCatalogVersionConflict, kLockLost, 53000 if a new group finds no
-  // worker, 40001 or 08007.
+  // Both of the above, after the announcement of any reference rows. Fails with
+  // kCatalogVersionConflict, kLockLost, 53000 if a new group finds no worker, 40001 or 08007.
   Task<Status> CommitSchemaChange(SchemaChange change);
 
   // Takes all the locks or none, first come first served; snapshot() then includes everything
@@ -167,6 +169,9 @@ class Client {
   Task<Result<CommandResult>> Submit(Command command, int64_t deadline_us);
   void ReportApplied();
   void PostReport();
+  // Takes a LOCK_ANNOUNCEMENT for the reference rows of `change`, which then requires and releases
+  // it. Ends when every coordinator with a session has it.
+  Task<Result<LockHandle>> AnnounceReferenceChange(SchemaChange& change);
   // Whether `block` ends beyond what a generation would skip. See kSkippedSequenceValueCount.
   bool NeedsHistorySync(catalog::ObjectId sequence_id, const SequenceBlock& block) const;
   // Waits until a worker has stored a position with a sync_id that the entry at `index` has set, if
@@ -205,6 +210,7 @@ class Client {
   std::map<uint64_t, Promise<>> change_waiters_;
   uint32_t lock_count_ = 0;
   std::map<LockId, LockOwner> lock_owners_;
+  std::set<LockId> held_lock_ids_;  // Those that their handles still have to release.
   uint64_t request_count_ = 0;
   std::map<uint64_t, Promise<Result<CommandResult>>> pending_results_;
 };

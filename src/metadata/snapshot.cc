@@ -214,10 +214,11 @@ std::vector<LockDescription> Snapshot::DescribeLocks() const {
   for (const auto& lock : locks) {
     for (TableId table_id : lock->table_ids) {
       rows.push_back({GetTableResource(*catalog, table_id),
-                      lock->mode == LOCK_SCHEMA  ? "schema"
-                      : lock->mode == LOCK_DRAIN ? "drain"
-                      : lock->mode == LOCK_TABLE ? "explicit"
-                                                 : "exclusive",
+                      lock->mode == LOCK_SCHEMA         ? "schema"
+                      : lock->mode == LOCK_DRAIN        ? "drain"
+                      : lock->mode == LOCK_TABLE        ? "explicit"
+                      : lock->mode == LOCK_ANNOUNCEMENT ? "announcement"
+                                                        : "exclusive",
                       FindSession(lock->session_id)->node_id, lock->grant_index != 0,
                       lock->acquired_at_us});
     }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "common/column_mask.h"
 #include "common/config.h"
 #include "common/ids.h"
 #include "common/members.h"
@@ -203,7 +204,8 @@ struct Lock {
   int64_t acquired_at_us = 0;
   AdvisoryLock advisory;  // For LOCK_ADVISORY.
   std::optional<IndexBuildProgress> index_build;
-  ExplicitLock explicit_lock;  // For LOCK_TABLE.
+  ExplicitLock explicit_lock;          // For LOCK_TABLE.
+  ColumnMask changed_column_mask = 0;  // For LOCK_ANNOUNCEMENT.
 };
 
 struct Session {
@@ -342,9 +344,10 @@ struct Snapshot {
   std::shared_ptr<const storage::ReferenceSnapshot> references;  // Never null.
   uint64_t reference_version = 0;
   // A worker needs this reference version for every statement that reads a reference table or
-  // checks a foreign key. It needs a later one only for a statement that names the changed table.
+  // checks a foreign key. It needs a later one only for a statement that reads the changed columns.
   uint64_t min_reference_version = 0;
-  std::map<TableId, uint64_t> later_reference_versions;
+  // By table and one bit of a ColumnMask.
+  std::map<std::pair<TableId, ColumnMask>, uint64_t> later_reference_versions;
 
   IdTable<Node, 32> nodes;  // Views should skip forgotten nodes.
   IdTable<Group, 32> groups;
@@ -360,7 +363,8 @@ struct Snapshot {
   // SQL loop calls Client::AcknowledgeLock once the statements that were running on their tables
   // have ended.
   std::vector<std::shared_ptr<const Lock>> draining_locks;
-  std::vector<TableId> write_blocked_table_ids;  // Sorted.
+  std::vector<std::shared_ptr<const Lock>> announcements;  // LOCK_ANNOUNCEMENT; usually empty.
+  std::vector<TableId> write_blocked_table_ids;            // Sorted.
   RepairSettings repair_settings;
   bool is_expiry_paused = false;
   uint32_t cluster_version = kFirstClusterVersion;

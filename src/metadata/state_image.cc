@@ -182,6 +182,7 @@ void Encode(const Lock& lock, image::Lock& output) {
   output.set_acquired_at_us(lock.acquired_at_us);
   if (lock.mode == LOCK_ADVISORY) *output.mutable_advisory() = lock.advisory;
   if (lock.mode == LOCK_TABLE) *output.mutable_explicit_lock() = lock.explicit_lock;
+  output.set_changed_column_mask(lock.changed_column_mask);
   output.mutable_table_ids()->Add(lock.table_ids.begin(), lock.table_ids.end());
 }
 
@@ -194,7 +195,8 @@ Lock Decode(const image::Lock& input) {
           .grant_index = input.grant_index(),
           .acquired_at_us = input.acquired_at_us(),
           .advisory = input.advisory(),
-          .explicit_lock = input.explicit_lock()};
+          .explicit_lock = input.explicit_lock(),
+          .changed_column_mask = input.changed_column_mask()};
 }
 
 void Encode(const Session& session, image::Session& output) {

@@ -54,7 +54,8 @@ Status StateMachine::RequestLock(SessionId session_id, const LockRequest& reques
             .table_ids = {table_ids.begin(), table_ids.end()},
             .request_index = state_.index,
             .advisory = request.advisory(),
-            .explicit_lock = request.explicit_lock()};
+            .explicit_lock = request.explicit_lock(),
+            .changed_column_mask = request.changed_column_mask()};
   if (lock.mode == LOCK_ADVISORY) {
     RETURN_IF_ERROR(CheckAdvisoryRequest(state_, lock, request.is_nowait()));
   }
@@ -118,7 +119,7 @@ void StateMachine::GrantTableLocks() {
                            : lock->mode == LOCK_TABLE
                                ? std::ranges::any_of(state_.locks, is_blocker)
                                : ContainsAny(unavailable_ids[lock->mode], lock->table_ids);
-    if (!must_wait) {
+    if (!must_wait || lock->mode == LOCK_ANNOUNCEMENT) {
       auto granted = std::make_shared<Lock>(*lock);
       granted->grant_index = state_.index;
       granted->acquired_at_us = wall_time_us_;
@@ -165,8 +166,11 @@ void StateMachine::GrantRepairLocks() {
 
 void StateMachine::IndexLocks() {
   state_.draining_locks.clear();
+  state_.announcements.clear();
   for (const auto& lock : state_.locks) {
-    if (lock->mode != LOCK_SCHEMA && lock->mode != LOCK_ADVISORY && lock->grant_index != 0) {
+    if (lock->mode == LOCK_ANNOUNCEMENT) {
+      state_.announcements.push_back(lock);
+    } else if (lock->mode != LOCK_SCHEMA && lock->mode != LOCK_ADVISORY && lock->grant_index != 0) {
       state_.draining_locks.push_back(lock);
     }
   }

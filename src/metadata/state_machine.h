@@ -92,7 +92,8 @@ class StateMachine {
   // state_schema.cc
   Status ApplySchemaChange(const SchemaChange& change);
   Status ValidateSchemaChange(const SchemaChange& change) const;
-  void ApplyReferenceChange(const std::string& serialized_change);
+  void ApplyReferenceChange(const std::string& serialized_change,
+                            ColumnMask changed_column_mask = kRowSetMask);
   void InstallCatalog(const SchemaChange& change);
   void CreateGroup(ColocationId id, uint32_t shard_count);
   void DropGroup(ColocationId id);

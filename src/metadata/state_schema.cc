@@ -145,7 +145,11 @@ Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
     add_version(group_change.colocation_id(), std::move(migration));
   }
   while (!row_checks.empty()) add_version(row_checks.begin()->first, {});
-  if (change.has_reference_change()) ApplyReferenceChange(change.reference_change());
+  if (change.has_reference_change()) {
+    ApplyReferenceChange(change.reference_change(), change.has_changed_column_mask()
+                                                        ? change.changed_column_mask()
+                                                        : kRowSetMask);
+  }
   if (change.has_catalog()) RequireLatestReferences(state_);
   for (const SequenceReset& reset : change.sequence_resets()) {
     if (state_.sequences.Find(reset.sequence_id()) == nullptr) continue;
@@ -159,14 +163,20 @@ Status StateMachine::ApplySchemaChange(const SchemaChange& change) {
   return {};
 }
 
-void StateMachine::ApplyReferenceChange(const std::string& serialized_change) {
+void StateMachine::ApplyReferenceChange(const std::string& serialized_change,
+                                        ColumnMask changed_column_mask) {
   const storage::ReferenceChangeView change(serialized_change);
   state_.references = state_.references->Apply(change);
   ++state_.reference_version;
   changes_.reference_changes.push_back(serialized_change);
   for (const TableId id : change.ListTableIds()) {
-    state_.later_reference_versions[id] = state_.reference_version;
-    if (IsReferencedFromShards(*state_.catalog, id)) RequireLatestReferences(state_);
+    for (ColumnMask bit = 1; bit != 0; bit <<= 1) {
+      if ((changed_column_mask & bit) == 0) continue;
+      state_.later_reference_versions[{id, bit}] = state_.reference_version;
+    }
+    if ((changed_column_mask & kRowSetMask) != 0 && IsReferencedFromShards(*state_.catalog, id)) {
+      RequireLatestReferences(state_);
+    }
   }
 }
 

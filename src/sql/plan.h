@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "common/column_mask.h"
 #include "common/ids.h"
 #include "types/type.h"
 #include "types/value.h"
@@ -163,6 +164,7 @@ struct Step {
   std::vector<TableScan> scans;
   // The reference tables that `sql` names. Foreign key triggers may read others.
   std::vector<TableId> reference_table_ids;
+  ColumnMask reference_column_mask = kRowSetMask;  // What it reads of any of them.
 
   bool IsWrite() const { return written_table_id != 0; }
   bool RunsUserCode() const { return routine_id >= user_routine::kStableFunction; }

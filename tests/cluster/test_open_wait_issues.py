@@ -1,7 +1,5 @@
 """Open bugs in which statements wait for, or abort, work that does not concern them."""
 
-import time
-
 from background_session import open_sessions
 from harness import wait_until
 from open_bugs import expect_fixed, mark_open_bug
@@ -24,22 +22,6 @@ def start_depot_cluster(start_cluster, **options):
     cluster.query(DEPOT_SCHEMA)
     cluster.wait_for_redundancy()
     return cluster
-
-
-@mark_open_bug("stalls-at-the-limits", is_strict=True)
-def test_reference_write_beside_a_silent_coordinator_delays_no_reader(start_cluster):
-    cluster = start_depot_cluster(start_cluster, session_lease_ms=20000, failure_timeout_ms=3000)
-    primary_name = cluster.get_primary_name()
-    with open_sessions(cluster, 2, primary_name) as [writer, reader]:
-        silent_name = next(name for name in cluster.get_node_names("coordinator")
-                           if name != primary_name)
-        cluster.pause(silent_name)
-        writer.start_statement("UPDATE depots SET name = 'east' WHERE id = 1")
-        time.sleep(1)
-        outcome = reader.execute("SET statement_timeout = '5s'; SELECT name FROM parcels p "
-                                 "JOIN depots d ON d.id = depot_id WHERE p.id = 1")
-        cluster.resume(silent_name)
-    expect_fixed(outcome == [(None,)], f"the read of another depot gave {outcome}")
 
 
 @mark_open_bug("stalls-at-the-limits", is_strict=True)

@@ -45,6 +45,30 @@ def test_no_read_shows_a_write_that_a_serving_coordinator_lacks(start_cluster, r
             cluster.resume(paused)
 
 
+@pytest.mark.parametrize("write", [
+    "UPDATE rates SET value = 1", "INSERT INTO rates VALUES (3)", "DELETE FROM rates WHERE id = 2"])
+def test_only_a_reference_write_waits_for_a_silent_coordinator(start_cluster, write):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=25000, failure_timeout_ms=3000)
+    create_tables(cluster)
+    cluster.query("ALTER TABLE items ADD rate_id int REFERENCES rates")
+    cluster.query("INSERT INTO rates VALUES (2, 0)")
+    primary = cluster.get_primary_name()
+    paused, other = (name for name in cluster.get_node_names("coordinator") if name != primary)
+    with open_sessions(cluster, 1, primary) as [writer], cluster.connect(other) as reader:
+        cluster.pause(paused)
+        try:
+            outcome = writer.start_statement(write)
+            assert reader.execute("SELECT sum(value), count(*) FROM rates").fetchall() == [(0, 2)]
+            reader.execute("INSERT INTO items VALUES (2, 0, 1)")
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE rates; COMMIT")
+            assert reader.execute("SELECT rates.value FROM items JOIN rates ON rates.id = rate_id "
+                                  "WHERE items.id = 2").fetchall() == [(0,)]
+            assert not outcome.done()
+        finally:
+            cluster.resume(paused)
+        assert outcome.result(60).startswith(write.split()[0])
+
+
 @pytest.mark.parametrize("read", ["SELECT FROM pg_class WHERE relname = 'notes'",
                                   "SELECT WHERE to_regclass('notes') IS NOT NULL"])
 def test_no_catalog_shows_a_table_that_a_serving_coordinator_lacks(start_cluster, read):

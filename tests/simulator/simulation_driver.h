@@ -173,15 +173,18 @@ class Simulation {
   void WriteWithStaleMetadata(const Cast& cast);
   void RemoveKeyAfterClockJump(const Cast& cast);
 
+  // In reference_scenarios.cc.
+  void HideReferenceWrite(const Cast& cast);
+  void HideReferenceWriteFromReader(const Cast& cast);
+  void DelayAnnouncementBarrier(const Cast& cast);
+  void TimeOutBesideHiddenTable(const Cast& cast);
+  void OvertakeReferenceJoin(const Cast& cast);
+
   // In snapshot_scenarios.cc.
   void RunUnderSnapshotLoad(Callback inject_faults);
   void DelaySnapshotReads(const Cast& cast);
   void DelayMetadata(const Cast& cast);
   void FailOverDuringSnapshots(const Cast& cast);
-  void HideReferenceWrite(const Cast& cast);
-  void HideReferenceWriteFromReader(const Cast& cast);
-  void TimeOutBesideHiddenReferenceWrite(const Cast& cast);
-  void OvertakeReferenceJoin(const Cast& cast);
   void HideCascadeCommit(const Cast& cast);
   void ForgetDecisionDuringRead(const Cast& cast);
   void DecideBetweenReads(const Cast& cast);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "simulator/background_client.h"
 #include "simulator/simulation_driver.h"
 #include "simulator/snapshot_workload.h"
 
@@ -30,47 +31,6 @@ std::string MakeTransferCheck(int64_t key) {
 // Adds no row to a query of one shard, but a second step, which makes it take a snapshot.
 constexpr const char* kSecondStep =
     " UNION ALL SELECT * FROM reference_counters WHERE key::text = current_setting('TimeZone')";
-
-const Machine& FindThirdCoordinator(const Cluster& cluster, const Simulation::Cast& cast) {
-  return **std::ranges::find_if(cluster.coordinators(), [&](const Machine* machine) {
-    return machine != &cast.primary && machine != &cast.secondary;
-  });
-}
-
-// A client whose query runs while the script continues.
-class BackgroundClient {
- public:
-  BackgroundClient(Cluster* cluster, Verdict* verdict, const Machine& coordinator)
-      : verdict_(verdict), session_(cluster, verdict, "script") {
-    session_.PinCoordinator(&coordinator);
-    session_.QueryBlocking(SnapshotWorkload::MakeTotalCheck(0));  // Opens all connections.
-  }
-
-  // Reports `violation` if the query returns a row.
-  void StartQuery(std::string sql, std::string_view violation = "unexpected row",
-                  std::vector<std::string_view> allowed_sqlstates = {}) {
-    result_.reset();
-    tasks_.Spawn(RunQuery(std::move(sql), violation, std::move(allowed_sqlstates)));
-  }
-  bool is_finished() const { return result_.has_value(); }
-  bool has_succeeded() const { return result_.has_value() && result_->ok(); }
-
- private:
-  Task<> RunQuery(std::string sql, std::string_view violation,
-                  std::vector<std::string_view> allowed_sqlstates) {
-    auto query = session_.QueryAllowingErrors(sql, std::move(allowed_sqlstates));
-    const QueryResult result = co_await query;
-    if (result.ok() && !result.rows.empty()) {
-      verdict_->ReportViolation(fmt::format("{}: {}", violation, sql));
-    }
-    result_ = result;
-  }
-
-  Verdict* verdict_;
-  Session session_;
-  std::optional<QueryResult> result_;
-  TaskScope tasks_;
-};
 
 }  // namespace
 
@@ -123,121 +83,6 @@ void Simulation::FailOverDuringSnapshots(const Cast& cast) {
     }
     RunFor(random_.DrawBetween(100, 800) * kMillisecondUs);
   });
-}
-
-// A worker checks a foreign key against a reference row that the coordinator has not heard of.
-void Simulation::HideReferenceWrite(const Cast& cast) {
-  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
-  BackgroundClient primary_client(&cluster_, &verdict_, cast.primary);
-  BackgroundClient client(&cluster_, &verdict_, cast.secondary);
-  BackgroundClient reader(&cluster_, &verdict_, cast.secondary);
-  const int64_t tariff_id = scheduler_.now_us();
-  primary_client.StartQuery(fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id));
-  if (!WaitForProbe("metadata.schema_lock_granted", cast.primary, kSecondUs)) return;
-  Cut(cast.primary, cast.secondary);
-  RunFor(random_.DrawBetween(10, 50) * kMillisecondUs);
-  // The granted lock may have been another client's, and then the tariff does not exist yet.
-  std::vector<std::string_view> allowed_sqlstates;
-  if (!primary_client.has_succeeded()) allowed_sqlstates.push_back(sqlstate::kForeignKeyViolation);
-  client.StartQuery(fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id),
-                    "unexpected row", allowed_sqlstates);
-  // The insert commits, but is not answered while its coordinator lacks the tariff.
-  RunUntil([&] { return client.is_finished(); }, 50 * kMillisecondUs);
-  // current_setting() makes the coordinator read the reference table.
-  reader.StartQuery(
-      fmt::format("SELECT key, tariff_id FROM charges WHERE key = 100 AND tariff_id = {} "
-                  "AND tariff_id NOT IN (SELECT tariff_id FROM tariffs "
-                  "WHERE tariff_id::text <> current_setting('TimeZone'))",
-                  tariff_id),
-      "dangling foreign key");
-  RunFor(300 * kMillisecondUs);
-  Heal();
-  RunUntil([&] { return client.is_finished() && reader.is_finished(); }, 2 * kSecondUs);
-}
-
-// One coordinator shows a reference write, and another with a valid lease has not heard of it.
-void Simulation::HideReferenceWriteFromReader(const Cast& cast) {
-  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
-  BackgroundClient writer(&cluster_, &verdict_, cast.primary);
-  BackgroundClient late_reader(&cluster_, &verdict_, cast.secondary);
-  Session early_reader(&cluster_, &verdict_, "script");
-  early_reader.PinCoordinator(&cast.primary);
-  const int64_t tariff_id = scheduler_.now_us();
-  const std::string read = fmt::format("SELECT FROM tariffs WHERE tariff_id = {}", tariff_id);
-  Cut(cast.primary, cast.secondary);
-  writer.StartQuery(fmt::format("INSERT INTO tariffs VALUES ({})", tariff_id));
-  RunFor(100 * kMillisecondUs);
-  if (early_reader.QueryBlocking(read).rows.empty()) return;
-  late_reader.StartQuery(fmt::format("SELECT WHERE NOT EXISTS ({})", read), "stale read");
-  RunFor(100 * kMillisecondUs);
-}
-
-// A write commits with a reference row that the secondary lacks, and times out while it waits for
-// the secondary. It uses that row in a join, or as the parent of a foreign key.
-void Simulation::TimeOutBesideHiddenReferenceWrite(const Cast& cast) {
-  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
-  const int64_t suffix = scheduler_.now_us();
-  for (const std::string& sql :
-       {fmt::format(
-            "CREATE TABLE parents_{0} (id int PRIMARY KEY); "
-            "SELECT create_reference_table('parents_{0}'); "
-            "CREATE TABLE children_{0} (key bigint, parent_id int {1}); "
-            "SELECT create_distributed_table('children_{0}', 'key', colocate_with => 'lists')",
-            suffix, suffix % 2 == 0 ? fmt::format("REFERENCES parents_{}", suffix) : ""),
-        fmt::format("INSERT INTO children_{} VALUES (0, NULL)", suffix)}) {
-    if (!operator_session_.QueryBlocking(sql).ok()) return;
-  }
-  BackgroundClient parent_writer(&cluster_, &verdict_, cast.primary);
-  BackgroundClient late_reader(&cluster_, &verdict_, cast.secondary);
-  const std::string read = fmt::format("SELECT WHERE NOT EXISTS (SELECT FROM parents_{})", suffix);
-  Session child_writer(&cluster_, &verdict_, "script");
-  child_writer.PinCoordinator(&cast.primary);
-  child_writer.QueryBlocking("SET statement_timeout = 200");
-  Cut(cast.primary, cast.secondary);
-  parent_writer.StartQuery(fmt::format("INSERT INTO parents_{} VALUES (1)", suffix));
-  RunFor(100 * kMillisecondUs);
-  const std::string write =
-      fmt::format("UPDATE children_{} SET parent_id = {} WHERE key = 0", suffix,
-                  suffix % 2 == 0 ? "1" : fmt::format("id FROM parents_{}", suffix));
-  if (child_writer.QueryBlocking(write).command_tag != "UPDATE 1") return;
-  late_reader.StartQuery(read, "stale read");
-  RunFor(100 * kMillisecondUs);
-}
-
-// A session writes a reference table and then a shard. The shard's leader gets only the second
-// write, and then a join that was sent before both.
-void Simulation::OvertakeReferenceJoin(const Cast& cast) {
-  if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
-  const int64_t suffix = scheduler_.now_us();
-  for (const std::string& sql :
-       {fmt::format("CREATE TABLE first_{0} (value int); CREATE TABLE second_{0} (key bigint, "
-                    "value int); SELECT create_reference_table('first_{0}'), "
-                    "create_distributed_table('second_{0}', 'key', colocate_with => 'lists')",
-                    suffix),
-        fmt::format("INSERT INTO first_{} VALUES (0)", suffix),
-        fmt::format("INSERT INTO second_{} VALUES (0, 0)", suffix)}) {
-    if (!operator_session_.QueryBlocking(sql).ok()) return;
-  }
-  const Machine& third = FindThirdCoordinator(cluster_, cast);
-  BackgroundClient writer(&cluster_, &verdict_, cast.secondary);
-  BackgroundClient reader(&cluster_, &verdict_, third);
-  Cut(cast.primary, cast.leader);
-  cluster_.network().CutLink(third.name(), cast.leader.name());
-  reader.StartQuery(
-      fmt::format("SELECT FROM first_{0} f, second_{0} s WHERE s.key = 0 AND f.value < s.value{1}",
-                  suffix, random_.DrawPercent(50) ? "" : " FOR UPDATE OF s"),
-      "writes are out of order");
-  for (const std::string& sql :
-       {fmt::format("UPDATE first_{} SET value = 1", suffix),
-        fmt::format("UPDATE second_{} SET value = 1 WHERE key = 0", suffix)}) {
-    RunFor(10 * kMillisecondUs);
-    writer.StartQuery(sql);
-    if (!RunUntil([&] { return writer.has_succeeded(); }, 500 * kMillisecondUs)) break;
-  }
-  cluster_.network().HealLink(third.name(), cast.leader.name());
-  RunFor(500 * kMillisecondUs);
-  Heal();
-  RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
 }
 
 // The workers do not hear that a cascade is about to commit. A snapshot precedes that announcement,

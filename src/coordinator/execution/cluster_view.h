@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/column_mask.h"
 #include "common/members.h"
 
 namespace kintsugi::coordinator {
@@ -42,8 +43,10 @@ class ClusterView {
   // Ascending, without removed workers.
   virtual std::vector<NodeId> ListWorkers() const = 0;
   virtual size_t GetNodeCount() const = 0;
-  // The version that a statement needs if it names `table_ids`, or any table if that is null.
-  virtual uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids) const = 0;
+  // The version that a statement needs if it reads `column_mask` of `table_ids`, or anything if
+  // that is null.
+  virtual uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids,
+                                       ColumnMask column_mask) const = 0;
   // Called before any response that arrived with `position` is delivered.
   virtual void ReportDurablePosition(NodeId node_id, Incarnation incarnation,
                                      uint64_t position) = 0;

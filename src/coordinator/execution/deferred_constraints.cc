@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "coordinator/execution/key_check_visibility.h"
-#include "coordinator/execution/reference_visibility.h"
 #include "coordinator/execution/shard_requests.h"
 #include "coordinator/schema/schema_service.h"
 #include "rpc/deferred_checks.h"
@@ -109,16 +108,14 @@ Task<Status> CheckDeferredConstraints(SessionState& session,
     if (const auto* table = catalog.FindConstraint(id).table) table_ids.insert(table->id());
     MergeCheck(check, &checks[pending.shard_id]);
   }
-  Task<Status> visit = session.context.schema_service().VisitShards(
-      std::move(shard_ids), [&](ShardId id) { return CheckShard(session, id, checks[id]); });
-  const Status status = co_await visit;
   std::vector<sql::TableAccess> tables;
   tables.reserve(table_ids.size());
   for (const TableId id : table_ids) tables.push_back({.table_id = id, .needs_insert = true});
-  if ((status.ok() || MayRevealRows(status)) && MayHaveCheckedUnconfirmedKeys(session, tables)) {
-    CO_RETURN_IF_ERROR(co_await ConfirmCheckedKeys(session, tables));
-  }
-  co_return status;
+  const std::span<const sql::Step> no_steps;
+  CO_RETURN_IF_ERROR(co_await WaitForAnnouncedWrites(session, tables, no_steps));
+  Task<Status> visit = session.context.schema_service().VisitShards(
+      std::move(shard_ids), [&](ShardId id) { return CheckShard(session, id, checks[id]); });
+  co_return co_await visit;
 }
 
 Task<Status> CheckStatementBatches(SessionState& session) {

@@ -11,7 +11,6 @@
 #include "coordinator/execution/key_check_visibility.h"
 #include "coordinator/execution/online_index_build.h"
 #include "coordinator/execution/plan_run.h"
-#include "coordinator/execution/reference_visibility.h"
 #include "coordinator/execution/row_spool.h"
 #include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/session_state.h"
@@ -80,19 +79,6 @@ class Executor::Implementation {
     return session.shard_transaction != nullptr && !session.schema_transaction.is_active();
   }
 
-  // Whether the outcome `status` of the plan must pass through ConfirmOutcome().
-  bool NeedsConfirmation(const sql::Plan& plan, const Status& status) const {
-    return (status.ok() || MayRevealRows(status)) &&
-           MayHaveCheckedUnconfirmedKeys(session, plan.tables);
-  }
-
-  Task<Status> ConfirmOutcome(const sql::Plan& plan, Status status) {
-    const Status confirmation = co_await ConfirmCheckedKeys(session, plan.tables);
-    if (confirmation.ok()) co_return status;
-    const bool has_committed = status.ok() && !session.is_in_transaction;
-    co_return has_committed ? MakeErrorAfterCommit(confirmation) : confirmation;
-  }
-
   // Call it after `run` has succeeded.
   void CountChanges(const sql::Plan& plan, const PlanRun& run) const {
     session.context.shard_client().traffic().CountChanges(plan, run.changed_row_count());
@@ -120,7 +106,6 @@ class Executor::Implementation {
       Status status = co_await run.RunAllSteps(rows_sink);
       const bool is_retryable = IsRetryable();
       if (status.ok() && control.NeedsCommit()) status = co_await control.CommitTransaction();
-      if (NeedsConfirmation(plan, status)) status = co_await ConfirmOutcome(plan, status);
       if (status.ok()) {
         CountChanges(plan, run);
         if (rows) {
@@ -296,6 +281,11 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
     const Status status = co_await self.control.Admit(plan, catalog_version);
     if (!status.ok()) co_return self.control.FailStatement(status);
   }
+  if (HasAnnouncedWrites(self.session)) {
+    Status status = co_await WaitForAnnouncedWrites(self.session, plan.tables, plan.steps);
+    if (status.ok()) status = self.control.CheckTableLocks();
+    if (!status.ok()) co_return self.control.FailStatement(status);
+  }
   if (self.session.enclosing_calls.empty()) {
     self.session.host.ClearCatalogRead();
   } else if (!plan.tables.empty()) {
@@ -329,7 +319,6 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   if (self.session.shard_transaction != nullptr) self.session.shard_transaction->BeginStatement();
   Status status = co_await run.RunAllSteps(rows_sink);
   if (run.has_written()) self.control.RetainTables();
-  if (self.NeedsConfirmation(plan, status)) status = co_await self.ConfirmOutcome(plan, status);
   if (status.ok() && (run.has_written() || run.changed_row_count() > 0)) {
     self.QueueChecks(plan, run, *GetCatalog());
   }
@@ -424,10 +413,12 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   self.session.SetWaitingForClient(false);
   Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = sql::CheckIndexZones(self.copy->plan);
+  if (status.ok()) {
+    status = co_await WaitForAnnouncedWrites(self.session, self.copy->plan.tables,
+                                             self.copy->plan.steps);
+  }
   self.session.TakeKeyEvents();  // As in Execute.
   if (status.ok()) status = co_await self.WriteAndCommitCopy();
-  if (self.NeedsConfirmation(self.copy->plan, status))
-    status = co_await self.ConfirmOutcome(self.copy->plan, status);
   self.failed_copy_row_index = co_await self.copy->run.FindFailedCopyRow(status);
   status = self.TranslateError(ConvertCatalogChange(status), *GetCatalog());
   const uint64_t row_count = self.copy->run.changed_row_count();

@@ -3,8 +3,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <optional>
+#include <utility>
 
+#include "common/probe.h"
 #include "coordinator/execution/reference_visibility.h"
 
 namespace kintsugi::coordinator {
@@ -21,14 +22,13 @@ void AddUpdatedTables(const catalog::Catalog& catalog, TableId table_id, TableId
   }
 }
 
-// Returns the highest unconfirmed index of the reference tables that the written tables on shards
-// reference, or nullopt if there is no such table. ON UPDATE CASCADE writes tables too.
-std::optional<metadata::LogIndex> FindReferencedIndex(const SessionState& session,
-                                                      std::span<const sql::TableAccess> tables) {
+// Returns the tables that the written tables on shards reference. ON UPDATE CASCADE writes tables
+// too.
+TableIds ListCheckedParents(const SessionState& session, std::span<const sql::TableAccess> tables) {
   const catalog::CatalogPtr private_catalog = session.schema_transaction.GetPrivateCatalog();
   const catalog::Catalog& catalog =
       private_catalog != nullptr ? *private_catalog : *session.context.snapshot()->catalog;
-  std::optional<metadata::LogIndex> index;
+  TableIds parent_ids;
   TableIds written_ids;
   for (const sql::TableAccess& access : tables) {
     if (access.needs_update) AddUpdatedTables(catalog, access.table_id, &written_ids);
@@ -40,32 +40,43 @@ std::optional<metadata::LogIndex> FindReferencedIndex(const SessionState& sessio
     const catalog::Table* table = catalog.FindTable(table_id);
     if (table == nullptr || table->kind() == catalog::TABLE_REFERENCE) continue;
     for (const catalog::Constraint& constraint : table->constraints()) {
-      if (constraint.referenced_table_id() == 0) continue;
-      const catalog::Table* parent = catalog.FindTable(constraint.referenced_table_id());
-      if (parent == nullptr || parent->kind() != catalog::TABLE_REFERENCE) continue;
-      index = std::max(index.value_or(0),
-                       session.context.reference_visibility().FindUnconfirmedIndex(parent->id()));
+      if (constraint.referenced_table_id() != 0)
+        parent_ids.push_back(constraint.referenced_table_id());
     }
   }
-  return index;
+  return parent_ids;
 }
 
 }  // namespace
 
-bool MayHaveCheckedUnconfirmedKeys(const SessionState& session,
-                                   std::span<const sql::TableAccess> tables) {
-  const std::optional<metadata::LogIndex> index = FindReferencedIndex(session, tables);
-  return index.has_value() &&
-         (*index != 0 || session.context.reference_visibility().IsBehindWorkers());
+Task<Status> WaitForAnnouncedWrites(SessionState& session, std::span<const sql::TableAccess> tables,
+                                    std::span<const sql::Step> steps) {
+  ColumnMask read_mask = kRowSetMask;
+  for (const sql::Step& step : steps) read_mask |= step.reference_column_mask;
+  ReferenceVisibility::LockIds ids;
+  for (const auto& lock : session.context.snapshot()->announcements) {
+    const auto is_changed = [&](TableId id) {
+      return std::ranges::binary_search(lock->table_ids, id);
+    };
+    const bool is_read = (lock->changed_column_mask & read_mask) != 0 &&
+                         std::ranges::any_of(tables, is_changed, &sql::TableAccess::table_id) &&
+                         KINTSUGI_SAFETY_RULE("reads_follow_announcements");
+    const bool is_checked = (lock->changed_column_mask & kRowSetMask) != 0 &&
+                            std::ranges::any_of(ListCheckedParents(session, tables), is_changed) &&
+                            KINTSUGI_SAFETY_RULE("key_checks_follow_announcements");
+    if (is_read || is_checked) ids.push_back(lock->id);
+  }
+  return session.context.reference_visibility().WaitForAnnouncedWrites(
+      std::move(ids), &session.statement.cancellation());
 }
 
-Task<Status> ConfirmCheckedKeys(SessionState& session, std::span<const sql::TableAccess> tables) {
-  ReferenceVisibility& visibility = session.context.reference_visibility();
-  Cancellation* const cancellation = &session.statement.cancellation();
-  CO_RETURN_IF_ERROR(co_await visibility.CatchUpWithWorkers(
-      session.context.config().request_timeout_ms * kMicrosecondsPerMillisecond, cancellation));
-  const metadata::LogIndex index = FindReferencedIndex(session, tables).value_or(0);
-  co_return co_await visibility.ConfirmIndex(index, cancellation);
+Task<Status> WaitForAllAnnouncedWrites(SessionState& session) {
+  ReferenceVisibility::LockIds ids;
+  for (const auto& lock : session.context.snapshot()->announcements) {
+    if (KINTSUGI_SAFETY_RULE("snapshots_follow_announcements")) ids.push_back(lock->id);
+  }
+  return session.context.reference_visibility().WaitForAnnouncedWrites(
+      std::move(ids), &session.statement.cancellation());
 }
 
 Status ConvertMissingKeyError(const SessionState& session, Status status) {

@@ -7,15 +7,19 @@
 #include "io/task.h"
 #include "sql/plan.h"
 
-// A shard checks foreign keys against its worker's latest reference rows. So the outcome of a write
-// may show a reference write, and must wait as a read does. See ReferenceVisibility.
+// Finds the announced reference writes that a statement could see, also through its foreign key
+// checks, and waits for them. See ReferenceVisibility.
 namespace kintsugi::coordinator {
 
-// Whether the finished writes of `tables` may have checked a key that some coordinator lacks.
-bool MayHaveCheckedUnconfirmedKeys(const SessionState& session,
-                                   std::span<const sql::TableAccess> tables);
-// Waits until every coordinator has the keys that those writes may have checked.
-Task<Status> ConfirmCheckedKeys(SessionState& session, std::span<const sql::TableAccess> tables);
+inline bool HasAnnouncedWrites(const SessionState& session) {
+  return !session.context.snapshot()->announcements.empty();
+}
+
+// For a statement that uses `tables` in `steps`. Call it after the statement's admission.
+Task<Status> WaitForAnnouncedWrites(SessionState& session, std::span<const sql::TableAccess> tables,
+                                    std::span<const sql::Step> steps);
+// For a snapshot in which any table may be read.
+Task<Status> WaitForAllAnnouncedWrites(SessionState& session);
 
 // A cascade's new keys are on shards before workers have their reference rows. So this turns the
 // running statement's 23503 into 40001 if the key may have been missing only for that reason.

@@ -81,14 +81,20 @@ class SnapshotClusterView final : public ClusterView {
 
   size_t GetNodeCount() const override { return metadata_.snapshot()->nodes.size(); }
 
-  uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids) const override {
+  uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids,
+                               ColumnMask column_mask) const override {
     const metadata::Snapshot& snapshot = *metadata_.snapshot();
     if (table_ids == nullptr) return snapshot.reference_version;
     uint64_t version = snapshot.min_reference_version;
     for (const TableId id : *table_ids) {
-      const auto found = snapshot.later_reference_versions.find(id);
-      if (found != snapshot.later_reference_versions.end())
-        version = std::max(version, found->second);
+      const auto& versions = snapshot.later_reference_versions;
+      for (auto entry = versions.lower_bound({id, 0});
+           entry != versions.end() && entry->first.first == id; ++entry) {
+        if ((entry->first.second & column_mask) == 0 ||
+            !KINTSUGI_SAFETY_RULE("changed_columns_awaited"))
+          continue;
+        version = std::max(version, entry->second);
+      }
     }
     return version;
   }
@@ -135,7 +141,8 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
                                                   node.config.request_timeout_ms)),
       worker_prober_(std::make_unique<WorkerProber>(
           *shard_client_, std::bind_front(&metadata::Client::ReportReachableWorkers, &metadata))),
-      reference_visibility_(std::make_unique<ReferenceVisibility>(metadata, *shard_client_)),
+      reference_visibility_(
+          std::make_unique<ReferenceVisibility>(metadata, node.config.request_timeout_ms)),
       table_locks_(std::make_unique<TableLocks>(metadata, *shard_client_)),
       sequence_cache_(std::make_unique<SequenceCache>(metadata)),
       lock_rule_cache_(std::make_unique<LockRuleCache>()),

@@ -166,11 +166,10 @@ class PlanRun final : private SchemaGuard {
   bool HasRunIrreversibleStep() const;
   Task<Status> RunWithRestarts(RowSink* sink);
   bool ReadsReferenceTables() const;
-  // Whether the result may show a reference write that another coordinator does not show yet.
+  // Whether the result may show a change that another coordinator does not show yet.
   bool MayShowUnconfirmedWrite() const;
   // ReferenceVisibility::FindUnconfirmedIndex for the tables, and for the catalog if it was read.
   metadata::LogIndex FindUnconfirmedIndex() const;
-  Task<Status> CatchUpWithWorkers();
   Task<Status> ConfirmReferenceReads();
   bool CanRestart() const;
   Task<Status> PrepareRestart();

@@ -362,6 +362,7 @@ CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
           .schema_guard = this,
           .reads_reference_tables = step.IsWrite() || !step.reference_table_ids.empty(),
           .reference_table_ids = &step.reference_table_ids,
+          .reference_column_mask = step.reference_column_mask,
           .lock_timeout_ms = session_.settings.lock_timeout_ms,
           .process_id = session_.host.GetProcessId()};
 }

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/execution/key_check_visibility.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/reference_visibility.h"
 #include "io/future.h"
@@ -91,11 +92,6 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
         .cancellation = &session_.statement.cancellation()};
     CO_RETURN_IF_ERROR(co_await ClusterSnapshot::WaitForMetadata(session_.context, 0, options));
   }
-  // The session may have read shard rows that depend on a reference write.
-  if (session_.context.reference_visibility().IsBehindWorkers() && snapshot_ == nullptr &&
-      ReadsReferenceTables() && std::ranges::none_of(plan_.steps, &sql::Step::RunsOnShards)) {
-    CO_RETURN_IF_ERROR(co_await CatchUpWithWorkers());
-  }
   while (true) {
     output_ = RestartableSink(sink, {.is_needed = [this] { return MayShowUnconfirmedWrite(); },
                                      .wait = [this] { return ConfirmReferenceReads(); }});
@@ -151,28 +147,15 @@ metadata::LogIndex PlanRun::FindUnconfirmedIndex() const {
 }
 
 bool PlanRun::MayShowUnconfirmedWrite() const {
-  const ReferenceVisibility& visibility = session_.context.reference_visibility();
-  if (!ReadsReferenceTables()) return FindUnconfirmedIndex() != 0;
   // The commit that follows waits for all coordinators itself.
-  if (!session_.is_in_transaction && changed_row_count_ != 0 &&
+  if (!session_.is_in_transaction && changed_row_count_ != 0 && ReadsReferenceTables() &&
       plan_.steps[*plan_.counted_step].route == sql::Route::kReferenceWrite) {
     return false;
   }
-  return (visibility.IsBehindWorkers() || FindUnconfirmedIndex() != 0) &&
-         KINTSUGI_SAFETY_RULE("reference_reads_confirmed");
-}
-
-Task<Status> PlanRun::CatchUpWithWorkers() {
-  return session_.context.reference_visibility().CatchUpWithWorkers(
-      session_.context.config().request_timeout_ms * kMicrosecondsPerMillisecond,
-      &session_.statement.cancellation());
+  return FindUnconfirmedIndex() != 0 && KINTSUGI_SAFETY_RULE("new_tables_confirmed");
 }
 
 Task<Status> PlanRun::ConfirmReferenceReads() {
-  // Without a snapshot, a worker uses its latest reference rows.
-  if (snapshot_ == nullptr && std::ranges::any_of(plan_.steps, &sql::Step::RunsOnShards)) {
-    CO_RETURN_IF_ERROR(co_await CatchUpWithWorkers());
-  }
   ReferenceVisibility& visibility = session_.context.reference_visibility();
   metadata::LogIndex index = FindUnconfirmedIndex();
   if (snapshot_ != nullptr) index = std::min(index, snapshot_->metadata().index);
@@ -222,6 +205,7 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
   // Only such a plan is admitted without a lease.
   if (plan_.tables.empty() && !session_.context.is_serving()) co_return Status();
   if (session_.transaction_snapshot == nullptr) {
+    CO_RETURN_IF_ERROR(co_await WaitForAllAnnouncedWrites(session_));
     ClusterSnapshot::OpenOptions options{.cancellation = &session_.statement.cancellation()};
     options.tracks_writes = !session_.settings.is_read_only;
     options.is_export = session_.settings.is_read_only && session_.settings.is_long_reader;

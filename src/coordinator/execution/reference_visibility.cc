@@ -1,5 +1,8 @@
 #include "coordinator/execution/reference_visibility.h"
 
+#include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -11,7 +14,8 @@
 namespace kintsugi::coordinator {
 namespace {
 
-constexpr int64_t kCancellationPollIntervalUs = 50 * kMicrosecondsPerMillisecond;
+// Most announcements end sooner than a barrier would, and each barrier reaches every coordinator.
+constexpr int64_t kBarrierDelayUs = 10 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
@@ -31,16 +35,57 @@ void ReferenceVisibility::OnMetadataChanged() {
       index = std::max(index, catalog_index_);
     }
   }
-  if (snapshot.references == references_) return;
-  for (const catalog::Table& table : snapshot.catalog->data().tables()) {
-    if (table.kind() != catalog::TABLE_REFERENCE) continue;
-    // An empty table may have had rows in a version that this loop has skipped.
-    const storage::ReferenceTable* rows = snapshot.references->FindTable(table.id());
-    if (rows == nullptr || references_ == nullptr || rows != references_->FindTable(table.id())) {
-      unconfirmed_indexes_[table.id()] = snapshot.index;
+  const metadata::LockId oldest_id =
+      snapshot.announcements.empty() ? 0 : snapshot.announcements.front()->id;
+  if (std::exchange(oldest_announcement_id_, oldest_id) != oldest_id) {
+    first_barrier_time_us_ = metadata_.loop().GetMonotonicTimeUs() + kBarrierDelayUs;
+  }
+  std::erase_if(waiters_, [this](const auto& entry) {
+    if (!IsAnyAnnounced(entry.second.announcement_ids)) entry.second.finished.Set();
+    return entry.second.finished.is_set();
+  });
+}
+
+bool ReferenceVisibility::IsAnyAnnounced(const LockIds& ids) const {
+  return std::ranges::any_of(metadata_.snapshot()->announcements, [&](const auto& lock) {
+    return absl::c_linear_search(ids, lock->id);
+  });
+}
+
+Task<Status> ReferenceVisibility::WaitForAnnouncedWrites(LockIds announcement_ids,
+                                                         Cancellation* cancellation) {
+  if (!IsAnyAnnounced(announcement_ids)) co_return Status();
+  KINTSUGI_PROBE("coordinator.statement_awaits_announced_write");
+  const Promise<> finished(metadata_.loop());
+  const uint64_t number = ++waiter_count_;
+  waiters_.emplace(number, Waiter{std::move(announcement_ids), finished});
+  const absl::Cleanup unregister = [this, number] { waiters_.erase(number); };
+  if (barrier_task_.empty()) barrier_task_.Spawn(PassBarriers());
+  CO_RETURN_IF_ERROR(
+      co_await WaitForSignal(finished, cancellation, timeout_ms_ * kMicrosecondsPerMillisecond));
+  if (!waiters_.contains(number)) co_return Status();
+  co_return MakeError(sqlstate::kSerializationFailure,
+                      "could not learn the outcome of a reference write within {} ms", timeout_ms_);
+}
+
+Task<> ReferenceVisibility::PassBarriers() {
+  while (!waiters_.empty()) {
+    co_await Sleep(
+        metadata_.loop(),
+        std::max<int64_t>(first_barrier_time_us_ - metadata_.loop().GetMonotonicTimeUs(), 0));
+    if (waiters_.empty()) break;
+    const uint64_t last_number = waiter_count_;
+    KINTSUGI_PROBE("coordinator.announcement_barrier_proposed");
+    const Result<metadata::CommandResult> result = co_await metadata_.ProposeBarrier();
+    if (!result.ok()) {
+      first_barrier_time_us_ = metadata_.loop().GetMonotonicTimeUs() + kBarrierDelayUs;
+      continue;
+    }
+    const bool serves_all = !KINTSUGI_SAFETY_RULE("barrier_follows_statement_start");
+    while (!waiters_.empty() && (waiters_.begin()->first <= last_number || serves_all)) {
+      waiters_.extract(waiters_.begin()).mapped().finished.Set();
     }
   }
-  references_ = snapshot.references;
 }
 
 void ReferenceVisibility::NoteCatalogChange(const metadata::Snapshot& snapshot) {
@@ -73,26 +118,6 @@ bool ReferenceVisibility::HadUnpublishedCascade(TableId table_id, int64_t durati
   const auto found = cascade_end_times_us_.find(table_id);
   return found != cascade_end_times_us_.end() &&
          metadata_.loop().GetMonotonicTimeUs() - found->second <= duration_us;
-}
-
-bool ReferenceVisibility::IsBehindWorkers() const {
-  return metadata_.snapshot()->reference_version < shard_client_.worker_reference_version();
-}
-
-Task<Status> ReferenceVisibility::CatchUpWithWorkers(int64_t timeout_us,
-                                                     Cancellation* cancellation) {
-  const uint64_t version = shard_client_.worker_reference_version();
-  const int64_t deadline_us = metadata_.loop().GetMonotonicTimeUs() + timeout_us;
-  while (metadata_.snapshot()->reference_version < version) {
-    CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
-    if (metadata_.loop().GetMonotonicTimeUs() >= deadline_us) {
-      co_return MakeError(sqlstate::kSerializationFailure,
-                          "this coordinator has reference version {}, and a worker has {}",
-                          metadata_.snapshot()->reference_version, version);
-    }
-    co_await metadata_.WaitForChange(kCancellationPollIntervalUs);
-  }
-  co_return Status();
 }
 
 metadata::LogIndex ReferenceVisibility::FindUnconfirmedIndex(

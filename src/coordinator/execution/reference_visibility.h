@@ -1,12 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include <memory>
+#include <map>
 #include <span>
 
 #include "coordinator/execution/cancellation.h"
-#include "coordinator/execution/shard_client.h"
+#include "io/future.h"
 #include "io/task.h"
 #include "metadata/client.h"
 #include "sql/plan.h"
@@ -16,23 +17,27 @@ namespace kintsugi::coordinator {
 // Whether it is a cardinality violation, a data exception or a constraint violation.
 bool MayRevealRows(const Status& status);
 
-// Makes the reads of reference tables on one SQL loop linearizable. Each node shows a reference
-// write as soon as it has applied it. So a statement that may have seen a write ends only once
-// every coordinator has applied that write, as the writing statement does. The same holds
-// for new tables, for the system catalogs, and for the shard rows of a commit that also changes the
-// metadata.
+// Keeps the reads of one SQL loop from going backwards, although each node shows a change of the
+// metadata as soon as it has applied it. See journal/reference-announcements.md.
+//
+// Reference rows change only after every coordinator has applied an announcement. A statement that
+// such a change could affect first finds out whether it has committed.
+//
+// A statement that may have seen a new table, the system catalogs, or the shard rows of a commit
+// that also changes the metadata, ends only once every coordinator has applied that change.
 class ReferenceVisibility {
  public:
-  ReferenceVisibility(metadata::Client& metadata, const ShardClient& shard_client)
-      : metadata_(metadata), shard_client_(shard_client) {}
+  using LockIds = absl::InlinedVector<metadata::LockId, 2>;
+
+  ReferenceVisibility(metadata::Client& metadata, int64_t timeout_ms)
+      : metadata_(metadata), timeout_ms_(timeout_ms) {}
 
   // Must follow every change of the loop's metadata.
   void OnMetadataChanged();
 
-  // Whether a worker has answered with reference rows that this loop has not applied yet.
-  bool IsBehindWorkers() const;
-  // Waits for the rows that workers have used so far. Fails with 40001 after `timeout_us`.
-  Task<Status> CatchUpWithWorkers(int64_t timeout_us, Cancellation* cancellation);
+  // Waits until this loop has the writes of those announcements that committed before the call.
+  // Fails with 40001 after the timeout.
+  Task<Status> WaitForAnnouncedWrites(LockIds announcement_ids, Cancellation* cancellation);
 
   // Returns an index that includes this loop's changes of `tables`, or zero if all coordinators
   // are known to have those.
@@ -50,13 +55,24 @@ class ReferenceVisibility {
   bool HadUnpublishedCascade(TableId table_id, int64_t duration_us) const;
 
  private:
+  struct Waiter {
+    LockIds announcement_ids;
+    Promise<> finished;
+  };
+
+  bool IsAnyAnnounced(const LockIds& ids) const;
+  // Runs while there are waiters. One barrier serves all that arrived before its proposal.
+  Task<> PassBarriers();
   void NoteCatalogChange(const metadata::Snapshot& snapshot);
   Task<> WaitForCoordinators(metadata::LogIndex index, Status& status, Promise<> finished);
 
   metadata::Client& metadata_;
-  const ShardClient& shard_client_;
+  const int64_t timeout_ms_;
+  std::map<uint64_t, Waiter> waiters_;  // By their order of arrival.
+  uint64_t waiter_count_ = 0;
+  metadata::LockId oldest_announcement_id_ = 0;
+  int64_t first_barrier_time_us_ = 0;  // For that announcement.
   // As of the last OnMetadataChanged().
-  std::shared_ptr<const storage::ReferenceSnapshot> references_;
   catalog::CatalogPtr catalog_;
   metadata::LogIndex catalog_index_ = 0;    // At which this loop first saw `catalog_`.
   metadata::LogIndex confirmed_index_ = 0;  // The highest that ConfirmIndex() has confirmed.
@@ -65,6 +81,7 @@ class ReferenceVisibility {
   absl::flat_hash_map<TableId, metadata::LogIndex> unconfirmed_indexes_;
   // By table: the monotonic time at which its last cascade ended.
   absl::flat_hash_map<TableId, int64_t> cascade_end_times_us_;
+  TaskScope barrier_task_;
 };
 
 }  // namespace kintsugi::coordinator

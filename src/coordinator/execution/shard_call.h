@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "common/column_mask.h"
 #include "common/ids.h"
 #include "common/members.h"
 #include "common/status.h"
@@ -49,6 +50,7 @@ struct CallOptions {
   bool reads_reference_tables = true;
   // The reference tables that the statement names, or null if they are not known.
   const std::vector<TableId>* reference_table_ids = nullptr;
+  ColumnMask reference_column_mask = kAllColumnsMask;  // What it reads of them.
   // The session's lock_timeout. Here it limits a WRITE's wait for an unreachable shard.
   int64_t lock_timeout_ms = 0;
   int32_t process_id = 0;  // See rpc::Write.

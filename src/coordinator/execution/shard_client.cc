@@ -275,14 +275,15 @@ void ShardClient::StampReferenceVersions(ShardCall& call) {
   rpc::Request& request = call.request_;
   const std::vector<TableId>* table_ids = call.options_.reference_table_ids;
   const bool reads_tables = call.options_.reads_reference_tables;
-  const uint64_t own_version = cluster_.GetReferenceVersion(nullptr);
+  const uint64_t own_version = cluster_.GetReferenceVersion(nullptr, kAllColumnsMask);
   if (!call.may_be_applied_ || !call.IsExactlyOnce())
     request.set_sender_reference_version(own_version);
   request.set_names_reference_tables(reads_tables && table_ids != nullptr && !table_ids->empty());
-  request.set_reference_version(reads_tables ? cluster_.GetReferenceVersion(table_ids) : 0);
-  // A session may have read shard rows that depend on the later version of another worker.
-  if (request.names_reference_tables() && !request.has_snapshot() &&
-      worker_reference_version_ > own_version) {
+  request.set_reference_version(
+      reads_tables ? cluster_.GetReferenceVersion(table_ids, call.options_.reference_column_mask)
+                   : 0);
+  // A session may have read the later version of another worker, or shard rows that depend on it.
+  if (reads_tables && !request.has_snapshot() && worker_reference_version_ > own_version) {
     request.set_reference_version(worker_reference_version_);
   }
 }
@@ -399,7 +400,7 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
     case rpc::STALE_REFERENCES:
       call.may_be_applied_ = has_unconfirmed_write;
       return ResendCall(call, /*is_delayed=*/call.request_.sender_reference_version() ==
-                                  cluster_.GetReferenceVersion(nullptr));
+                                  cluster_.GetReferenceVersion(nullptr, kAllColumnsMask));
     case rpc::STALE_FENCING_TOKEN:
       call.may_be_applied_ = has_unconfirmed_write;
       return ResendCall(

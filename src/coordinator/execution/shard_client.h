@@ -89,8 +89,6 @@ class ShardClient {
   void AdvanceClock(LogicalTime time) { clock_ = std::max(clock_, time); }
   int64_t commit_time_us() const { return commit_time_us_; }
   void AdvanceCommitTime(int64_t time_us) { commit_time_us_ = std::max(commit_time_us_, time_us); }
-  // The highest that a worker has reported during this session.
-  uint64_t worker_reference_version() const { return worker_reference_version_; }
   void SendPing(NodeId node_id);
   // `handler` gets each worker that refuses a connection, or leaves requests and pings unanswered.
   // It must not call this client.
@@ -182,8 +180,8 @@ class ShardClient {
   uint64_t next_sequence_ = 0;
   rpc::FencingTokens fencing_tokens_;
   LogicalTime clock_;
-  int64_t commit_time_us_ = 0;  // The highest that a worker has sent.
-  uint64_t worker_reference_version_ = 0;
+  int64_t commit_time_us_ = 0;             // The highest that a worker has sent.
+  uint64_t worker_reference_version_ = 0;  // The highest reported during this session.
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
   std::vector<WorkerConnection*> connections_to_flush_;

@@ -82,6 +82,9 @@ class TransactionControl {
   void ReleaseSavepoint(size_t index);
   Task<Status> RollbackToSavepoint(size_t index);
 
+  // Fails with 40001 if the session under which the tables were locked has ended.
+  Status CheckTableLocks() const;
+
   void AddToWorkingSet(WorkingSet& set) const { set.AddBuffer(tables_); }
 
  private:
@@ -101,7 +104,6 @@ class TransactionControl {
   void AbortShardTransaction();
   // Succeeds with a live lease, and with `catalog_version`, if given, current.
   Task<Status> CheckCatalog(std::optional<uint64_t> catalog_version);
-  Status CheckTableLocks() const;
   bool TryLockTables(const sql::Plan& plan);
   Task<Status> LockTables(const sql::Plan& plan, std::optional<uint64_t> catalog_version);
   bool IsReserved(const sql::Plan& plan) const;

@@ -104,11 +104,15 @@ class StepBuilder::Environment : public SqlEnvironment {
     if (scan.table->is_entry_table()) step_->global_index_id = scan.table->indexes(0).id();
     if (scan.table->kind() != catalog::TABLE_REFERENCE) {
       scans_[scan.variables[0]] = {.table_id = scan.table->id()};
+      return;
     }
     std::vector<TableId>& ids = step_->reference_table_ids;
-    if (scan.table->kind() == catalog::TABLE_REFERENCE &&
-        std::find(ids.begin(), ids.end(), scan.table->id()) == ids.end()) {
+    if (std::find(ids.begin(), ids.end(), scan.table->id()) == ids.end()) {
       ids.push_back(scan.table->id());
+    }
+    for (int index = 0; index < scan.table->columns_size(); ++index) {
+      if (!scan.used_variables.contains(scan.variables[index])) continue;
+      step_->reference_column_mask |= GetColumnMask(scan.table->columns(index).id());
     }
   }
 

@@ -163,7 +163,8 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
   std::string DescribeUnavailability(ShardId /*shard_id*/) const override { return ""; }
   std::vector<NodeId> ListWorkers() const override { return worker_ids_; }
   size_t GetNodeCount() const override { return node_count_; }
-  uint64_t GetReferenceVersion(const std::vector<TableId>* /*table_ids*/) const override {
+  uint64_t GetReferenceVersion(const std::vector<TableId>* /*table_ids*/,
+                               ColumnMask /*column_mask*/) const override {
     return 0;
   }
   void ReportDurablePosition(NodeId /*node_id*/, Incarnation /*incarnation*/,
