@@ -32,7 +32,8 @@ Status MakeMalformedEntryError(Lsn lsn) {
 Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
                                   const StatementList& statements, bool is_log_replay,
                                   const rpc::PreparedTransaction* header = nullptr,
-                                  uint64_t* effect_digest = nullptr) {
+                                  uint64_t* effect_digest = nullptr, size_t begin_index = 0,
+                                  size_t end_index = SIZE_MAX) {
   WriteResult last_result;
   const auto run_statement = [&](const rpc::LoggedStatement& logged) -> Status {
     if (logged.effect_digest() == 0) return {};
@@ -47,7 +48,7 @@ Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
     last_result = {std::move(result.rows), result.row_count, result.changed_row_count};
     return {};
   };
-  RETURN_IF_ERROR(statements.VisitAll(run_statement));
+  RETURN_IF_ERROR(statements.VisitRange(begin_index, end_index, run_statement));
   return last_result;
 }
 
@@ -95,8 +96,10 @@ bool IsDivergence(const Status& status) {
 }
 
 Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_id,
-                                     const StatementList& statements) {
-  return RunStatements(database, shard_id, statements, /*is_log_replay=*/false);
+                                     const StatementList& statements, size_t begin_index,
+                                     size_t end_index) {
+  return RunStatements(database, shard_id, statements, /*is_log_replay=*/false, /*header=*/nullptr,
+                       /*effect_digest=*/nullptr, begin_index, end_index);
 }
 
 Result<StatementList> ReplayWithNewDigests(storage::Database& database, ShardId shard_id,

@@ -14,9 +14,11 @@
 // crash recovery all run this code. Any error means that the placement has diverged or is damaged.
 namespace kintsugi::replication {
 
-// Runs `statements` by Database::Replay, and returns the result of the last one.
+// Runs `statements` in [`begin_index`, `end_index`) by Database::Replay, and returns the result of
+// the last one.
 Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_id,
-                                     const StatementList& statements);
+                                     const StatementList& statements, size_t begin_index = 0,
+                                     size_t end_index = SIZE_MAX);
 
 // Runs `statements` without comparing their effect digests, which cover all columns and so change
 // when one is added. Returns them with their new digests.

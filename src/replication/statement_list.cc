@@ -85,11 +85,17 @@ StatementList StatementList::CopyPrefix(size_t count) const {
   return prefix;
 }
 
-Status StatementList::VisitAll(absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const {
-  for (const rpc::LoggedStatement& statement : head_) RETURN_IF_ERROR(visit(statement));
-  if (!tail_) return {};
-  for (const PooledStatements::Extent extent : tail_->extents) {
-    ASSIGN_OR_RETURN(const rpc::LoggedStatement statement, tail_->Read(extent));
+Status StatementList::VisitRange(
+    size_t begin_index, size_t end_index,
+    absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const {
+  const size_t head_count = head_.size();
+  for (size_t index = begin_index; index < std::min(end_index, size()); ++index) {
+    if (index < head_count) {
+      RETURN_IF_ERROR(visit(head_[static_cast<int>(index)]));
+      continue;
+    }
+    ASSIGN_OR_RETURN(const rpc::LoggedStatement statement,
+                     tail_->Read(tail_->extents[index - head_count]));
     RETURN_IF_ERROR(visit(statement));
   }
   return {};

@@ -39,7 +39,12 @@ class StatementList {
   // Returns the first `count` statements. The copy shares the tail's pages.
   StatementList CopyPrefix(size_t count) const;
   // Stops at the first error.
-  Status VisitAll(absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const;
+  Status VisitAll(absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const {
+    return VisitRange(0, size(), visit);
+  }
+  // The same for the statements in [`begin_index`, `end_index`), as far as they exist.
+  Status VisitRange(size_t begin_index, size_t end_index,
+                    absl::FunctionRef<Status(const rpc::LoggedStatement&)> visit) const;
 
   // Lends the head to a log entry, or takes it back.
   void SwapHead(LoggedStatements& statements) { head_.Swap(&statements); }

@@ -10,15 +10,8 @@ namespace {
 
 // Reads may evict a short transaction as soon as its writes are repeated, but not a long one.
 constexpr int kMaxColdRepeatCount = 3;
-
-void ReserveEntrySpace(Transaction& transaction, const std::shared_ptr<storage::PagePool>& pool) {
-  const replication::PooledStatements* tail = transaction.writes.tail();
-  if (tail == nullptr || transaction.has_ended) return;
-  transaction.reservation_pool = pool;
-  transaction.entry_reservation = std::make_unique<storage::DiskReservation>(pool->disk_budget());
-  // For the log, and for the table of a prepared transaction.
-  transaction.entry_reservation->Resize(2 * static_cast<int64_t>(tail->bytes.size_bytes()));
-}
+// A resident that omits writes is evicted after this many more, so that its undo stays short.
+constexpr size_t kMaxWriteCountAfterOmission = 64;
 
 }  // namespace
 
@@ -27,11 +20,14 @@ storage::Database* ConnectionScheduler::Acquire(const std::shared_ptr<Transactio
   storage::Database* database = store_.GetDatabase();
   if (database == nullptr) return nullptr;
   database->SetChangedRowFilter(changed_row_filter_);
-  if (transaction && transaction->is_long) is_long = true;
-  if (is_long && store_.has_uncommitted_rows() && !CommitFile()) return nullptr;
   may_omit_writes &= !is_long;
+  if (transaction && transaction->is_long && !may_omit_writes) is_long = true;
+  if (is_long && store_.has_uncommitted_rows() && !CommitFile()) return nullptr;
   const bool is_usable =
-      resident_ == transaction && !is_resident_stale_ && (may_omit_writes || !omits_writes_);
+      resident_ == transaction && !is_resident_stale_ &&
+      (!omits_writes() ||
+       (may_omit_writes &&
+        resident_->writes.size() < omitted_write_count_ + kMaxWriteCountAfterOmission));
   if (resident_ && !is_usable && !Evict()) return nullptr;
   if (transaction && !resident_ && !Admit(*database, transaction, may_omit_writes)) return nullptr;
   has_blocking_undo_ |= is_long;
@@ -108,8 +104,9 @@ bool ConnectionScheduler::Evict() {
     Revert();
     return false;
   }
-  ReserveEntrySpace(*resident_, store_.pool());
-  const bool is_long = std::exchange(resident_, nullptr)->is_long;
+  ReserveEntrySpace(*resident_);
+  const bool is_long = HasLongResident();
+  resident_ = nullptr;
   if (!is_long && !has_blocking_undo_) {
     const storage::NonBlockingScope scope;
     return CheckStatus(database->RollBackSavepoint());
@@ -125,7 +122,6 @@ bool ConnectionScheduler::Admit(storage::Database& database,
                                 const std::shared_ptr<Transaction>& transaction,
                                 bool may_omit_writes) {
   resident_ = transaction;
-  transaction->time_slice_end_us = 0;
   is_resident_stale_ = omits_writes_ = has_skipped_undo_ = has_blocking_undo_ = false;
 
   if (std::exchange(transaction->has_own_migration, false)) {
@@ -136,6 +132,7 @@ bool ConnectionScheduler::Admit(storage::Database& database,
     if (const auto status = TryReplay(database, [] { return Status(); })) {
       KINTSUGI_PROBE("transaction.writes_omitted");
       omits_writes_ = true;
+      omitted_write_count_ = transaction->writes.size();
       return CheckStatus(*status);
     }
   }
@@ -148,6 +145,7 @@ bool ConnectionScheduler::Admit(storage::Database& database,
     transaction->is_long |= ++transaction->cold_repeat_count == kMaxColdRepeatCount;
   }
   has_blocking_undo_ = true;
+  transaction->was_repeated |= transaction->is_long;
   auto status = std::make_shared<Status>();
   store_.RunInBackground(
       [=](auto& connection) {
@@ -188,13 +186,23 @@ bool ConnectionScheduler::FinishRepeat(Transaction& transaction, const Status& s
   return false;
 }
 
+void ConnectionScheduler::ReserveEntrySpace(Transaction& transaction) const {
+  const replication::PooledStatements* tail = transaction.writes.tail();
+  if (tail == nullptr || transaction.has_ended) return;
+  transaction.reservation_pool = store_.pool();
+  transaction.entry_reservation =
+      std::make_unique<storage::DiskReservation>(store_.pool()->disk_budget());
+  // For the log, and for the table of a prepared transaction.
+  transaction.entry_reservation->Resize(2 * static_cast<int64_t>(tail->bytes.size_bytes()));
+}
+
 bool ConnectionScheduler::CheckStatus(const Status& status) {
   if (!status.ok()) store_.ReportFault(status);
   return status.ok();
 }
 
 void ConnectionScheduler::Revert() {
-  if (resident_) ReserveEntrySpace(*resident_, store_.pool());
+  if (resident_) ReserveEntrySpace(*resident_);
   resident_ = nullptr;
   store_.FreezeLastCommit(/*hidden_lsn=*/0);
   store_.Revert();

@@ -13,7 +13,8 @@ namespace kintsugi::shard {
 
 // Shares a leader's one SQLite connection among its transactions. At most one is resident: its
 // writes are in the connection, under a savepoint. It is evicted when another request needs the
-// connection, and its writes are repeated when it returns.
+// connection, and its writes are repeated when it returns. TransactionViews keeps a long one from
+// returning often.
 //
 // Long work starts only when all logged rows are committed, so that reads can use a snapshot of the
 // file in the meantime.
@@ -26,7 +27,7 @@ class ConnectionScheduler {
   // Returns the connection with the writes of `transaction`, which may be null, and of no other.
   // Returns null if the caller must try again in a later poll; by then `transaction` may have
   // ended, because its writes had another effect when they were repeated.
-  // With `may_omit_writes`, a short transaction's writes are not repeated: see omits_writes().
+  // With `may_omit_writes`, the transaction's writes are not repeated: see omits_writes().
   storage::Database* Acquire(const std::shared_ptr<Transaction>& transaction, bool is_long,
                              bool may_omit_writes = false);
   // Whether the connection lacks the writes that the resident made before it returned.
@@ -43,7 +44,7 @@ class ConnectionScheduler {
   const Transaction* resident() const { return resident_.get(); }
   bool has_resident() const { return resident_ != nullptr; }
   // Whether a read outside a transaction should leave the connection alone.
-  bool IsOccupied() const { return store_.is_busy() || (resident_ && resident_->is_long); }
+  bool IsOccupied() const { return store_.is_busy() || HasLongResident(); }
 
   // Runs `replay` on the event loop, under a new savepoint.
   // Returns nothing, and changes nothing, if it needs the disk.
@@ -58,6 +59,8 @@ class ConnectionScheduler {
   void NoteSkippedUndo() { has_skipped_undo_ = true; }
   // Drops the resident's writes, by returning to the file's last commit and replaying the log.
   void Revert();
+  // Reserves the disk space for the log entry of `transaction`, whose writes leave a connection.
+  void ReserveEntrySpace(Transaction& transaction) const;
   // Recovers the connection from a failed statement.
   void HandleFailure(const storage::ExecuteResult& result);
 
@@ -71,6 +74,7 @@ class ConnectionScheduler {
   void Poll(bool has_requests);
 
  private:
+  bool HasLongResident() const { return resident_ && resident_->is_long && !omits_writes_; }
   bool Evict();
   bool Admit(storage::Database& database, const std::shared_ptr<Transaction>& transaction,
              bool may_omit_writes);
@@ -85,6 +89,7 @@ class ConnectionScheduler {
   std::shared_ptr<storage::ChangedRowFilter> changed_row_filter_;
   bool is_resident_stale_ = false;
   bool omits_writes_ = false;
+  size_t omitted_write_count_ = 0;
   // Whether a statement of the resident ran in the background, so that its undo may read the disk.
   bool has_blocking_undo_ = false;
   bool has_skipped_undo_ = false;

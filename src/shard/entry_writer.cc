@@ -171,6 +171,7 @@ void EntryWriter::Finish(PendingEntry& pending) {
                           /*needs_proof=*/false);
     }
   }
+  if (pending.is_long) last_large_lsn_ = store_.last_lsn();
   pending.statements.SwapHead(replication::GetStatements(pending.entry));
   store_.Record(std::move(pending.entry), std::move(pending.result), std::move(pending.statements));
 }
@@ -197,7 +198,7 @@ void EntryWriter::WriteFragments() {
   if (large_entry_->splitter->has_more()) return PrepareFragments();
   const std::shared_ptr<LargeEntry> finished = std::move(large_entry_);
   store_.connection().Release(ConnectionOwner::kEntryWriter);
-  all_keys_lsn_ = store_.last_lsn();
+  all_keys_lsn_ = last_large_lsn_ = store_.last_lsn();
   Finish(*finished);
 }
 

@@ -38,6 +38,8 @@ class EntryWriter {
   Lsn GetVisibleLsn(std::span<const uint64_t> key_hashes) const;
 
   void Poll();
+  // The last entry that may be slow to replay, or zero.
+  Lsn last_large_lsn() const { return last_large_lsn_; }
   // Answers the request of an unfinished entry with WRONG_LEADER. The caller reverts the store.
   void AbandonEntry();
   // Answers the request of the write behind the frozen commit, if there is one: with its
@@ -72,6 +74,7 @@ class EntryWriter {
   uint32_t last_origin_ = 0;
   uint64_t last_fencing_token_ = 0;
 
+  Lsn last_large_lsn_ = 0;
   Lsn all_keys_lsn_;
   std::vector<std::pair<Lsn, uint64_t>> changed_keys_;  // (LSN, key hash), ascending.
   Lifetime lifetime_;

@@ -235,6 +235,7 @@ NextPoll Leader::Poll() {
     queues_.RequestWake();
   }
   reader_.CloseUnusedSnapshot();
+  executor_.FreeUnusedViews();
   if (queues_.batch() && !store_.is_busy()) StartBatch();
   // A large transaction has ended before all of its entry is written.
   replicator_.SetHasOpenTransactions(participant_.HasOpenTransactions() ||

@@ -7,10 +7,6 @@
 namespace kintsugi::shard {
 namespace {
 
-// A transaction of many writes keeps the connection for a few times what repeating them costs.
-constexpr int64_t kTimeSlicePerWriteUs = 20;
-constexpr int64_t kMaxTimeSliceUs = 15 * kMicrosecondsPerMillisecond;
-
 // Returns the resident for a write outside a transaction. It has ended, so the scheduler undoes the
 // write unless KeepResident() follows at once.
 std::shared_ptr<Transaction> MakeUndoScope() {
@@ -50,7 +46,8 @@ ShardExecutor::ShardExecutor(LeaderContext& context, SchemaUpgrader& schema_upgr
       snapshot_resolver_(snapshot_resolver),
       reader_(reader),
       history_(context.history),
-      transactions_(context.transactions) {}
+      transactions_(context.transactions),
+      views_(context) {}
 
 Step ShardExecutor::RunStatement(const RequestPointer& request) {
   const rpc::Request& message = request->request;
@@ -129,12 +126,6 @@ Step ShardExecutor::LockDeferredReferences(PendingRequest& request, Transaction&
   return FinishStatement(request, &transaction, {});
 }
 
-bool ShardExecutor::MustYieldToResident(const Transaction* transaction) const {
-  const Transaction* resident = scheduler_.resident();
-  return resident != nullptr && resident != transaction && resident->is_long &&
-         !resident->has_ended && host_.loop().GetMonotonicTimeUs() < resident->time_slice_end_us;
-}
-
 bool ShardExecutor::MayOmitOwnWrites(const PendingRequest& request,
                                      const Transaction* transaction) const {
   if (transaction == nullptr || !request.request.has_read_locks() || request.needs_own_writes ||
@@ -157,59 +148,68 @@ void ShardExecutor::LockTables(const PendingRequest& request, Transaction& trans
     transactions_.AddLocks(transaction, request.ListTableLocks());
 }
 
-Step ShardExecutor::Execute(const RequestPointer& request,
-                            const std::shared_ptr<Transaction>& transaction) {
-  const bool is_write = request->request.has_write();
-  // A write that exceeded its budget would undo a long transaction on the event loop.
-  const bool may_undo_long_transaction = is_write && transaction && transaction->is_long &&
-                                         !request->request.statement().is_replay_safe();
-  // On the event loop, neither changed pages nor their old versions can spill to the disk.
-  const bool must_spill = is_write && transaction && scheduler_.resident() == transaction.get() &&
-                          !store_.is_busy() && store_.HasLargeUncommittedChange();
-  const bool is_long = request->is_long |=
-      request->HasLargeInput() || may_undo_long_transaction || must_spill;
-  if (is_long && !is_write && !transaction->is_long) {
-    return reader_.RunOnReplayedLog(request, transaction.get());
-  }
-  if (MustYieldToResident(transaction.get())) return Step::kBlocked;
-  const bool needs_row_locks = participant_.NeedsRowLocks(*request, transaction.get());
-  storage::Database* database =
-      scheduler_.Acquire(needs_row_locks && !transaction ? MakeUndoScope() : transaction, is_long,
-                         MayOmitOwnWrites(*request, transaction.get()));
-  if (database == nullptr) return Step::kStalled;
-  request->omits_own_writes = scheduler_.omits_writes();
-  request->takes_collected_locks = needs_row_locks;
-  request->has_collected_locks = false;
-  if (is_write) request->lock_collector = nullptr;
+storage::ExecuteOptions ShardExecutor::PrepareExecution(PendingRequest& request,
+                                                        Transaction* transaction,
+                                                        bool needs_row_locks) {
+  const bool is_write = request.request.has_write();
+  request.takes_collected_locks = needs_row_locks;
+  request.has_collected_locks = false;
+  if (is_write) request.lock_collector = nullptr;
   if (needs_row_locks ||
-      (!transaction && request->LocksRows() && host_.snapshots().IsTrackingWrites())) {
-    request->lock_collector = participant_.MakeLockCollector(*request, transaction.get());
-    if (snapshot_resolver_.MayScanLaterWrites(*request)) request->lock_collector->EnableDigest();
+      (transaction == nullptr && request.LocksRows() && host_.snapshots().IsTrackingWrites())) {
+    request.lock_collector = participant_.MakeLockCollector(request, transaction);
+    if (snapshot_resolver_.MayScanLaterWrites(request)) request.lock_collector->EnableDigest();
   }
-  if (transaction) transaction->last_statement_time_us = host_.loop().GetMonotonicTimeUs();
-  if (transaction && transaction->is_long && transaction->time_slice_end_us == 0) {
-    transaction->time_slice_end_us =
-        host_.loop().GetMonotonicTimeUs() +
-        std::min(std::ssize(transaction->write_ends) * kTimeSlicePerWriteUs, kMaxTimeSliceUs);
-  }
+  if (transaction != nullptr)
+    transaction->last_statement_time_us = host_.loop().GetMonotonicTimeUs();
   storage::ExecuteOptions options = {
-      .reference_snapshot = request->GetReferences(host_.cluster()).get(),
+      .reference_snapshot = request.GetReferences(host_.cluster()).get(),
       .latest_reference_snapshot = host_.cluster().references.get(),
       .records_reference_rows = !KINTSUGI_SAFETY_RULE("resolve_unsafe_writes"),
       .is_logged = is_write,
       .defers_constraints = transaction != nullptr,
-      .lock_collector = request->lock_collector.get(),
+      .lock_collector = request.lock_collector.get(),
       .last_row_id = &store_.GetRowIdCounter(),
       .is_read_only = !is_write,
       .max_result_bytes = kMaxResultBytes,
       .random_salt = store_.shard_id()};
   options.follower_available_disk_bytes = replicator_.GetFollowerAvailableDiskBytes();
-  if (transaction && transaction->writes.tail() != nullptr) {
+  if (transaction != nullptr && transaction->writes.tail() != nullptr) {
     options.earlier_logged_bytes =
         static_cast<int64_t>(transaction->writes.tail()->bytes.size_bytes());
   }
+  if (!request.is_long) options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
+  return options;
+}
+
+Step ShardExecutor::Execute(const RequestPointer& request,
+                            const std::shared_ptr<Transaction>& transaction) {
+  const bool is_write = request->request.has_write();
+  // On the event loop, neither changed pages nor their old versions can spill to the disk.
+  const bool must_spill = is_write && transaction && scheduler_.resident() == transaction.get() &&
+                          !store_.is_busy() && store_.HasLargeUncommittedChange();
+  request->is_long |= request->HasLargeInput() || must_spill;
+  const bool may_omit_writes = !request->is_long && MayOmitOwnWrites(*request, transaction.get());
+  if (transaction && transaction->is_long) {
+    views_.NoteRollbacks(*transaction);
+    const bool uses_view = !may_omit_writes && views_.ShouldUseView(*transaction);
+    // A statement that exceeds its budget may undo all writes of its connection.
+    request->is_long |=
+        !request->request.statement().is_replay_safe() &&
+        (uses_view ? views_.HasOverrunBudget(*transaction) : is_write && !may_omit_writes);
+    if (uses_view) return ExecuteOnView(request, transaction);
+  }
+  const bool is_long = request->is_long;
+  if (is_long && !is_write && !transaction->is_long) {
+    return reader_.RunOnReplayedLog(request, transaction.get());
+  }
+  const bool needs_row_locks = participant_.NeedsRowLocks(*request, transaction.get());
+  storage::Database* database = scheduler_.Acquire(
+      needs_row_locks && !transaction ? MakeUndoScope() : transaction, is_long, may_omit_writes);
+  if (database == nullptr) return Step::kStalled;
+  request->omits_own_writes = scheduler_.omits_writes();
+  storage::ExecuteOptions options = PrepareExecution(*request, transaction.get(), needs_row_locks);
   if (!is_long) {
-    options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
     options.avoids_disk_reads = KINTSUGI_SAFETY_RULE("loop_avoids_disk");
     if (queues_.batch()) return queues_.AddToBatch(request, options);
     return FinishShortStatement(request, transaction.get(),
@@ -229,10 +229,7 @@ Step ShardExecutor::Execute(const RequestPointer& request,
       },
       lifetime_.Guard([this, transaction, result, skips_undo = options.skips_undo] {
         const RequestPointer finished = std::move(queues_.running());
-        if (transaction) {
-          transaction->last_active_time_us = host_.GetRunningTimeUs();
-          transaction->last_statement_time_us = host_.loop().GetMonotonicTimeUs();
-        }
+        if (transaction) NoteBackgroundStatementEnd(*transaction);
         if (skips_undo && !result->ok()) return RepeatWithUndo(finished, *transaction);
         // Reads of the next holder of its table locks may have run meanwhile.
         if (!transaction && result->ok() && finished->HasStaleFencingToken(host_)) {
@@ -246,6 +243,31 @@ Step ShardExecutor::Execute(const RequestPointer& request,
       ConnectionOwner::kLongStatement,
       long_job_group::MakeConnectionOwnerId(request->GetJobGroupId()));
   return Step::kDone;
+}
+
+Step ShardExecutor::ExecuteOnView(const RequestPointer& request,
+                                  const std::shared_ptr<Transaction>& transaction) {
+  if (const auto step = views_.PrepareView(request, transaction)) return *step;
+  request->omits_own_writes = false;
+  storage::ExecuteOptions options = PrepareExecution(
+      *request, transaction.get(), participant_.NeedsRowLocks(*request, transaction.get()));
+  options.is_cancelled = &request->is_cancelled;
+  queues_.running() = request;
+  views_.Execute(request, *transaction, options,
+                 [this, transaction](std::optional<storage::ExecuteResult> result) {
+                   const RequestPointer finished = std::move(queues_.running());
+                   NoteBackgroundStatementEnd(*transaction);
+                   if (!result || FinishShortStatement(finished, transaction.get(),
+                                                       *std::move(result)) != Step::kDone) {
+                     queues_.writes().push_front(finished);
+                   }
+                 });
+  return Step::kDone;
+}
+
+void ShardExecutor::NoteBackgroundStatementEnd(Transaction& transaction) {
+  transaction.last_active_time_us = host_.GetRunningTimeUs();
+  transaction.last_statement_time_us = host_.loop().GetMonotonicTimeUs();
 }
 
 Step ShardExecutor::FinishShortStatement(const RequestPointer& request, Transaction* transaction,

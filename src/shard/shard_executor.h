@@ -7,6 +7,7 @@
 #include "shard/schema_upgrader.h"
 #include "shard/shard_reader.h"
 #include "shard/transaction_participant.h"
+#include "shard/transaction_views.h"
 
 namespace kintsugi::shard {
 
@@ -22,13 +23,19 @@ class ShardExecutor {
   // Handles the `result` of a statement that ran with a work budget. `transaction` may be null.
   Step FinishShortStatement(const RequestPointer& request, Transaction* transaction,
                             storage::ExecuteResult result);
+  void FreeUnusedViews() { views_.Poll(); }
 
  private:
   // Returns a Step unless the WRITE may execute.
   std::optional<Step> AdmitWrite(PendingRequest& request, Transaction* transaction);
   Step LockDeferredReferences(PendingRequest& request, Transaction& transaction);
-  bool MustYieldToResident(const Transaction* transaction) const;
   Step Execute(const RequestPointer& request, const std::shared_ptr<Transaction>& transaction);
+  // Also gives `request` its LockCollector, if it needs one.
+  storage::ExecuteOptions PrepareExecution(PendingRequest& request, Transaction* transaction,
+                                           bool needs_row_locks);
+  Step ExecuteOnView(const RequestPointer& request,
+                     const std::shared_ptr<Transaction>& transaction);
+  void NoteBackgroundStatementEnd(Transaction& transaction);
   Step FinishStatement(PendingRequest& request, Transaction* transaction,
                        storage::ExecuteResult result);
   // Takes the locks that the execution has needed. If it returns a Step, the execution is undone.
@@ -58,6 +65,7 @@ class ShardExecutor {
   ShardHistory& history_;
   TransactionTable& transactions_;
   LockEscalator escalator_{host_.lock_totals(), transactions_};
+  TransactionViews views_;
   Lifetime lifetime_;
 };
 

@@ -15,9 +15,6 @@ namespace {
 
 // Writes spill to the disk, but a little of each stays in memory.
 constexpr uint64_t kMemoryCheckIntervalBytes = 16 << 20;
-// Repeating more writes than this after each eviction would hold other writers too long.
-const ShrinkableLimit<size_t> kLockEscalationWriteCount("transaction.lock_escalation_write_count",
-                                                        5000, 3);
 // A statement that locks more values of one table escalates. Once its transaction has that many
 // locks, the second limit applies.
 const ShrinkableLimit<size_t> kMaxLockedValueCount("transaction.max_locked_value_count", 30'000, 3);
@@ -180,10 +177,6 @@ Status TransactionParticipant::AddWrite(Transaction& transaction, storage::Logge
   RETURN_IF_ERROR(transaction.writes.AddWrite(std::move(write), store_.pool()));
   transaction.write_ends.push_back({transaction.writes.size(), request_bytes});
   transaction.is_long |= transaction.writes.is_long();
-  if (transaction.write_ends.size() > kLockEscalationWriteCount && !transaction.locks_shard &&
-      !transactions_.HasKeyHolders(&transaction, {})) {
-    transactions_.LockKeys(transaction, {}, lock_mode::kExclusive);
-  }
   return {};
 }
 

@@ -45,6 +45,7 @@ struct Transaction {
   std::unique_ptr<storage::DiskReservation> entry_reservation;
   std::vector<WriteEnd> write_ends;  // One for each of those WRITEs.
   bool is_long = false;            // Undoing or repeating `writes` is too slow for the event loop.
+  bool was_repeated = false;       // It was long when the shard's connection repeated `writes`.
   bool needs_undo = false;         // One of its writes has failed without undo information.
   int cold_repeat_count = 0;       // How often repeating `writes` has needed the disk.
   bool has_own_migration = false;  // The next repetition of `writes` renews their digests.
@@ -68,8 +69,6 @@ struct Transaction {
   bool may_write_any_table = false;
   int64_t last_active_time_us = 0;
   int64_t last_idle_notice_time_us = 0;  // Its coordinator was alive then.
-  // Until then, no other statement evicts it. Zero until its first long use of the connection.
-  int64_t time_slice_end_us = 0;
   // The monotonic time at which one of its statements last started or ended.
   int64_t last_statement_time_us = 0;
 

@@ -23,8 +23,9 @@ class ScriptedTransaction {
 
   // Returns whether this statement and all earlier ones have succeeded.
   bool RunStatement(const std::string& sql) {
-    return is_usable_ = is_usable_ && session_.QueryBlocking(sql).ok();
+    return is_usable_ = is_usable_ && (last_result_ = session_.QueryBlocking(sql)).ok();
   }
+  const QueryResult& last_result() const { return last_result_; }
   void StartCommit() { tasks_.Spawn(SendCommit()); }
 
  private:
@@ -35,6 +36,7 @@ class ScriptedTransaction {
 
   Session session_;
   bool is_usable_ = false;
+  QueryResult last_result_;
   TaskScope tasks_;
 };
 
@@ -88,6 +90,27 @@ void Simulation::FailOverAfterConflictingWrite(const Cast& cast) {
     verdict_.ReportViolation(
         "dependency cycle: a row was updated after a write that it had missed");
   }
+}
+
+// A transaction of many writes must see each row that another session has inserted meanwhile.
+void Simulation::InterleaveLongTransaction(const Cast& cast) {
+  constexpr int kWriteCount = 70;
+  constexpr int kInsertCount = 4;
+  const auto tables = CreateCounters(operator_session_, scheduler_.now_us());
+  if (!tables) return;
+  ScriptedTransaction transaction(&cluster_, &verdict_, cast.secondary, "READ COMMITTED");
+  for (int count = 0; count < kWriteCount; ++count)
+    transaction.RunStatement(MakeIncrement(tables->plain));
+  for (int key = 1; key <= kInsertCount; ++key) {
+    const std::string insert = fmt::format("INSERT INTO {} VALUES ({}, 1)", tables->plain, key);
+    if (!operator_session_.QueryBlocking(insert).ok() ||
+        !transaction.RunStatement(fmt::format("SELECT sum(value) FROM {}", tables->plain))) {
+      return;
+    }
+    if (transaction.last_result().rows.at(0).at(0) != std::to_string(kWriteCount + key))
+      return verdict_.ReportViolation("stale read: a long transaction has missed an insert");
+  }
+  transaction.RunStatement("COMMIT");
 }
 
 // Each of two transactions writes a row that the other has read. The first is decided, so its reads

@@ -102,6 +102,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"lock_written_tables", "delay_validated_commits"},
       {"scans_see_own_writes", "delay_validated_commits"},
       {"writes_see_own_writes", "delay_validated_commits"},
+      {"view_applies_entries", "interleave_long_transaction"},
       {"restarted_waits_for_peer", "restart_all_with_old_disk"},
       {"revert_after_failed_read", "exceed_memory_limits"},
       {"row_hook_reads_disk", "restart_with_cold_caches"},

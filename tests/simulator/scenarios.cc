@@ -68,6 +68,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"validate_beside_prepared_write", &Simulation::ValidateBesidePreparedWrite},
       {"overwrite_validated_reference_row", &Simulation::OverwriteValidatedReferenceRow},
       {"fail_over_while_prepared", &Simulation::FailOverWhilePrepared},
+      {"interleave_long_transaction", &Simulation::InterleaveLongTransaction},
       {"delay_metadata", &Simulation::DelayMetadata},
       {"fail_over_during_snapshots", &Simulation::FailOverDuringSnapshots},
       {"hide_reference_write", &Simulation::HideReferenceWrite},

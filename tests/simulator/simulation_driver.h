@@ -168,6 +168,7 @@ class Simulation {
   void ValidateBesidePreparedWrite(const Cast& cast);
   void OverwriteValidatedReferenceRow(const Cast& cast);
   void FailOverWhilePrepared(const Cast& cast);
+  void InterleaveLongTransaction(const Cast& cast);
 
   // In restore_scenarios.cc.
   void WriteWithStaleMetadata(const Cast& cast);

@@ -1,0 +1,39 @@
+# L6: A large open transaction is repeated for each further statement
+
+A model found it, as a tester.
+
+**Symptom.** After an `UPDATE` of 500,000 rows, each point update of that transaction took as long as the mass update, if another client wrote the shard in between. That client waited as long.
+Each `ROLLBACK TO` did the same without any other client. A transaction of small writes took quadratic time, until its 5,001st write locked the shard against everybody else.
+
+**Cause.** A shard has one SQLite connection, and one transaction's writes at a time are in it. Another request undid them, and the next statement repeated them all.
+
+| option | verdict |
+|---|---|
+| Let the transaction keep the connection for as long as a repetition takes | Linear, but the others then wait for seconds between an idle client's statements. Rejected on paper. |
+| Repeat only the writes of the rows that a statement needs | Needs an index of every changed row, and a scan needs them all anyway. Rejected on paper. |
+| Run a statement without the writes if their locks do not overlap | Already done for up to 64 writes. Now for all, which covers most batches of inserts. |
+| A private connection that applies the others' log entries over the writes | Chosen for the rest. The locks already make both orders equal, and each replay checks its digest. |
+
+**Fix.** The last two: see `TransactionView` and [the leader's description](../../src/shard/README.md#what-the-connection-holds). The time slices and the escalation after 5,000 writes are gone.
+A view keeps its last 8 to 16 short writes under a savepoint, so a lock conflict or a short `ROLLBACK TO` undoes only those. It expires once others' entries have cost a few times as much as building it again.
+
+`bench/scale/long_transactions.py`, on a shared machine with a load average of about 65 on 32 cores. The other client writes in a closed loop.
+
+| seconds, one run | size 1,000 | 4,000 | 16,000 |
+|---|---|---|---|
+| a mass update of 125 rows per unit, and 40 point updates: before | 2.8 | 15.3 | |
+| after | 0.7 | 2.7 | 10.4 |
+| the same with 40 rollbacks to a savepoint: before | 7.2 | 25.8 | |
+| after | 0.7 | 2.8 | 12.1 |
+| single-row inserts: before | 0.4 | 1.9 | |
+| after | 0.4 | 1.8 | 8.2 |
+| updates of 50 rows: before | 0.4 | 1.7 | |
+| after | 0.9 | 2.8 | 10.9 |
+
+**Cost.** A large transaction that meets other writers runs three times on its leader: at first, on its view and at its commit. A statement on a view takes a thread hand-off,
+and small statements share the shard evenly with the other client, which the time slices starved. So they can take longer than before.
+
+**What remains.** All writes run again after a schema change, a cancelled write, or a `ROLLBACK TO` beyond the savepoint. So they do for a statement
+whose snapshot lacks a later write of the rows that it scans, which needs an older state than the view has.
+
+**Tests.** `tests/simulator/long_transaction_test.cc` counts SQLite's instructions, and compares random transactions with a model. The scenario `interleave_long_transaction` covers `view_applies_entries`.
