@@ -11,6 +11,8 @@ namespace {
 
 // See IsValidTarget. The worker keeps this fraction of its data's size free.
 constexpr uint64_t kGrowthDivisor = 4;
+// See ChooseTarget. An empty worker gets at most this many repairs more than the other candidates.
+constexpr int64_t kMaxIncomingCountDifference = 8;
 
 size_t GetNodeIdLimit(const Snapshot& snapshot) {
   size_t limit = 1;
@@ -359,13 +361,17 @@ NodeId PlacementPolicy::ChooseTarget(const Snapshot& snapshot, const WorkerLoads
                                      const TargetQuery& query) const {
   const Members peers = query.shard.members.ListPeers(query.leaving_id);
   NodeId best_id = 0;
-  std::tuple<bool, int, int64_t, int64_t, int64_t> best_rank;
+  std::tuple<bool, int, int64_t, int64_t, int64_t, int64_t> best_rank;
   // Returns whether the search may end.
   auto consider = [&](const std::vector<NodeId>& ids) {
     for (size_t k = 0; k < ids.size(); ++k) {
       NodeId id = ids[(query.shard.id + k) % ids.size()];  // Breaks ties differently per shard.
       if (!IsValidTarget(snapshot, loads, query, id)) continue;
-      std::tuple rank{id == query.excluded_id, GetOverlap(id, peers), loads[id].placement_count,
+      const int64_t incoming_count = query.leaving_id == 0 ? loads[id].incoming_count : 0;
+      std::tuple rank{id == query.excluded_id,
+                      GetOverlap(id, peers),
+                      incoming_count / kMaxIncomingCountDifference,
+                      loads[id].placement_count,
                       query.sharing == nullptr ? 0 : query.sharing->GetCost(id, peers),
                       loads[id].incoming_bytes};
       if (best_id == 0 || rank < best_rank) std::tie(best_id, best_rank) = std::tie(id, rank);

@@ -23,7 +23,8 @@ std::vector<NodeId> BuildRing(const Snapshot& snapshot);
 struct WorkerLoad {
   int64_t placement_count = 0;
   int64_t leader_count = 0;
-  int64_t incoming_bytes = 0;  // Of repairs that have not ended.
+  int64_t incoming_count = 0;  // Repairs and moves to this worker that have not ended.
+  int64_t incoming_bytes = 0;  // Their size.
   int64_t active_bytes = 0;    // The primary updates it only while it plans third placements.
   double pressure = 0;         // See LoadModel.
 };
@@ -104,7 +105,8 @@ class PlacementPolicy {
   bool IsValidTarget(const Snapshot& snapshot, const WorkerLoads& loads, const TargetQuery& query,
                      NodeId id) const;
   // Of the valid targets with the lowest overlap, returns the least loaded partner of a placement
-  // that stays, or else the least loaded worker. Returns 0 if there is none.
+  // that stays, or else the least loaded worker. Returns 0 if there is none. A repair prefers a
+  // worker with far fewer incoming ones, because the longest queue decides when a restore ends.
   NodeId ChooseTarget(const Snapshot& snapshot, const WorkerLoads& loads,
                       const TargetQuery& query) const;
 

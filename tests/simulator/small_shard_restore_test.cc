@@ -146,5 +146,21 @@ TEST_F(SmallShardRestoreTest, NoMoveStartsWhileASecondPlacementIsQueued) {
             "0");
 }
 
+TEST_F(SmallShardRestoreTest, RebalanceAfterAReturnDoesNotWaitForASuspectedSuccessor) {
+  CreateShards(96);
+  Machine& absent = *cluster_.workers()[0];
+  absent.HoldDown();
+  absent.Crash(/*is_power_loss=*/false);
+  scheduler_.RunFor(10 * kSecondUs);
+  // This delay causes a suspicion, and is too short for a deactivation.
+  cluster_.network().SetExtraDelay(cluster_.workers()[1]->name(), 14 * kMillisecondUs);
+  scheduler_.RunFor(10 * kSecondUs);
+  ASSERT_EQ(SumMetric("kintsugi_workers_suspected"), 2);
+
+  absent.ReleaseHold();
+  scheduler_.RunFor(2 * kSecondUs);
+  Execute("SELECT kintsugi.rebalance()");
+}
+
 }  // namespace
 }  // namespace kintsugi::simulator

@@ -17,6 +17,11 @@ constexpr int64_t kIdleRoundIntervalUs = 5 * kMicrosecondsPerSecond;
 constexpr int64_t kQuietPeriodUs = kMicrosecondsPerSecond;
 constexpr uint64_t kQueuedMovesPerSlot = 8;
 constexpr int kMaxSwapsPerWorker = 16;
+// Each swap pauses its shard, and evening out the leaders is not urgent.
+constexpr int kMaxBalancingSwapsPerRound = 48;
+// A smaller difference than this fraction of a worker's leaderships is not worth a swap. Exact
+// counts would pass each surplus along the whole ring.
+constexpr int64_t kLeaderToleranceDivisor = 32;
 // A new leader has cached only the pages that writes touch, so a worker gets leaderships for only
 // this fraction of its placements in one round.
 constexpr int64_t kPlacementsPerPromotion = 48;
@@ -116,13 +121,16 @@ bool Balancer::IsSettled(const Shard& shard) const {
   return std::ranges::all_of(shard.members.placements(), is_serving);
 }
 
+bool Balancer::MayLead(NodeId id) const {
+  return !context_.suspects.contains(id) && !context_.partly_unreachable_ids.contains(id) &&
+         !context_.unreachable_ids.contains(id);
+}
+
 NodeId Balancer::ChooseSuccessor(const Shard& shard) {
   const auto compute_rank = [&](const Member& follower) {
     const NodeId id = follower.node_id;
-    return std::tuple(
-        context_.suspects.contains(id) || context_.partly_unreachable_ids.contains(id),
-        context_.state().FindNode(id)->membership != MEMBER,
-        load_model_.IsLoaded(id, context_.GetTimeUs()), loads_[id].leader_count);
+    return std::tuple(!MayLead(id), context_.state().FindNode(id)->membership != MEMBER,
+                      load_model_.IsLoaded(id, context_.GetTimeUs()), loads_[id].leader_count);
   };
   const std::span<const Member> followers = shard.members.followers();
   return std::ranges::min_element(followers, {}, compute_rank)->node_id;
@@ -170,10 +178,12 @@ void Balancer::RequestMove(const Shard& shard, NodeId follower_id, NodeId target
   ticket_ = context_.Propose(std::move(command));
 }
 
-void Balancer::RequestSwap(const Shard& shard) {
+void Balancer::RequestSwap(const Shard& shard, bool is_optional) {
   decided_shard_ids_.insert(shard.id);
   const NodeId follower_id = ChooseSuccessor(shard);
-  if (context_.suspects.contains(follower_id) || !context_.CheckReachable(follower_id) ||
+  if (context_.suspects.contains(follower_id) ||
+      !(is_optional ? context_.CheckRecentlyReachable(follower_id)
+                    : context_.CheckReachable(follower_id)) ||
       promotion_counts_[follower_id]++ >
           loads_[follower_id].placement_count / kPlacementsPerPromotion) {
     has_postponed_swap_ = true;
@@ -257,12 +267,15 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
     if (!shard.members.IsFollower(node_id)) return shard.is_swap_requested;
     return shard.repair_id != 0 && state.repairs.Find(shard.repair_id)->replaced_node_id == node_id;
   });
+  // A quarantine lasts for minutes, for which only a drain waits.
+  const bool awaits_successors = state.FindNode(node_id)->membership == DRAINING;
   MoveCandidates candidates;
   for (ShardId id : shard_ids) {
     const Shard& shard = *state.FindShard(id);
     const bool has_role =
         swaps_leaders ? shard.leader().node_id == node_id : shard.members.IsFollower(node_id);
-    if (has_role && IsMovable(shard)) {
+    if (has_role && IsMovable(shard) &&
+        (!swaps_leaders || awaits_successors || MayLead(ChooseSuccessor(shard)))) {
       candidates[shard.members.ListPeers(node_id).leader().node_id].push_back(&shard);
     }
   }
@@ -325,20 +338,20 @@ bool Balancer::ReturnDisplacedPlacements() {
                                           pending.size_bytes)) {
       continue;
     }
-    add_pending(*shard);
     // After two losses, another placement than the substitute may be in the worker's zone or rack.
     Members candidates = shard->members.ListPeers(shard->substitute_node_id);
     if (shard->IsActiveOn(shard->substitute_node_id))
       candidates.AddPlacement({shard->substitute_node_id});
     const NodeId leaving_id = context_.GetPolicy().ChooseReplacedPlacement(
         *shard, candidates.placements(), shard->displaced_node_id);
-    if (shard->leader().node_id == leaving_id) {
-      RequestSwap(*shard);
-    } else {
-      RequestMove(*shard, leaving_id, shard->displaced_node_id);
-    }
+    const bool needs_swap = shard->leader().node_id == leaving_id;
+    // A pending shard holds up all balancing, and a quarantine lasts for minutes.
+    if (needs_swap && !MayLead(ChooseSuccessor(*shard))) continue;
+    add_pending(*shard);
+    needs_swap ? RequestSwap(*shard) : RequestMove(*shard, leaving_id, shard->displaced_node_id);
   }
-  return !pending_by_worker.empty();
+  return std::ranges::any_of(pending_by_worker,
+                             [](const auto& entry) { return entry.second.count != 0; });
 }
 
 // Runs in every round, because free space and suspicions change without a change of the state.
@@ -404,20 +417,37 @@ void Balancer::BalanceLeaders() {
   std::vector<NodeId> ids = ListUsableWorkers();
   int64_t min_count = INT64_MAX;
   for (NodeId id : ids) min_count = std::min(min_count, loads_[id].leader_count);
+  std::ranges::stable_sort(ids, std::greater<>(),
+                           [&](NodeId id) { return loads_[id].leader_count; });
+  int remaining_count = kMaxBalancingSwapsPerRound;
   for (NodeId node_id : ids) {
-    int swap_count = 0;
-    for (ShardId id : context_.index.GetShardIds(node_id)) {
-      if (swap_count >= kMaxSwapsPerWorker || loads_[node_id].leader_count < min_count + 2) break;
-      const Shard& shard = *state.FindShard(id);
-      if (shard.leader().node_id != node_id || !shard.members.HasFollower()) continue;
+    const int64_t& leader_count = loads_[node_id].leader_count;
+    const int64_t min_difference = std::max<int64_t>(leader_count / kLeaderToleranceDivisor, 2);
+    if (remaining_count == 0 || leader_count < min_count + min_difference) continue;
+    const auto is_worth_swap = [&](const Shard& shard) {
       const NodeId successor_id = ChooseSuccessor(shard);
-      if (loads_[node_id].leader_count >= loads_[successor_id].leader_count + 2 &&
-          IsSettled(shard) && state.FindNode(successor_id)->membership == MEMBER &&
-          !load_model_.IsLoaded(successor_id, context_.GetTimeUs())) {
-        RequestSwap(shard);
-        ++swap_count;
+      return leader_count >= loads_[successor_id].leader_count + min_difference &&
+             IsSettled(shard) && MayLead(successor_id) &&
+             state.FindNode(successor_id)->membership == MEMBER &&
+             !load_model_.IsLoaded(successor_id, context_.GetTimeUs());
+    };
+    std::vector<std::pair<int64_t, ShardId>> candidates;  // With the successor's leader count.
+    for (ShardId id : context_.index.GetShardIds(node_id)) {
+      const Shard& shard = *state.FindShard(id);
+      if (shard.leader().node_id == node_id && shard.members.HasFollower() &&
+          is_worth_swap(shard)) {
+        candidates.emplace_back(loads_[ChooseSuccessor(shard)].leader_count, id);
       }
     }
+    std::ranges::sort(candidates);
+    int swap_count = 0;
+    for (const auto& [successor_leader_count, id] : candidates) {
+      if (swap_count == std::min(kMaxSwapsPerWorker, remaining_count)) break;
+      if (!is_worth_swap(*state.FindShard(id))) continue;
+      RequestSwap(*state.FindShard(id), /*is_optional=*/true);
+      ++swap_count;
+    }
+    remaining_count -= swap_count;
   }
 }
 
@@ -444,12 +474,9 @@ void Balancer::ShedLoad() {
                       })->node_id;
     // Workers on one machine wait for the same cores.
     if (GetHost(*state.FindNode(id)) == GetHost(*state.FindNode(leader_id))) return {};
-    const bool may_lead = context_.GetPolicy().CanReceive(state, id, 0) &&
-                          !context_.partly_unreachable_ids.contains(id) &&
-                          !context_.unreachable_ids.contains(id);
-    return may_lead ? id : NodeId();
+    return context_.GetPolicy().CanReceive(state, id, 0) && MayLead(id) ? id : NodeId();
   };
-  const auto is_reachable = [this](NodeId id) { return context_.CheckReachable(id); };
+  const auto is_reachable = [this](NodeId id) { return context_.CheckRecentlyReachable(id); };
   for (const ShardId id : load_model_.ChooseSwaps(now_us, find_follower, is_reachable)) {
     const Shard& shard = *state.FindShard(id);
     ticket_ = context_.Propose(MakeSwapCommand(shard, find_follower(shard.leader().node_id, id)));
@@ -470,6 +497,8 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   const int64_t chronic_count = std::ranges::count_if(
       context_.suspects, [](const auto& entry) { return entry.second.is_chronic; });
   has_changes_ |= std::exchange(chronic_count_, chronic_count) < chronic_count;
+  has_changes_ |=
+      std::exchange(suspect_count_, context_.suspects.size()) > context_.suspects.size();
   const bool has_work =
       has_changes_ || has_postponed_swap_ || !context_.partly_unreachable_ids.empty();
   if (now_us - ran_at_us_ < (has_work ? kRoundIntervalUs : kIdleRoundIntervalUs) ||

@@ -56,6 +56,8 @@ class Balancer {
   bool IsMovable(const Shard& shard) const {
     return shard.GetActiveCount() == shard.placement_count && IsSettled(shard);
   }
+  // Whether nothing is known against making the worker a leader.
+  bool MayLead(NodeId id) const;
   // Returns the follower that should lead after a swap: a usable one that leads the fewest shards.
   NodeId ChooseSuccessor(const Shard& shard);
   NodeId ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min_difference);
@@ -65,8 +67,8 @@ class Balancer {
                                  int64_t min_difference);
   void RequestMove(const Shard& shard, NodeId follower_id, NodeId target_id);
   // Leaves the swap to a later round unless every coordinator reaches the follower, or if that has
-  // received its share of leaderships in this round.
-  void RequestSwap(const Shard& shard);
+  // received its share of leaderships in this round. With `is_optional`, a recent check suffices.
+  void RequestSwap(const Shard& shard, bool is_optional = false);
   // For a leader that must leave: replaces a follower that a coordinator has not reached for too
   // long, and which therefore cannot lead. Returns whether it requested that move.
   bool ReplaceUnreachableFollower(const Shard& shard);
@@ -83,7 +85,9 @@ class Balancer {
   std::map<NodeId, int64_t> unreachable_since_us_;  // Of followers, while swaps are postponed.
   LoadModel load_model_;
   int64_t shed_at_us_ = 0;
-  int64_t chronic_count_ = 0;  // Of the suspects, at the last tick.
+  // At the last tick.
+  size_t suspect_count_ = 0;
+  int64_t chronic_count_ = 0;
   PrimaryContext::Ticket ticket_ = 0;
   bool has_changes_ = true;
   bool has_postponed_swap_ = false;

@@ -73,6 +73,9 @@ struct PrimaryContext {
     return id < heard_at_us.size() && heard_at_us[id] != 0 ? heard_at_us[id] : started_at_us;
   }
   bool CheckReachable(NodeId id) { return reachability.CheckReachable(state(), id, GetTimeUs()); }
+  bool CheckRecentlyReachable(NodeId id) {
+    return reachability.CheckRecentlyReachable(state(), id, GetTimeUs());
+  }
   uint64_t GetRepairConcurrency() const { return state().GetRepairConcurrency(config); }
   health::Verdict GetVerdict(NodeId id) const { return health::GetVerdict(suspects, id); }
   // Whether the worker's inactive placements are to be rebuilt elsewhere, although it answers.

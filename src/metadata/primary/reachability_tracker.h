@@ -18,6 +18,9 @@ class ReachabilityTracker {
   void RequestProbes(NodeId worker_id, int64_t now_us);
   // Also requests probes, so ask again after false.
   bool CheckReachable(const Snapshot& snapshot, NodeId worker_id, int64_t now_us);
+  // The same for optional decisions, which concern all workers of a busy cluster. Its probes are
+  // brief, and their success counts for several seconds.
+  bool CheckRecentlyReachable(const Snapshot& snapshot, NodeId worker_id, int64_t now_us);
 
   // Forgets expired requests, and returns whether the probed workers changed since the last call.
   bool UpdateProbedWorkers(int64_t now_us);
@@ -31,7 +34,12 @@ class ReachabilityTracker {
     std::vector<NodeId> reachable_worker_ids;
   };
 
-  std::map<NodeId, int64_t> requested_at_us_;  // By worker.
+  void ExtendProbes(NodeId worker_id, int64_t end_time_us);
+  // Records a success in `reached_at_us_`.
+  bool HasAnsweredAll(const Snapshot& snapshot, NodeId worker_id, int64_t now_us);
+
+  std::map<NodeId, int64_t> probed_until_us_;  // By worker.
+  std::map<NodeId, int64_t> reached_at_us_;    // By worker. RequestProbes() erases it.
   std::map<NodeId, Report> reports_;           // By coordinator.
   bool has_new_worker_ = false;
 };

@@ -111,6 +111,7 @@ void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
   if (need.requested_id != 0) {
     WorkerLoad& load = context_.index.loads()[std::exchange(need.requested_id, 0)];
     --load.placement_count;
+    --load.incoming_count;
     load.incoming_bytes -= static_cast<int64_t>(need.requested_bytes);
   }
   bool needs_plan = is_degraded && shard->repair_id == 0;
@@ -273,6 +274,7 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
   need.requested_bytes = state.GetShardSize(shard.id);
   WorkerLoad& load = context_.index.loads()[target_id];
   ++load.placement_count;
+  ++load.incoming_count;
   load.incoming_bytes += static_cast<int64_t>(need.requested_bytes);
   context_.ProposeRepairCommand(MakeRepairCommand(shard, target_id, context_.config.repair_mode));
 }

@@ -19,6 +19,8 @@ constexpr int kWorkersPerStart = 2;
 const ShrinkableLimit<int> kMinStartQuota("repair.min_start_quota", 32, 2);
 // If all nodes share a machine whose cores are saturated.
 constexpr int kSaturatedStartQuota = 8;
+// Nothing waits for most moves.
+const ShrinkableLimit<int> kMoveQuota("repair.move_quota", 16, 1);
 // The expiry of a dead coordinator's session releases thousands of cutovers.
 const ShrinkableLimit<int> kGrantQuota("repair.grant_quota", 256, 1);
 const ShrinkableLimit<size_t> kMinBatchedTaskCount("repair.min_batched_task_count", 64, 1);
@@ -252,7 +254,14 @@ bool RepairScheduler::TryStartTask(NodeId source_id) {
     }
   }
   if (best == nullptr || (is_paused && best->first != Priority::kManual)) return false;
-  if (best->first == Priority::kMove && queued_second_placement_count_ != 0) return false;
+  if (best->first == Priority::kMove) {
+    if (queued_second_placement_count_ != 0) return false;
+    if (move_quota_ == 0) {
+      deferred_source_ids_.insert(source_id);
+      return false;
+    }
+    if (context_.config.repair_yields_to_traffic) --move_quota_;
+  }
   StartTask(best->second, best_target_id);
   --start_quota_;
   return true;
@@ -461,6 +470,8 @@ bool RepairScheduler::HasTargetStayedSlow(RepairId id, Task& task) {
 
 void RepairScheduler::Tick() {
   RetryPostponedCutovers();
+  move_quota_ = kMoveQuota;
+  startable_source_ids_.merge(std::exchange(deferred_source_ids_, {}));
   grant_quota_ = kGrantQuota;
   GrantCutovers();
   if (tasks_.empty()) {

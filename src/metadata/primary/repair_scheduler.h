@@ -102,6 +102,7 @@ class RepairScheduler {
   std::map<RepairId, Task> tasks_;
   std::map<NodeId, WorkerState> workers_;
   std::set<NodeId> startable_source_ids_;
+  std::set<NodeId> deferred_source_ids_;  // Their next move waits for `move_quota_`.
   // Since there were no tasks. They are idle, and would attract every redirection.
   std::set<NodeId> failed_target_ids_;
   std::map<RepairId, int64_t> postponed_cutovers_;  // With the time at which each became ready.
@@ -112,6 +113,7 @@ class RepairScheduler {
   // What is left for this tick. `start_quota_` is renewed only once `start_ticket_` is applied, so
   // the rate of starts falls as the commit latency rises.
   int start_quota_ = 0;
+  int move_quota_ = 0;
   int grant_quota_ = 0;
   PrimaryContext::Ticket start_ticket_ = 0;
   int64_t checked_at_us_ = 0;

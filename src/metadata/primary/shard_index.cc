@@ -50,6 +50,9 @@ void ShardIndex::AddLoad(const Snapshot& snapshot, const Shard* shard, int delta
   for (const Member& placement : planned.placements()) {
     loads_[placement.node_id].placement_count += delta;
   }
+  if (const Repair* repair = snapshot.repairs.Find(shard->repair_id)) {
+    loads_[repair->target.node_id].incoming_count += delta;
+  }
   NodeId leader_id = shard->is_swap_requested ? shard->successor_node_id : shard->leader().node_id;
   if (leader_id == 0) leader_id = shard->members.successor().node_id;
   loads_[leader_id].leader_count += delta;

@@ -166,6 +166,23 @@ TEST_F(PlacementTest, TargetWithFewerIncomingBytesWinsATie) {
   EXPECT_NE(choose(), first_id);
 }
 
+TEST_F(PlacementTest, EmptyWorkerGetsOnlyAFewMoreRepairsThanTheOthers) {
+  AddWorkers(6, 2);
+  CreateParcelSchema(1);
+  const Shard& shard = GetShard(2);
+  const PlacementPolicy policy(state(), config_);
+  WorkerLoads loads = PlacementPolicy::ComputeLoads(state());
+  const NodeId empty_id = policy.ChooseTarget(state(), loads, {.shard = shard});
+  for (const NodeId id : policy.worker_ids()) loads[id].placement_count = id == empty_id ? 0 : 320;
+  for (int count = 0; count < 100; ++count) {
+    WorkerLoad& load = loads[policy.ChooseTarget(state(), loads, {.shard = shard})];
+    ++load.placement_count;
+    ++load.incoming_count;
+  }
+  EXPECT_GE(loads[empty_id].incoming_count, 50);
+  EXPECT_LE(loads[empty_id].incoming_count, 58);
+}
+
 TEST_F(PlacementTest, PlacementsShareAMachineOnlyIfThereIsNoOther) {
   const NodeId first_id = RegisterWorker("m1/a", "r1");
   const NodeId second_id = RegisterWorker("m1/b", "r2");
