@@ -10,7 +10,6 @@ namespace {
 
 // Each replay is a hand-off to another thread, so entries are collected first.
 const ShrinkableLimit<uint64_t> kReplayEntryCount("follower.replay_entry_count", 128, 2);
-constexpr int64_t kReplayIntervalUs = 200 * kMicrosecondsPerMillisecond;
 // A follower replays its whole log before it leads, so this bounds the failover time.
 const ShrinkableLimit<uint64_t> kMaxBacklogEntryCount("follower.max_backlog_entry_count", 4096, 4);
 // A slice of a catch-up doubles or halves until it takes about this long.
@@ -89,7 +88,7 @@ NextPoll Follower::Poll() {
     if (store_.applied_lsn() <= safe_lsn && store_.GetCommitUrgency() > 0) store_.Commit();
     if (safe_lsn >= store_.applied_lsn() + kReplayEntryCount ||
         store_.applied_lsn() < awaited_lsn_ ||
-        now_us - last_replay_time_us_ >= deferral_factor * kReplayIntervalUs) {
+        now_us - last_replay_time_us_ >= ShardStore::GetReplayIntervalUs(deferral_factor)) {
       replay_lsn_ = safe_lsn;
     }
     if (store_.applied_lsn() < replay_lsn_) {
@@ -105,7 +104,7 @@ NextPoll Follower::Poll() {
   // The end of a background job schedules a poll by itself.
   if (store_.applied_lsn() < safe_lsn && !store_.is_busy() && deferral_factor == 1)
     return NextPoll::kOnTick;
-  return store_.file_lsn() < safe_lsn ? NextPoll::kOnHeartbeat : NextPoll::kNever;
+  return store_.file_lsn() < safe_lsn ? NextPoll::kAfterDeferral : NextPoll::kNever;
 }
 
 void Follower::StartReplay(Lsn lsn, Lsn safe_lsn) {

@@ -32,6 +32,8 @@ using Round = uint64_t;
 // When a placement must be polled again, if no event concerns it sooner. Ordered by urgency.
 enum class NextPoll {
   kNever,
+  // After ShardStore::GetDeferralFactor() heartbeats. For the work whose intervals it multiplies.
+  kAfterDeferral,
   kOnHeartbeat,  // For work that no request waits for, and timeouts of seconds.
   kOnTick,
 };
@@ -68,6 +70,8 @@ class ClientTransport {
   virtual ~ClientTransport() = default;
 
   virtual void Respond(ConnectionId connection_id, rpc::Response response) = 0;
+  // Adds the durable position that `node_id` last reported to the batch of the last response.
+  virtual void SendPeerPosition(ConnectionId connection_id, NodeId node_id) = 0;
   virtual void SendDeadlockProbe(const rpc::DeadlockProbe& probe) = 0;
   virtual void SendDeadlockVictim(const rpc::TransactionId& victim) = 0;
   virtual void SendBlockerReport(ConnectionId connection_id, rpc::BlockerReport report) = 0;

@@ -13,9 +13,6 @@ namespace {
 const ShrinkableLimit<uint64_t> kMaxAppendBytes("replicator.max_append_bytes", 256 << 10, 512);
 const ShrinkableLimit<uint64_t> kMaxUnacknowledgedBytes("replicator.max_unacknowledged_bytes",
                                                         2 << 20, 8 << 10);
-// A follower learns the commit LSN with the next entry, or after this time without one. It replays
-// no more often than this, so an earlier notice would only cost a packet.
-constexpr int64_t kCommitNoticeDelayUs = 200 * kMicrosecondsPerMillisecond;
 // How often a repair target is asked for its position, and when a stalled replica is first probed.
 constexpr int64_t kProgressIntervalUs = 20 * kMicrosecondsPerMillisecond;
 // A replica that refuses a stream is usually about to learn the same configuration, or to take
@@ -210,12 +207,17 @@ void Replicator::Respond(ConnectionId connection_id, rpc::Response response, Lsn
   needs_proof = is_paused_ || (needs_proof && KINTSUGI_SAFETY_RULE("read_proof") &&
                                std::ranges::any_of(replicas_, MustConfirmReads));
   lsn = std::max(lsn, mark_lsn_);
-  if (!needs_proof && lsn <= commit_lsn_) {
-    return host_.clients().Respond(connection_id, std::move(response));
-  }
+  if (!needs_proof && lsn <= commit_lsn_) return SendResponse(connection_id, std::move(response));
   const Round round = needs_proof ? host_.peers().GetCurrentRound() : 0;
   needed_round_ = std::max(needed_round_, round);
   held_responses_.push_back({connection_id, std::move(response), lsn, round});
+}
+
+void Replicator::SendResponse(ConnectionId connection_id, rpc::Response response) {
+  host_.clients().Respond(connection_id, std::move(response));
+  for (const Replica& replica : replicas_) {
+    host_.clients().SendPeerPosition(connection_id, replica.node_id);
+  }
 }
 
 void Replicator::HandleResult(NodeId node_id, const rpc::AppendResult& result) {
@@ -295,7 +297,7 @@ void Replicator::ReleaseResponses() {
   std::erase_if(held_responses_, [&](HeldResponse& held) {
     if (held.round <= proven_round) held.round = 0;
     if (held.lsn > commit_lsn_ || held.round != 0) return false;
-    host_.clients().Respond(held.connection_id, std::move(held.response));
+    SendResponse(held.connection_id, std::move(held.response));
     return true;
   });
 }
@@ -475,7 +477,7 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
   const bool is_update_due =
       now_us - replica.last_send_time_us >=
       (replica.repair_id != 0 ? kProgressIntervalUs
-                              : kCommitNoticeDelayUs * store_.GetDeferralFactor());
+                              : ShardStore::GetReplayIntervalUs(store_.GetDeferralFactor()));
   const bool needs_replay =
       replica.requested_replay_lsn < awaited_lsn_ && awaited_lsn_ <= commit_lsn_;
   if (replica.is_established && (needs_replay || (has_update && is_update_due))) {
@@ -489,7 +491,7 @@ NextPoll Replicator::FlushReplica(Replica& replica) {
     host_.peers().RequestConfirmation(replica.node_id, store_.shard_id());
   }
   if (!is_idle || needs_proof || replica.repair_id != 0) return NextPoll::kOnTick;
-  return has_update ? NextPoll::kOnHeartbeat : NextPoll::kNever;
+  return has_update ? NextPoll::kAfterDeferral : NextPoll::kNever;
 }
 
 void Replicator::CheckProgress(Replica& replica, int64_t now_us) {

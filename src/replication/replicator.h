@@ -103,6 +103,9 @@ class Replicator {
 
   // Sends `response` once `lsn` is committed and, with `needs_proof`, the leadership is confirmed.
   void Respond(ConnectionId connection_id, rpc::Response response, Lsn lsn, bool needs_proof);
+  // Sends a response that is safe to reveal, with the replicas' durable positions. The coordinator
+  // then recognizes a replica that returns with a disk that lacks the revealed entries.
+  void SendResponse(ConnectionId connection_id, rpc::Response response);
 
   void HandleResult(NodeId node_id, const rpc::AppendResult& result);
   void HandleConnectionLoss(NodeId node_id, const std::string& reason);

@@ -23,6 +23,7 @@ const ShrinkableLimit<uint64_t> kMaxForegroundCommitBytes("shard_store.max_foreg
                                                           1 << 20, 8 << 10);
 const ShrinkableLimit<uint64_t> kCommitEntryCount("shard_store.commit_entry_count", 2048, 4);
 constexpr int64_t kMeanCommitIntervalUs = kMicrosecondsPerSecond;
+constexpr int64_t kMinReplayIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kShardsPerDeferralFactor = 32;
 constexpr int64_t kMaxDeferralFactor = 16;
 
@@ -166,6 +167,10 @@ void ShardStore::ReportRecoveryFault(const Status& fault, Lsn failed_lsn) {
 int64_t ShardStore::GetDeferralFactor() const {
   return std::clamp<int64_t>(connection_.directory().GetOpenShardCount() / kShardsPerDeferralFactor,
                              1, kMaxDeferralFactor);
+}
+
+int64_t ShardStore::GetReplayIntervalUs(int64_t deferral_factor) {
+  return kMinReplayIntervalUs + (deferral_factor - 1) * kMeanCommitIntervalUs / 2;
 }
 
 LogPosition ShardStore::GetPosition(Lsn lsn) const {

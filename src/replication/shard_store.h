@@ -65,6 +65,9 @@ class ShardStore {
   // Multiplies the intervals of work that each written shard repeats and no request waits for, so
   // that its rate on a worker does not grow with the number of shards. At least 1.
   int64_t GetDeferralFactor() const;
+  // How long a follower collects entries before it replays them. It learns the commit LSN with the
+  // next entry, or after this time without one: an earlier notice would only cost a packet.
+  static int64_t GetReplayIntervalUs(int64_t deferral_factor);
 
   // The state and the connection.
 

@@ -70,7 +70,7 @@ void EntryWriter::AnswerHiddenWrite(bool is_visible) {
   const std::unique_ptr<HiddenAnswer> answer = std::move(hidden_answer_);
   if (!answer) return;
   if (!is_visible) answer->response = MakeResponse(answer->response.sequence(), rpc::WRONG_LEADER);
-  host_.clients().Respond(answer->connection_id, std::move(answer->response));
+  replicator_.SendResponse(answer->connection_id, std::move(answer->response));
 }
 
 void EntryWriter::Write(rpc::LogEntry entry, const PendingRequest* request) {

@@ -169,6 +169,17 @@ NextPoll Placement::Poll() {
   return needs_tick ? NextPoll::kOnTick : next_poll;
 }
 
+void Placement::AddToWorkingSet(WorkingSet& set) {
+  set.AddObject(store_.connection().core());
+  if (follower_) set.AddObject(*follower_);
+  if (!leader_) return;
+  // It exceeds the size of one range.
+  set.AddRange(leader_.get(), sizeof(Leader) / 2);
+  set.AddRange(reinterpret_cast<const char*>(leader_.get()) + sizeof(Leader) / 2,
+               sizeof(Leader) / 2);
+  set.AddBuffer(leader_->replicator().replicas());
+}
+
 void Placement::StopFollowing() {
   if (follower_) follower_->Seal();
   follower_ = nullptr;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "io/working_set.h"
 #include "replication/follower.h"
 #include "replication/shard_store.h"
 #include "replication/witness_log.h"
@@ -73,6 +74,8 @@ class Placement {
   void HandleLeaderRecovery() { protocol_.HandleLeaderRecovery(); }
 
   NextPoll Poll();
+  // Adds the memory outside this object that Poll() reads.
+  void AddToWorkingSet(WorkingSet& set);
 
   // For a repair target: stops or starts accepting the leader's entries for `repair_id`.
   void StopFollowing();

@@ -1,5 +1,7 @@
 #include "worker/checkpoint_scheduler.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -34,6 +36,8 @@ constexpr double kDueEvictionFileShare = 0.05;
 constexpr double kOverdueEvictionFileShare = 0.35;
 // Obsolete versions in that file take only disk space, so its size counts less.
 constexpr uint64_t kEvictionFileSizeDivisor = 4;
+// Each commit and eviction pays for comparing this many shards, however many have changes.
+constexpr size_t kComparedShardsPerEvent = 64;
 // On a nearly full disk, the log gives way to data.
 constexpr int64_t kMinLogRetentionBytes = 1 << 20;
 constexpr int64_t kAvailableBytesPerLogByte = 4;
@@ -49,7 +53,7 @@ constexpr int64_t kAwaitedTrimTimeoutUs = 5 * kMicrosecondsPerSecond;
 }  // namespace
 
 void CheckpointScheduler::NoteCommit(ShardId shard_id) {
-  dirty_shard_ids_.insert(shard_id);
+  dirty_shards_[shard_id].reset();
   if (unevictable_shard_ids_.empty() || running_step_count_ == 0) RelievePool();
   ScheduleAwaitedTrim();
   RequestSteps();
@@ -63,6 +67,7 @@ void CheckpointScheduler::Poll() {
   ScheduleAwaitedTrim();
   RelocateIdleRecords(pinning_shard_ids);
   due_shard_ids_.assign(pinning_shard_ids.begin(), pinning_shard_ids.end());
+  comparison_credit_ = dirty_shards_.size();
   RelievePool();
   backlog_urgency_ = {};
   if (needs_disk_space || trim_timer_.is_pending()) backlog_urgency_.SetMaximum();
@@ -76,9 +81,15 @@ void CheckpointScheduler::Poll() {
   // A closed shard with changes holds its file and its checksum file.
   constexpr int64_t kDescriptorsPerShard = 2;
   int64_t descriptor_quota = host_.config().max_open_shard_count;
-  std::erase_if(dirty_shard_ids_, [&](ShardId shard_id) {
+  absl::erase_if(dirty_shards_, [&](auto& entry) {
+    auto& [shard_id, small_backlog_time_us] = entry;
     const replication::ShardStore* store = find_store_(shard_id);
     if (store == nullptr) return true;
+    if (small_backlog_time_us && now_us - *small_backlog_time_us < kDueAgeUs && !needs_disk_space &&
+        store->connection().is_open()) {
+      return false;
+    }
+    small_backlog_time_us.reset();
     const replication::Checkpointer::Backlog backlog = store->checkpointer().GetBacklog();
     if (backlog.IsEmpty()) return backlog.file_excess == storage::FileExcess::kNone;
     const uint64_t eviction_bytes = std::max(
@@ -102,6 +113,9 @@ void CheckpointScheduler::Poll() {
       due_shard_ids_.push_back(shard_id);
     } else if (age_us >= kDueAgeUs) {
       aged_shards.emplace_back(backlog.first_commit_time_us, shard_id);
+    } else if (backlog.size_bytes < kMinQuietSizeBytes && eviction_bytes == 0 &&
+               backlog.file_excess == storage::FileExcess::kNone) {
+      small_backlog_time_us = backlog.first_commit_time_us;
     }
     return false;
   });
@@ -110,7 +124,7 @@ void CheckpointScheduler::Poll() {
   backlog_urgency_.Raise(file_share, kDueEvictionFileShare, kOverdueEvictionFileShare);
   if (file_share >= kDueEvictionFileShare) due_shard_ids_.push_back(largest_eviction_file.second);
   std::sort(aged_shards.begin(), aged_shards.end());
-  aged_shards.resize(std::min(aged_shards.size(), 1 + dirty_shard_ids_.size() / kAgedShardDivisor));
+  aged_shards.resize(std::min(aged_shards.size(), 1 + dirty_shards_.size() / kAgedShardDivisor));
   for (const auto& [time_us, shard_id] : aged_shards) due_shard_ids_.push_back(shard_id);
   RequestSteps();
 }
@@ -184,10 +198,22 @@ void CheckpointScheduler::RelocateIdleRecords(const std::vector<ShardId>& pinnin
 }
 
 void CheckpointScheduler::RelievePool() {
-  const auto limit_bytes = static_cast<double>(directory_->GetPoolLimitBytes());
-  if (directory_->GetPoolUsedBytes() < kHighPoolShare * limit_bytes) return;
+  if (directory_->GetPoolUsedBytes() < kHighPoolShare * directory_->GetPoolLimitBytes()) return;
+  comparison_credit_ += kComparedShardsPerEvent;
+  if (comparison_credit_ >= dirty_shards_.size()) ChooseShardsToRelieve();
+  for (; !is_evicting_ && !eviction_queue_.empty(); eviction_queue_.pop_front()) {
+    replication::ShardStore* store = find_store_(eviction_queue_.front());
+    if (store != nullptr && !checkpointing_shard_ids_.contains(store->shard_id())) {
+      StartEviction(*store);
+    }
+  }
+}
+
+void CheckpointScheduler::ChooseShardsToRelieve() {
+  comparison_credit_ = 0;
+  eviction_queue_.clear();
   std::vector<std::pair<uint64_t, ShardId>> sizes;
-  for (const ShardId shard_id : dirty_shard_ids_) {
+  for (const auto& [shard_id, small_backlog_time_us] : dirty_shards_) {
     const replication::ShardStore* store = find_store_(shard_id);
     if (store == nullptr) continue;
     const replication::Checkpointer::Backlog backlog = store->checkpointer().GetBacklog();
@@ -197,15 +223,17 @@ void CheckpointScheduler::RelievePool() {
   }
   std::sort(sizes.rbegin(), sizes.rend());
   const bool needs_disk_space = directory_->pool()->disk_budget().IsUnderPressure();
-  double excess_bytes = directory_->GetPoolUsedBytes() - kLowPoolShare * limit_bytes;
+  const absl::flat_hash_set<ShardId> queued_shard_ids(due_shard_ids_.begin(), due_shard_ids_.end());
+  double excess_bytes =
+      directory_->GetPoolUsedBytes() - kLowPoolShare * directory_->GetPoolLimitBytes();
   for (auto size = sizes.begin(); size != sizes.end() && excess_bytes > 0; ++size) {
     const ShardId shard_id = size->second;
     if (size->first == 0 || checkpointing_shard_ids_.contains(shard_id)) continue;
     excess_bytes -= static_cast<double>(size->first);
     if (needs_disk_space || unevictable_shard_ids_.contains(shard_id)) {
-      if (std::ranges::count(due_shard_ids_, shard_id) == 0) due_shard_ids_.push_back(shard_id);
-    } else if (!is_evicting_) {
-      StartEviction(*find_store_(shard_id));
+      if (!queued_shard_ids.contains(shard_id)) due_shard_ids_.push_back(shard_id);
+    } else {
+      eviction_queue_.push_back(shard_id);
     }
   }
 }
@@ -216,6 +244,7 @@ void CheckpointScheduler::StartEviction(replication::ShardStore& store) {
   store.checkpointer().EvictPages(
       lifetime_.Guard([this, shard_id = store.shard_id()](uint64_t size_bytes) {
         is_evicting_ = false;
+        dirty_shards_[shard_id].reset();
         if (size_bytes == 0) unevictable_shard_ids_.insert(shard_id);
         RelievePool();
         RequestSteps();

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "io/resource_budget.h"
@@ -42,6 +45,8 @@ class CheckpointScheduler {
   int64_t ChooseLogRetentionBytes();
   void RelocateIdleRecords(const std::vector<ShardId>& pinning_shard_ids);
   void RelievePool();
+  // Queues the shards with the most changed pages for an eviction, or else for a checkpoint.
+  void ChooseShardsToRelieve();
   void StartEviction(replication::ShardStore& store);
   bool IsIdle();
   CheckpointUrgency UpdateUrgency();
@@ -58,7 +63,9 @@ class CheckpointScheduler {
       "kintsugi_checkpoint_steps_total", "Steps of checkpoints that have started.");
   Metric& urgency_percent_ = host_.loop().metrics().AddGauge(
       "kintsugi_checkpoint_urgency_percent", "The pace of the last step: 100 is unpaced.");
-  std::set<ShardId> dirty_shard_ids_;
+  // Reading a backlog takes several locks and cache misses. So a shard whose backlog can become due
+  // only by its age has the time of its first commit here, until it changes.
+  absl::btree_map<ShardId, std::optional<int64_t>> dirty_shards_;
   // The last LSN of each shard that pinned the log at the last poll.
   std::map<ShardId, Lsn> pinning_lsns_;
   std::deque<ShardId> due_shard_ids_;
@@ -67,6 +74,9 @@ class CheckpointScheduler {
   std::deque<ShardId> unfinished_shard_ids_;
   int running_step_count_ = 0;  // With those that wait for admission.
   bool is_evicting_ = false;
+  std::deque<ShardId> eviction_queue_;
+  // ChooseShardsToRelieve() runs when this reaches the number of shards that it must compare.
+  size_t comparison_credit_ = 0;
   // These free their memory by their next checkpoint.
   std::set<ShardId> unevictable_shard_ids_;
   // What the log's size and the shards' backlogs required at the last poll.

@@ -118,6 +118,8 @@ rpc::NodeState ClusterMetadata::ReplaceNode(const rpc::NodeState& node) {
   } else {
     down_node_ids_.insert(node.node_id());
   }
+  if (node.node_id() >= incarnations_.size()) incarnations_.resize(node.node_id() + 1);
+  incarnations_[node.node_id()] = node.incarnation();
   return std::exchange(nodes_[node.node_id()], node);
 }
 
@@ -127,8 +129,7 @@ const rpc::NodeState* ClusterMetadata::FindNode(NodeId node_id) const {
 }
 
 Incarnation ClusterMetadata::GetIncarnation(NodeId node_id) const {
-  const rpc::NodeState* node = FindNode(node_id);
-  return node == nullptr ? 0 : node->incarnation();
+  return node_id < incarnations_.size() ? incarnations_[node_id] : Incarnation();
 }
 
 rpc::SchemaChanges ClusterMetadata::GetSchemaHistory(ColocationId colocation_id) const {

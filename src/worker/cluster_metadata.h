@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "metadata/schema_history.h"
 #include "replication/host.h"
@@ -68,6 +69,9 @@ class ClusterMetadata : public replication::ClusterView {
   bool is_applying_ = false;
   uint64_t generation_ = 0;
   std::map<NodeId, rpc::NodeState> nodes_;
+  // By node id. Each poll of a placement reads it, and a search of `nodes_` misses the CPU's cache
+  // at every level.
+  std::vector<Incarnation> incarnations_;
   std::set<NodeId> down_node_ids_;
   std::set<NodeId> failed_node_ids_;
   std::set<NodeId> postponed_node_ids_;

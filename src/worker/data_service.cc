@@ -60,6 +60,16 @@ void DataService::Respond(replication::ConnectionId connection_id, rpc::Response
   *client->batch.add_responses() = std::move(response);
 }
 
+// SendBatch() fills in the position, which may rise until then.
+void DataService::SendPeerPosition(replication::ConnectionId connection_id, NodeId node_id) {
+  Client* client = FindClientForOutput(connection_id);
+  if (client == nullptr) return;
+  for (const rpc::ResponseBatch::PeerPosition& peer : client->batch.peer_positions()) {
+    if (peer.node_id() == node_id) return;
+  }
+  client->batch.add_peer_positions()->set_node_id(node_id);
+}
+
 void DataService::SendDeadlockProbe(const rpc::DeadlockProbe& probe) {
   Client* client = FindClientForOutput(origins_[probe.target().origin()].connection_id);
   if (client != nullptr) *client->batch.add_deadlock_probes() = probe;
@@ -269,8 +279,7 @@ void DataService::SendDelayedBatches(Client& client) {
 void DataService::SendBatch(Client& client) {
   client.batch.set_durable_position(host_.log().GetDurablePosition());
   client.batch.set_incarnation(host_.cluster().own_incarnation);
-  client.peer_position_version =
-      peers_.AddPeerPositions(client.peer_position_version, client.batch);
+  for (auto& peer : *client.batch.mutable_peer_positions()) peers_.FillPosition(peer);
   host_.snapshots().clock().CopyTo(client.batch.mutable_clock());
   client.batch.mutable_clock()->set_commit_time_us(host_.snapshots().commit_time_us());
   client.batch.set_reference_version(host_.cluster().reference_version);

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <vector>
 
 #include "replication/host.h"
 #include "rpc/channel.h"
+#include "worker/cached_map.h"
 #include "worker/load_monitor.h"
 #include "worker/peer_network.h"
 #include "worker/placement_table.h"
@@ -25,6 +25,7 @@ class DataService : public replication::ClientTransport {
   void Flush();
 
   void Respond(replication::ConnectionId connection_id, rpc::Response response) override;
+  void SendPeerPosition(replication::ConnectionId connection_id, NodeId node_id) override;
   void SendDeadlockProbe(const rpc::DeadlockProbe& probe) override;
   void SendDeadlockVictim(const rpc::TransactionId& victim) override;
   void SendBlockerReport(replication::ConnectionId connection_id,
@@ -42,7 +43,6 @@ class DataService : public replication::ClientTransport {
     size_t delayed_bytes = 0;
     size_t batch_row_bytes = 0;
     bool has_output = false;
-    uint64_t peer_position_version = 0;  // See PeerNetwork::AddPeerPositions.
     int64_t unanswered_request_count = 0;
     // As of the last CheckClients(). Counting checks and not time discounts this worker's own
     // pauses.
@@ -78,8 +78,8 @@ class DataService : public replication::ClientTransport {
   LoadMonitor& load_monitor_;
   Metric& request_count_;
 
-  std::map<replication::ConnectionId, Client> clients_;
-  std::map<uint32_t, Origin> origins_;
+  CachedMap<replication::ConnectionId, Client> clients_;
+  CachedMap<uint32_t, Origin> origins_;
   std::vector<replication::ConnectionId> clients_with_output_;
   replication::ConnectionId last_connection_id_ = 0;
   rpc::RequestBatch received_batch_;

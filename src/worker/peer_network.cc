@@ -50,7 +50,7 @@ void PeerNetwork::HandleDownNode(NodeId node_id) {
   const auto found = links_.find(node_id);
   if (found != links_.end() && found->second.channel) return ProbePeer(node_id);
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();
-  std::erase_if(incoming_, [&](const auto& entry) {
+  incoming_.EraseIf([&](const auto& entry) {
     return entry.second.node_id == node_id &&
            now_us - entry.second.channel->last_receive_time_us() > kDownNodeTimeoutUs;
   });
@@ -71,16 +71,11 @@ void PeerNetwork::RenewLinks() {
   }
 }
 
-uint64_t PeerNetwork::AddPeerPositions(uint64_t version, rpc::ResponseBatch& batch) const {
-  if (version == last_position_version_) return version;
-  for (const auto& [node_id, link] : links_) {
-    if (link.position_version <= version) continue;
-    rpc::ResponseBatch::PeerPosition& peer = *batch.add_peer_positions();
-    peer.set_node_id(node_id);
-    peer.set_incarnation(link.incarnation);
-    peer.set_durable_position(link.durable_position);
-  }
-  return last_position_version_;
+void PeerNetwork::FillPosition(rpc::ResponseBatch::PeerPosition& peer) const {
+  const auto found = links_.find(peer.node_id());
+  if (found == links_.end()) return;
+  peer.set_incarnation(found->second.incarnation);
+  peer.set_durable_position(found->second.durable_position);
 }
 
 void PeerNetwork::Flush() {
@@ -104,10 +99,20 @@ void PeerNetwork::Flush() {
 }
 
 bool PeerNetwork::Tick(int64_t peer_timeout_us) {
-  const int64_t now_us = host_.GetRunningTimeUs();
   DispatchEarlyAppends();
   bool is_awaiting = !early_appends_.empty();
+  if (std::exchange(may_await_confirmation_, false))
+    is_awaiting |= CheckAwaitedLinks(peer_timeout_us);
+  if (links_with_output_.empty()) return is_awaiting;
+  scheduler_.RequestFlush();
+  return true;
+}
+
+bool PeerNetwork::CheckAwaitedLinks(int64_t peer_timeout_us) {
+  const int64_t now_us = host_.GetRunningTimeUs();
+  bool is_awaiting = false;
   for (auto& [node_id, link] : links_) {
+    may_await_confirmation_ |= link.is_awaiting();
     if (!link.is_awaiting() || !link.channel) continue;
     is_awaiting = true;
     const int64_t receive_time_us = link.channel->last_receive_time_us();
@@ -122,9 +127,7 @@ bool PeerNetwork::Tick(int64_t peer_timeout_us) {
       FailLink(link, fmt::format("its worker was silent for {} ms", timeout_ms));
     }
   }
-  if (links_with_output_.empty()) return is_awaiting;
-  scheduler_.RequestFlush();
-  return true;
+  return is_awaiting;
 }
 
 rpc::Append& PeerNetwork::AddAppend(NodeId node_id) {
@@ -199,6 +202,7 @@ void PeerNetwork::AwaitConfirmation(Link& link) {
     link.silent_since_us = host_.GetRunningTimeUs();
     if (link.channel) link.last_receive_time_us = link.channel->last_receive_time_us();
   }
+  may_await_confirmation_ = true;
   link.requested_round = round_;
   link.batch.set_confirmation_request(round_);
 }
@@ -230,7 +234,6 @@ void PeerNetwork::HandleReply(Link& link, std::string_view message) {
   if (received_reply_.durable_position() != 0) {
     link.incarnation = received_reply_.incarnation();
     link.durable_position = received_reply_.durable_position();
-    link.position_version = ++last_position_version_;
   }
   for (const rpc::AppendResult& result : received_reply_.results()) {
     shard::Placement* placement = placements_.FindAndPoll(result.shard_id());

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "replication/host.h"
 #include "rpc/channel.h"
+#include "worker/cached_map.h"
 #include "worker/cluster_metadata.h"
 #include "worker/placement_table.h"
 #include "worker/scheduler.h"
@@ -46,8 +46,8 @@ class PeerNetwork : public replication::PeerTransport {
   void RenewLinks();
   // Asks the peers that last had less than `threshold_bytes` of available disk space again.
   void RefreshDiskSpace(int64_t threshold_bytes);
-  // Adds the durable positions that peers have reported after `version`, and returns the latest.
-  uint64_t AddPeerPositions(uint64_t version, rpc::ResponseBatch& batch) const;
+  // Sets the durable position that `peer.node_id()` has last reported, if any.
+  void FillPosition(rpc::ResponseBatch::PeerPosition& peer) const;
   // Call it after shards have been configured.
   void DispatchEarlyAppends();
   void Flush();
@@ -86,7 +86,6 @@ class PeerNetwork : public replication::PeerTransport {
     // As of the peer's last results.
     Incarnation incarnation = 0;
     uint64_t durable_position = 0;
-    uint64_t position_version = 0;
   };
   struct Incoming {
     std::unique_ptr<rpc::Channel> channel;
@@ -104,6 +103,8 @@ class PeerNetwork : public replication::PeerTransport {
     int64_t deadline_us;
   };
 
+  // Fails the links that have timed out, and returns whether an open one awaits a confirmation.
+  bool CheckAwaitedLinks(int64_t peer_timeout_us);
   Link& GetLinkForOutput(NodeId node_id);
   void AwaitConfirmation(Link& link);
   // Returns false if the link must wait before it reconnects.
@@ -127,10 +128,10 @@ class PeerNetwork : public replication::PeerTransport {
   const storage::DiskBudget& disk_budget_;
 
   replication::Round round_ = 1;
-  uint64_t last_position_version_ = 0;
-  std::map<NodeId, Link> links_;
+  bool may_await_confirmation_ = false;  // On any link.
+  CachedMap<NodeId, Link> links_;
   std::vector<Link*> links_with_output_;
-  std::map<replication::ConnectionId, Incoming> incoming_;
+  CachedMap<replication::ConnectionId, Incoming> incoming_;
   std::vector<replication::ConnectionId> incoming_with_output_;
   replication::ConnectionId last_connection_id_ = 0;
   std::vector<EarlyAppend> early_appends_;  // In the order of their arrival.

@@ -18,6 +18,8 @@ constexpr size_t kMaxCloseAttemptCount = 16;
 // While shards wait for memory to open their files.
 constexpr size_t kMaxUrgentCloseAttemptCount = 64;
 constexpr size_t kResumedOpensPerTick = 8;
+constexpr size_t kMaxWarmSlotCount = 32;
+constexpr int kPollsPerWorkingSetUpdate = 64;
 constexpr double kRateWeight = 0.5;
 // The primary moves no leadership away from a worker with a shorter delay.
 constexpr uint32_t kMinShardReportDelayUs = 500;
@@ -25,6 +27,12 @@ constexpr uint32_t kMinShardReportDelayUs = 500;
 // An empty log under this id plus a shard's marks the shard as retired, in case the metadata loses
 // its split.
 constexpr ShardId kFirstRetirementMarkId = uint32_t{1} << 30;
+
+bool IsHealthy(shard::Placement& placement) {
+  const replication::PlacementHealth& health = placement.store().health();
+  return placement.is_active() && health.fault().ok() && health.recovery_fault().ok() &&
+         (placement.leader() == nullptr || placement.leader()->migration_failure().ok());
+}
 
 }  // namespace
 
@@ -46,13 +54,17 @@ shard::Placement* PlacementTable::Find(ShardId shard_id) {
 }
 
 shard::Placement* PlacementTable::FindAndPoll(ShardId shard_id) {
+  Slot* slot = FindSlot(shard_id);
+  if (slot == nullptr) return nullptr;
+  Prefetch(*slot, /*runs_statement=*/false);
   SchedulePoll(shard_id);
-  return Find(shard_id);
+  return &slot->placement;
 }
 
 shard::Placement* PlacementTable::FindAndPollForRequest(ShardId shard_id, bool is_scan) {
   Slot* slot = FindSlot(shard_id);
   if (slot == nullptr) return nullptr;
+  Prefetch(*slot, /*runs_statement=*/true);
   ++slot->request_count;
   if (!std::exchange(is_scan ? slot->is_scan_scheduled : slot->is_poll_scheduled, true)) {
     (is_scan ? scan_queue_ : poll_queue_).push_back(shard_id);
@@ -70,6 +82,7 @@ shard::Placement& PlacementTable::Configure(const rpc::ShardConfig& config) {
   const ShardId shard_id = config.shard_id();
   Slot& slot = GetSlot(shard_id);
   slot.is_removed = slot.is_erased = false;
+  slot.polls_until_working_set_update = 0;
   unlisted_shard_ids_.erase(shard_id);
   if (config.epoch() != slot.placement.config().epoch()) EndSplitter(shard_id, slot);
   const size_t previous_count = slot.placement.members().placements().size();
@@ -95,6 +108,7 @@ shard::Placement& PlacementTable::Configure(const rpc::ShardConfig& config) {
     source_shard_ids_.erase(shard_id);
   }
   resized_shard_ids_.insert(shard_id);
+  if (!IsHealthy(slot.placement)) unhealthy_shard_ids_.insert(shard_id);
   SchedulePoll(shard_id);
   return slot.placement;
 }
@@ -173,9 +187,9 @@ void PlacementTable::SchedulePollAfterStoredPosition(ShardId shard_id) {
 }
 
 void PlacementTable::NoteFileOpened(ShardId shard_id) {
-  if (!std::exchange(FindSlot(shard_id)->is_listed_as_open, true)) {
-    open_shard_ids_.push_back(shard_id);
-  }
+  Slot& slot = *FindSlot(shard_id);
+  slot.polls_until_working_set_update = 0;
+  if (!std::exchange(slot.is_listed_as_open, true)) open_shard_ids_.push_back(shard_id);
 }
 
 int64_t PlacementTable::HandleSync(storage::SyncSequence sequence) {
@@ -185,7 +199,7 @@ int64_t PlacementTable::HandleSync(storage::SyncSequence sequence) {
        sync_waiters_.pop_front()) {
     const SyncWaiter& waiter = sync_waiters_.front();
     if (wait_us == 0) wait_us = now_us - waiter.start_time_us;
-    SchedulePoll(waiter.shard_id);
+    FindAndPoll(waiter.shard_id);
   }
   peak_sync_wait_.Record(now_us, wait_us);
   return wait_us;
@@ -223,6 +237,17 @@ void PlacementTable::ScheduleDeferredPolls() {
   if (std::exchange(polled_table_drop_count_, drop_count) != drop_count) {
     VisitAll([](shard::Placement& placement) { return placement.leader() != nullptr; });
   }
+  // Writers that wait for a trim of the log need the deferred commits.
+  const size_t due_count = directory_->pool()->disk_budget().ShouldAwaitTrim() ? SIZE_MAX : 1;
+  for (size_t count = 0; count < due_count && !later_shard_ids_.empty(); ++count) {
+    for (const ShardId shard_id : later_shard_ids_.front()) {
+      Slot* slot = FindSlot(shard_id);
+      if (slot == nullptr) continue;
+      slot->awaits_deferral = false;
+      ScheduleNextPoll(shard_id, *slot, replication::NextPoll::kOnHeartbeat);
+    }
+    later_shard_ids_.pop_front();
+  }
   EnqueuePolls(deferred_shard_ids_, deferred_queue_);
 }
 
@@ -243,6 +268,7 @@ void PlacementTable::PollSome(std::deque<ShardId>& queue, bool Slot::*is_queued)
     queue.pop_front();
     Slot* slot = FindSlot(shard_id);
     if (slot == nullptr) continue;
+    if (&queue == &deferred_queue_) Prefetch(*slot, /*runs_statement=*/false);
     slot->*is_queued = false;
     Poll(shard_id, *slot);
     if (GetThreadWork() >= work_limit) return;
@@ -256,9 +282,14 @@ void PlacementTable::AddRepairReports(rpc::WorkerMessage& message) const {
   }
 }
 
-void PlacementTable::AddFaults(rpc::WorkerFaults& faults) const {
+void PlacementTable::AddFaults(rpc::WorkerFaults& faults) {
   faults.set_node_id(host_.cluster().own_node_id);
-  for (const auto& [shard_id, slot] : slots_) {
+  std::erase_if(unhealthy_shard_ids_, [this](ShardId shard_id) {
+    shard::Placement* placement = Find(shard_id);
+    return placement == nullptr || IsHealthy(*placement);
+  });
+  for (const ShardId shard_id : unhealthy_shard_ids_) {
+    Slot* slot = FindSlot(shard_id);
     const replication::ShardStore& store = slot->placement.store();
     const bool is_only_witness =
         slot->placement.is_witness() && !slot->placement.IsListedAsInactive();
@@ -333,6 +364,7 @@ PlacementTable::Slot& PlacementTable::GetSlot(ShardId shard_id) {
 
 void PlacementTable::Poll(ShardId shard_id, Slot& slot) {
   replication::NextPoll next_poll = slot.placement.Poll();
+  if (!IsHealthy(slot.placement)) unhealthy_shard_ids_.insert(shard_id);
   if (slot.is_failing_over) CheckFailover(slot);
   if (slot.is_removed && !slot.is_erased && handlers_.needs_log(shard_id)) {
     if (next_poll != replication::NextPoll::kOnTick)
@@ -350,12 +382,49 @@ void PlacementTable::Poll(ShardId shard_id, Slot& slot) {
   } else if (const ShardId parent_id = slot.placement.config().split_parent_shard_id()) {
     SchedulePoll(parent_id);
   }
+  ScheduleNextPoll(shard_id, slot, next_poll);
+  if (AreSlotsCold() && --slot.polls_until_working_set_update < 0) UpdateWorkingSets(slot);
+}
+
+void PlacementTable::ScheduleNextPoll(ShardId shard_id, Slot& slot,
+                                      replication::NextPoll next_poll) {
+  if (next_poll == replication::NextPoll::kAfterDeferral && !slot.awaits_deferral) {
+    const size_t heartbeat_count = slot.placement.store().GetDeferralFactor();
+    if (heartbeat_count == 1) {
+      next_poll = replication::NextPoll::kOnHeartbeat;
+    } else {
+      slot.awaits_deferral = true;
+      later_shard_ids_.resize(std::max(later_shard_ids_.size(), heartbeat_count));
+      later_shard_ids_[heartbeat_count - 1].push_back(shard_id);
+    }
+  }
   if (next_poll == replication::NextPoll::kOnHeartbeat && !std::exchange(slot.is_deferred, true)) {
     deferred_shard_ids_.push_back(shard_id);
   }
   if (next_poll == replication::NextPoll::kOnTick && !std::exchange(slot.is_tick_scheduled, true)) {
     tick_shard_ids_.push_back(shard_id);
     scheduler_.RequestTicks();
+  }
+}
+
+bool PlacementTable::AreSlotsCold() const { return slots_.size() > kMaxWarmSlotCount; }
+
+void PlacementTable::Prefetch(const Slot& slot, bool runs_statement) const {
+  if (!AreSlotsCold()) return;
+  PrefetchMemory(&slot, sizeof(slot));
+  slot.poll_working_set.Prefetch();
+  if (runs_statement) slot.statement_working_set.Prefetch();
+}
+
+void PlacementTable::UpdateWorkingSets(Slot& slot) {
+  replication::ShardConnection& connection = slot.placement.store().connection();
+  if (connection.is_busy()) return;
+  slot.polls_until_working_set_update = kPollsPerWorkingSetUpdate;
+  slot.poll_working_set.Clear();
+  slot.placement.AddToWorkingSet(slot.poll_working_set);
+  slot.statement_working_set.Clear();
+  if (slot.placement.leader() != nullptr && connection.core().file.is_open()) {
+    connection.core().file.database().AddToWorkingSet(slot.statement_working_set);
   }
 }
 
@@ -423,7 +492,7 @@ bool PlacementTable::ContinueRemoval(ShardId shard_id, Slot& slot) {
   host_.log().Remove(shard_id);
   RemoveRetirementMark(shard_id);
   slot_index_.erase(shard_id);
-  slots_.erase(shard_id);
+  slots_.extract(shard_id);  // It destroys the slot after the tree is consistent again.
   return false;
 }
 
@@ -449,6 +518,10 @@ void PlacementTable::CloseUnusedFiles() {
       continue;
     }
     open_shard_ids_.push_back(shard_id);
+    // TryClose() has ended the deferral of its commit.
+    if (slot->awaits_deferral) {
+      ScheduleNextPoll(shard_id, *slot, replication::NextPoll::kOnHeartbeat);
+    }
     if (has_waiters && std::exchange(slot->last_release_time_us, now_us) != now_us) {
       // The poll evicts an idle transaction, and commits the file.
       slot->placement.store().ShortenCommitInterval();

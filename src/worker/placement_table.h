@@ -1,13 +1,14 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <set>
 #include <vector>
 
+#include "io/working_set.h"
 #include "repair/source.h"
 #include "shard/placement.h"
 #include "worker/decaying_peak.h"
@@ -73,14 +74,14 @@ class PlacementTable {
   void RunPolls();
   // Schedules the placements that wait for something. Returns whether there are any.
   bool Tick();
-  // Schedules the placements that returned NextPoll::kOnHeartbeat.
+  // Schedules the placements that returned NextPoll::kOnHeartbeat, or whose deferral has ended.
   void ScheduleDeferredPolls();
 
   void FillInventory(rpc::Inventory& inventory) const;
   void AddRepairReports(rpc::WorkerMessage& message) const;
   // See rpc::Response::stopped_shard_ids.
   void AddStoppedShards(rpc::Response& response) const;
-  void AddFaults(rpc::WorkerFaults& faults) const;
+  void AddFaults(rpc::WorkerFaults& faults);
   // Adds the sizes of led shards that may have changed since the last call.
   void AddShardSizes(rpc::WorkerMessage& message);
   // Requires the report's loop_delay_us.
@@ -93,6 +94,9 @@ class PlacementTable {
         : placement(host, std::move(directory), shard_id, has_file) {}
 
     shard::Placement placement;
+    WorkingSet poll_working_set;
+    WorkingSet statement_working_set;
+    int polls_until_working_set_update = 0;
     std::unique_ptr<repair::Source> source;
     std::unique_ptr<ShardSplitter> splitter;
     uint32_t request_count = 0;  // Since the last AddRequestRates().
@@ -101,6 +105,7 @@ class PlacementTable {
     bool is_scan_scheduled = false;
     bool is_tick_scheduled = false;
     bool is_deferred = false;
+    bool awaits_deferral = false;
     bool is_listed_as_open = false;
     int64_t last_release_time_us = 0;  // When it was last polled so that its file can close.
     bool is_removed = false;
@@ -125,6 +130,11 @@ class PlacementTable {
   bool EnqueuePolls(std::vector<ShardId>& shard_ids, std::deque<ShardId>& queue);
   void PollSome(std::deque<ShardId>& queue, bool Slot::*is_queued);
   void Poll(ShardId shard_id, Slot& slot);
+  void ScheduleNextPoll(ShardId shard_id, Slot& slot, replication::NextPoll next_poll);
+  // With many placements, each request and poll finds its placement outside the CPU's caches.
+  bool AreSlotsCold() const;
+  void Prefetch(const Slot& slot, bool runs_statement) const;
+  static void UpdateWorkingSets(Slot& slot);
   void StartFailover(Slot& slot);
   void CheckFailover(Slot& slot);
   void PollSource(ShardId shard_id, Slot& slot);
@@ -142,7 +152,7 @@ class PlacementTable {
   Handlers handlers_;
   Metric& leader_count_;
 
-  std::map<ShardId, std::unique_ptr<Slot>> slots_;
+  absl::btree_map<ShardId, std::unique_ptr<Slot>> slots_;
   absl::flat_hash_map<ShardId, Slot*> slot_index_;
   std::set<ShardId> unclaimed_file_shard_ids_;
   std::set<ShardId> unlisted_shard_ids_;
@@ -154,13 +164,15 @@ class PlacementTable {
   std::vector<ShardId> tick_shard_ids_;  // For the next tick.
   std::deque<ShardId> deferred_queue_;
   uint64_t polled_table_drop_count_ = 0;
-  std::vector<ShardId> deferred_shard_ids_;  // For the next heartbeat.
+  std::vector<ShardId> deferred_shard_ids_;           // For the next heartbeat.
+  std::deque<std::vector<ShardId>> later_shard_ids_;  // For each of the following heartbeats.
   std::deque<SyncWaiter> sync_waiters_;
   DecayingPeak peak_sync_wait_;
   std::deque<std::pair<uint64_t, ShardId>> position_waiters_;  // By ascending position.
   std::deque<ShardId> open_shard_ids_;
   int64_t last_close_time_us_ = 0;
   std::set<ShardId> resized_shard_ids_;
+  std::set<ShardId> unhealthy_shard_ids_;  // Those that AddFaults() may have to report.
   std::set<ShardId> source_shard_ids_;
   std::set<ShardId> splitter_shard_ids_;
   int64_t rate_time_us_ = 0;

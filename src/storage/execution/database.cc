@@ -1,8 +1,10 @@
 #include "storage/execution/database.h"
 
 #include "storage/execution/sqlite_connection.h"
+#include "storage/execution/sqlite_working_set.h"
 #include "storage/execution/statement_run.h"
 #include "storage/pages/non_blocking_scope.h"
+#include "storage/pages/page_cache.h"
 
 namespace kintsugi::storage {
 
@@ -114,6 +116,15 @@ int64_t Database::MeasureSchemaBytes() {
   sqlite3_db_status(connection_->handle(), SQLITE_DBSTATUS_SCHEMA_USED, &size_bytes, &peak_bytes,
                     0);
   return size_bytes;
+}
+
+void Database::AddToWorkingSet(WorkingSet& set) {
+  const SqliteConnection::Use use(*connection_);
+  set.AddObject(*this);
+  set.AddObject(*connection_);
+  AddConnectionBlocks(connection_->handle(), set);
+  AddPageCacheBlocks(connection_->uncommitted_pages().page_cache(), set);
+  connection_->statement_cache().AddToWorkingSet(set);
 }
 
 Status Database::PushSavepoint() {

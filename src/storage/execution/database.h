@@ -9,6 +9,10 @@
 #include "rpc/data.pb.h"
 #include "storage/execution/execution.h"
 
+namespace kintsugi {
+class WorkingSet;
+}  // namespace kintsugi
+
 namespace kintsugi::rpc {
 class LoggedStatement;
 }  // namespace kintsugi::rpc
@@ -84,6 +88,9 @@ class Database {
 
   // The memory of the parsed schema.
   int64_t MeasureSchemaBytes();
+
+  // Adds the memory that most statements use.
+  void AddToWorkingSet(WorkingSet& set);
 
   SqliteConnection& connection() { return *connection_; }
 

@@ -1,6 +1,7 @@
 #include "storage/execution/statement_cache.h"
 
 #include "common/shrinkable_limit.h"
+#include "storage/execution/sqlite_working_set.h"
 
 namespace kintsugi::storage {
 namespace {
@@ -28,8 +29,7 @@ void StatementCache::EndLease(Entry& entry) {
   const bool was_recompiled = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_REPREPARE, 1) != 0;
   if (entry.memory_bytes != 0 && !was_recompiled) return;
   const size_t other_bytes = charge_.size_bytes() - entry.memory_bytes;
-  entry.memory_bytes =
-      static_cast<uint32_t>(sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_MEMUSED, 0));
+  entry.memory_bytes = MeasureStatement(statement, entry.working_set);
   charge_.Resize(other_bytes + entry.memory_bytes);
   EvictExcess();
 }
@@ -53,6 +53,7 @@ int StatementCache::Acquire(sqlite3* connection, std::string_view sql, Lease* le
   lease->Release();
   const auto found = entries_by_sql_.find(sql);
   if (found != entries_by_sql_.end() && !found->second->is_leased) {
+    found->second->working_set.Prefetch();
     entries_.splice(entries_.begin(), entries_, found->second);
   } else {
     std::string_view tail = sql;
@@ -70,6 +71,19 @@ int StatementCache::Acquire(sqlite3* connection, std::string_view sql, Lease* le
   lease->entry_->is_leased = true;
   EvictExcess();
   return SQLITE_OK;
+}
+
+void StatementCache::AddToWorkingSet(WorkingSet& set) const {
+  constexpr int kMaxListedEntryCount = 8;
+  // The list's links, the entry's other fields and the first ranges of its working set.
+  constexpr size_t kEntryHeadBytes = 224;
+  int count = 0;
+  for (auto entry = entries_.begin(); entry != entries_.end() && count++ < kMaxListedEntryCount;
+       ++entry) {
+    set.AddObject(*entries_by_sql_.find(entry->sql));
+    set.AddRange(reinterpret_cast<const char*>(&*entry) - 2 * sizeof(void*), kEntryHeadBytes);
+    set.AddBuffer(entry->sql);
+  }
 }
 
 bool StatementCache::HasExcess() const {

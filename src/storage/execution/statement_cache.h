@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/memory_account.h"
+#include "io/working_set.h"
 
 namespace kintsugi::storage {
 
@@ -25,6 +26,7 @@ class StatementCache {
     StatementHandle handle;
     bool is_leased = false;
     size_t memory_bytes = 0;
+    WorkingSet working_set{};
   };
 
  public:
@@ -52,6 +54,8 @@ class StatementCache {
   // of `*sql`, and removes it from there.
   int Acquire(sqlite3* connection, std::string_view sql, Lease* lease);
   static int AcquireUncached(sqlite3* connection, std::string_view* sql, Lease* lease);
+  // Adds what Acquire reads to find one of the most recently used statements.
+  void AddToWorkingSet(WorkingSet& set) const;
 
  private:
   // Measures the entry if SQLite has compiled it since its last use, and may then evict it.

@@ -15,6 +15,7 @@ class UncommittedPages {
  public:
   explicit UncommittedPages(const Vfs& vfs) : vfs_(vfs), reservation_(vfs.pool()->disk_budget()) {}
 
+  sqlite3_pcache* page_cache() const { return page_cache_; }
   void set_page_cache(sqlite3_pcache* page_cache) { page_cache_ = page_cache; }
 
   // Call it before each write. `is_new` is false for a replay.

@@ -9,6 +9,7 @@
 #include "io/allowed_disk_wait.h"
 #include "storage/execution/rollback_journal.h"
 #include "storage/execution/short_index_cells.h"
+#include "storage/execution/sqlite_working_set.h"
 #include "storage/execution/statement_limits.h"
 #include "storage/pages/page_cache.h"
 
@@ -46,6 +47,7 @@ void ConfigureSqlite() {
   sqlite3_config(SQLITE_CONFIG_PAGECACHE, nullptr, 0, 0);
   InstallPageCache();
   InstallLimitedAllocator();
+  InstallBlockRecorder();
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ constexpr size_t kMaxExtraSize = 272;
 // The value of xFetch's createFlag with which SQLite cannot free a page by spilling it.
 constexpr int kMustCreate = 2;
 constexpr size_t kMinBucketCount = 16;
+constexpr size_t kDatabaseHeaderBytes = 100;
 
 // A node of a circular list. It is alone while it is in no list.
 struct QueueLink {
@@ -89,6 +90,14 @@ class PageCache {
   const char* FindBytes(unsigned page_number) {
     const Frame* frame = FindSlot(page_number);
     return frame == nullptr ? nullptr : frame->bytes;
+  }
+
+  void AddToWorkingSet(WorkingSet* set) {
+    set->AddObject(*this);
+    set->AddRange(buckets_.data(), kMinBucketCount * sizeof(void*));
+    if (const Frame* frame = FindSlot(1)) {
+      set->AddRange(frame, sizeof(Frame) - kPageSize + kDatabaseHeaderBytes);
+    }
   }
 
   void Unpin(sqlite3_pcache_page* page, int discards) {
@@ -235,6 +244,10 @@ sqlite3_pcache* GetLastCreatedPageCache() { return last_created_cache; }
 
 const char* FindCachedFirstPage(sqlite3_pcache* cache) {
   return cache == nullptr ? nullptr : CallMethod<&PageCache::FindBytes>(cache, 1U);
+}
+
+void AddPageCacheBlocks(sqlite3_pcache* cache, WorkingSet& set) {
+  if (cache != nullptr) CallMethod<&PageCache::AddToWorkingSet>(cache, &set);
 }
 
 void InstallPageCache() {

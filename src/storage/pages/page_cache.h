@@ -1,5 +1,7 @@
 #pragma once
 
+#include "io/working_set.h"
+
 struct sqlite3_pcache;
 
 namespace kintsugi::storage {
@@ -13,5 +15,7 @@ void InstallPageCache();
 sqlite3_pcache* GetLastCreatedPageCache();
 // Returns page 1 with its uncommitted changes, or null. SQLite keeps it cached during a write.
 const char* FindCachedFirstPage(sqlite3_pcache* cache);
+// Adds what each statement reads of the cache, which may be null: its table and page 1's header.
+void AddPageCacheBlocks(sqlite3_pcache* cache, WorkingSet& set);
 
 }  // namespace kintsugi::storage
