@@ -12,6 +12,9 @@ namespace {
 // Heartbeats per failure timeout. They cost workers CPU time, and those are judged in groups.
 constexpr int64_t kCoordinatorHeartbeatCount = 30;
 constexpr int64_t kWorkerHeartbeatCount = 20;
+// From this size on, workers skip every other heartbeat. Their observers wake exactly when one is
+// overdue instead, which finds a silence as soon. See journal/packets-per-operation.md.
+constexpr int64_t kLargeClusterWorkerCount = 32;
 constexpr int64_t kMinFailureTimeoutMs = 150;
 // A changed report is sent in this many consecutive ticks, in case of loss.
 constexpr int kTransmissionCount = 3;
@@ -124,17 +127,7 @@ void Monitor::SendClientLoad(const ClientLoad& load) {
 
 void Monitor::Tick() {
   ReceiveDatagrams();
-  const int64_t delay_us = interval_us_ * (topology_.peers.empty() ? kIdleTickPeriod : 1);
-  next_tick_time_us_ += delay_us;
-  if (next_tick_time_us_ <= now_us_) next_tick_time_us_ = now_us_ + delay_us;
-  tick_timer_.Start(next_tick_time_us_ - now_us_, [this] { Tick(); });
-
-  observer_.Tick(stall_meter_.MeasureStallUs(loop_));
-  Datagram datagram = MakeDatagram();
-  for (const Endpoint& peer : topology_.peers) {
-    *datagram.mutable_heartbeat() = observer_.MakeHeartbeat(peer.node_id);
-    Send(datagram, peer);
-  }
+  now_us_ >= next_heartbeat_time_us_ ? SendHeartbeats() : observer_.CheckSilence();
   if (has_local_peer_) SampleMachineLoad();
   SendReport();
   for (auto& [node_id, report] : reports_) {
@@ -144,6 +137,38 @@ void Monitor::Tick() {
   }
   if (are_symptoms_changed_ || are_delays_changed_) PublishReports();
   silence_timeout_ms_.Set(observer_.GetMaxSilenceTimeoutUs() / kMicrosecondsPerMillisecond);
+  ScheduleTick();
+}
+
+int64_t Monitor::GetIntervalsPerHeartbeat() const {
+  return topology_.worker_count >= kLargeClusterWorkerCount ? 2 : 1;
+}
+
+void Monitor::SendHeartbeats() {
+  const int64_t delay_us =
+      interval_us_ * (topology_.peers.empty() ? kIdleTickPeriod : GetIntervalsPerHeartbeat());
+  next_heartbeat_time_us_ += delay_us;
+  if (next_heartbeat_time_us_ <= now_us_) next_heartbeat_time_us_ = now_us_ + delay_us;
+
+  observer_.set_intervals_per_tick(GetIntervalsPerHeartbeat());
+  observer_.Tick(stall_meter_.MeasureStallUs(loop_));
+  Datagram datagram = MakeDatagram();
+  for (const Endpoint& peer : topology_.peers) {
+    *datagram.mutable_heartbeat() = observer_.MakeHeartbeat(peer.node_id);
+    Send(datagram, peer);
+  }
+}
+
+void Monitor::ScheduleTick() {
+  int64_t time_us = next_heartbeat_time_us_;
+  if (GetIntervalsPerHeartbeat() > 1) {
+    // Reports are repeated in ticks, and expire after a number of intervals.
+    if (!own_report_.findings().empty() || own_report_tick_count_ + 1 < kTransmissionCount) {
+      time_us = std::min(time_us, now_us_ + interval_us_);
+    }
+    time_us = observer_.ScheduleCheck(time_us);
+  }
+  tick_timer_.Start(time_us - loop_.GetMonotonicTimeUs(), [this] { Tick(); });
 }
 
 void Monitor::ReceiveDatagrams() {

@@ -25,6 +25,7 @@ class Monitor {
     Endpoint self;
     std::vector<Endpoint> peers;
     std::vector<Endpoint> report_recipients;
+    int64_t worker_count = 0;  // Only a worker sets it.
   };
   // A coordinator sets the first two, and a worker the last.
   struct Handlers {
@@ -56,6 +57,9 @@ class Monitor {
 
   // These run on the probe loop.
   void Tick();
+  void SendHeartbeats();
+  void ScheduleTick();
+  int64_t GetIntervalsPerHeartbeat() const;
   // So that the first report waits for no name lookup.
   void ResolveNewRecipients(const Topology& topology);
   void ReceiveDatagrams();
@@ -86,7 +90,7 @@ class Monitor {
   Observer observer_;
   Timer tick_timer_;
   int64_t now_us_ = 0;
-  int64_t next_tick_time_us_ = 0;
+  int64_t next_heartbeat_time_us_ = 0;
 
   Report own_report_;                          // The last one that was sent.
   int64_t own_report_tick_count_ = INT32_MAX;  // Since its symptoms changed.

@@ -48,31 +48,47 @@ void Observer::SetPeers(const std::vector<Endpoint>& peers) {
   std::map<NodeId, Link> previous_links = std::exchange(links_, {});
   for (const Endpoint& peer : peers) {
     const Link& previous = previous_links[peer.node_id];
-    Link& link = links_[peer.node_id] =
-        previous.peer == peer ? previous : Link{.peer = peer, .interval_us = interval_us_};
+    Link& link = links_[peer.node_id] = previous.peer == peer ? previous : Link{.peer = peer};
     if (previous.peer.address == peer.address) link.min_round_trip_us = previous.min_round_trip_us;
   }
 }
 
 void Observer::AdvanceClock(int64_t now_us) {
   now_us_ = now_us;
-  if (now_us - ticked_at_us_ > 2 * interval_us_ && KINTSUGI_SAFETY_RULE("discount_own_pause")) {
+  if (now_us - next_check_time_us_ > interval_us_ && KINTSUGI_SAFETY_RULE("discount_own_pause")) {
     resumed_at_us_ = now_us;
   }
 }
 
 void Observer::Tick(int64_t own_stall_us) {
   ++tick_count_;
-  ticked_at_us_ = now_us_;
   // The peers have seen a pause of the whole process as silence, and it has ended.
   own_stall_us_ = std::min(own_stall_us, now_us_ - resumed_at_us_);
   peak_own_stall_.Record(now_us_, own_stall_us);
   UpdateMean(mean_own_stall_us_, own_stall_us);
+  CheckSilence();
+}
+
+void Observer::CheckSilence() {
+  checked_at_us_ = now_us_;
+  next_check_time_us_ = now_us_ + interval_us_;
   for (auto& [node_id, link] : links_) {
     const int64_t lateness_us = GetLatenessUs(link, now_us_);
     link.is_silent |= lateness_us > GetShortSilenceTimeoutUs(link);
     link.is_silence_long |= lateness_us > GetNetworkTimeoutUs(link);
   }
+}
+
+int64_t Observer::ScheduleCheck(int64_t max_time_us) {
+  next_check_time_us_ = max_time_us;
+  for (const auto& [node_id, link] : links_) {
+    if (!link.IsEstablished() || link.is_silence_long) continue;
+    int64_t timeout_us = GetNetworkTimeoutUs(link);
+    if (!link.is_silent) timeout_us = std::min(timeout_us, GetShortSilenceTimeoutUs(link));
+    next_check_time_us_ =
+        std::min(next_check_time_us_, now_us_ + timeout_us - GetLatenessUs(link, now_us_) + 1);
+  }
+  return next_check_time_us_;
 }
 
 void Observer::HandleHeartbeat(const Datagram& datagram, int64_t received_at_us) {
@@ -85,14 +101,14 @@ void Observer::HandleHeartbeat(const Datagram& datagram, int64_t received_at_us)
   }
   const Heartbeat& heartbeat = datagram.heartbeat();
   // The time of arrival comes from the wall clock, which may jump.
-  received_at_us = std::max({received_at_us, link.received_at_us, ticked_at_us_ - interval_us_});
-  link.interval_us = std::max(interval_us_, heartbeat.interval_us());
+  received_at_us = std::max({received_at_us, link.received_at_us, checked_at_us_ - interval_us_});
+  link.peer_interval_us = heartbeat.interval_us();
   if (link.IsEstablished()) {
     RecordLoss(link, heartbeat);
     RecordNetworkDelay(link, heartbeat, received_at_us);
     RecordStall(link, heartbeat.stall_us());
   }
-  link.echo_count = heartbeat.echoed_time_us() != 0 ? link.echo_count + 1 : 0;
+  link.echo_count = heartbeat.echoed_time_us() != 0 ? link.echo_count + intervals_per_tick_ : 0;
   link.is_silent = link.is_silence_long = false;
   link.sent_at_us = datagram.sent_at_us();
   link.received_at_us = received_at_us;
@@ -100,10 +116,12 @@ void Observer::HandleHeartbeat(const Datagram& datagram, int64_t received_at_us)
   link.outbound_loss_count = heartbeat.loss_count();
 }
 
-void Observer::RecordLoss(Link& link, const Heartbeat& heartbeat) {
+void Observer::RecordLoss(Link& link, const Heartbeat& heartbeat) const {
   const uint64_t lost_count = heartbeat.tick_count() - link.tick_count - 1;
-  const bool has_inbound_loss =
-      lost_count > 0 && lost_count <= kMaxLossBurstLength && !link.is_silent;
+  // With several intervals per tick, even a single loss is a short silence.
+  const bool is_outage = lost_count > kMaxLossBurstLength ||
+                         (link.is_silent && (lost_count > 1 || intervals_per_tick_ == 1));
+  const bool has_inbound_loss = lost_count > 0 && !is_outage;
   link.inbound_loss_count += has_inbound_loss;
   link.loss_history <<= 1;
   link.loss_history[0] = has_inbound_loss || heartbeat.loss_count() > link.outbound_loss_count;
@@ -139,8 +157,12 @@ void Observer::RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_
   // By how much this node's heartbeat is overdue at the peer.
   const int64_t outbound_lateness_us =
       std::min(heartbeat.hold_us(), received_at_us - resumed_at_us_ - reference_us) -
-      link.interval_us;
-  const int64_t lateness_us = GetLatenessUs(link, received_at_us);
+      GetPeriodUs(link);
+  int64_t lateness_us = GetLatenessUs(link, received_at_us);
+  // A single loss counts as one interval, so that it does not raise the timeout by a whole period.
+  if (heartbeat.tick_count() == link.tick_count + 2) {
+    lateness_us -= GetPeriodUs(link) - GetPeriodUs(link) / intervals_per_tick_;
+  }
   if (lateness_us <= ScaleToUs(link, kMaxJitterMs)) {
     link.jitter_us.RecordPeak(std::min(lateness_us, ScaleToUs(link, kMaxShortSilenceJitterMs)),
                               now_us_);
@@ -166,7 +188,7 @@ void Observer::RecordStall(Link& link, int64_t stall_us) {
     ++node_count;
   }
   link.stall.RecordSample(
-      stall_us, link.interval_us,
+      stall_us, GetPeriodUs(link),
       {.normal_us =
            ScaleToUs(link, kNormalDelayMs) + 3 * std::max(sum_us / node_count, mean_own_stall_us_),
        .timeout_us = ScaleToUs(link, kMinStallTimeoutMs) + 2 * peak_own_stall_.GetDurationUs(),
@@ -177,7 +199,7 @@ Heartbeat Observer::MakeHeartbeat(NodeId node_id) const {
   const Link& link = links_.at(node_id);
   Heartbeat heartbeat;
   heartbeat.set_tick_count(tick_count_);
-  heartbeat.set_interval_us(interval_us_);
+  heartbeat.set_interval_us(interval_us_ * intervals_per_tick_);
   heartbeat.set_echoed_time_us(link.sent_at_us);
   heartbeat.set_hold_us(now_us_ - link.received_at_us);
   heartbeat.set_stall_us(own_stall_us_);
@@ -199,7 +221,7 @@ int64_t Observer::EstimateDelayUs(NodeId node_id) const {
   const Link& link = links_.at(node_id);
   const int64_t lateness_us = GetLatenessUs(link, now_us_);
   if (link.is_silence_long || GetSymptom(node_id) == SHORT_SILENCE) {
-    return std::max<int64_t>(lateness_us + link.interval_us / 2, 0);
+    return std::max<int64_t>(lateness_us + GetPeriodUs(link) / 2, 0);
   }
   const auto estimate_loss_delay_us = [&link](size_t heartbeat_count) {
     const auto losses = link.loss_history << (link.loss_history.size() - heartbeat_count);
@@ -215,22 +237,26 @@ int64_t Observer::GetMaxSilenceTimeoutUs() const {
   int64_t timeout_us = 0;
   for (const auto& [node_id, link] : links_) {
     if (!link.IsEstablished()) continue;
-    timeout_us = std::max(timeout_us, link.interval_us + GetNetworkTimeoutUs(link));
+    timeout_us = std::max(timeout_us, GetPeriodUs(link) + GetNetworkTimeoutUs(link));
   }
   return timeout_us;
 }
 
+int64_t Observer::GetPeriodUs(const Link& link) const {
+  return std::max(interval_us_ * intervals_per_tick_, link.peer_interval_us);
+}
+
 int64_t Observer::ScaleToUs(const Link& link, int64_t duration_ms) const {
-  return failure_timeout_us_ / interval_us_ * link.interval_us * duration_ms /
-         kDefaultFailureTimeoutMs;
+  return failure_timeout_us_ / interval_us_ * (GetPeriodUs(link) / intervals_per_tick_) *
+         duration_ms / kDefaultFailureTimeoutMs;
 }
 
 int64_t Observer::GetLatenessUs(const Link& link, int64_t time_us) const {
-  return time_us - std::max(link.received_at_us, resumed_at_us_) - link.interval_us;
+  return time_us - std::max(link.received_at_us, resumed_at_us_) - GetPeriodUs(link);
 }
 
 int64_t Observer::GetShortSilenceTimeoutUs(const Link& link) const {
-  return std::max(ScaleToUs(link, kShortSilenceMs) - link.interval_us +
+  return std::max(ScaleToUs(link, kShortSilenceMs) - GetPeriodUs(link) / intervals_per_tick_ +
                       kRoundTripsPerShortSilence * link.reference_round_trip_us,
                   GetJitterUs(link) * 3 / 2);
 }

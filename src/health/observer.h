@@ -32,12 +32,20 @@ class Observer {
   Observer(int64_t interval_us, int64_t failure_timeout_us)
       : interval_us_(interval_us), failure_timeout_us_(failure_timeout_us) {}
 
+  // Makes a tick, and so a heartbeat, due only once in that many intervals. A peer may be late by
+  // as much as before, so the owner must then also call CheckSilence() at ScheduleCheck()'s times.
+  void set_intervals_per_tick(int64_t count) { intervals_per_tick_ = count; }
+
   void SetPeers(const std::vector<Endpoint>& peers);
   // Call it before the other methods whenever time has passed. The time for which this node did not
   // run is held against no peer.
   void AdvanceClock(int64_t now_us);
-  // Call it once per interval. `own_stall_us` is this node's Heartbeat.stall_us.
+  // Call it before each round of heartbeats. `own_stall_us` is this node's Heartbeat.stall_us.
   void Tick(int64_t own_stall_us);
+  // The part of Tick() that finds overdue peers.
+  void CheckSilence();
+  // Returns the time at which the next peer would be overdue, or `max_time_us` if that is earlier.
+  int64_t ScheduleCheck(int64_t max_time_us);
   void HandleHeartbeat(const Datagram& datagram, int64_t received_at_us);
 
   // These require a peer's id.
@@ -53,8 +61,9 @@ class Observer {
     bool IsEstablished() const;
 
     Endpoint peer;
-    int64_t interval_us = 0;  // The longer of the two nodes'.
-    uint64_t echo_count = 0;  // Consecutive heartbeats that echoed one of this node's.
+    int64_t peer_interval_us = 0;  // Between its heartbeats.
+    // The intervals of the consecutive heartbeats that echoed one of this node's.
+    uint64_t echo_count = 0;
     bool is_silent = false;
     bool is_silence_long = false;
     // Of the latest heartbeat.
@@ -81,8 +90,10 @@ class Observer {
 
   void RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_t received_at_us);
   void RecordStall(Link& link, int64_t stall_us);
-  static void RecordLoss(Link& link, const Heartbeat& heartbeat);
+  void RecordLoss(Link& link, const Heartbeat& heartbeat) const;
   bool IsLossy(const Link& link) const;
+  // The time between heartbeats: the longer of the two nodes'.
+  int64_t GetPeriodUs(const Link& link) const;
   // Converts a duration that suits the default failure timeout to the longer one of both nodes.
   int64_t ScaleToUs(const Link& link, int64_t duration_ms) const;
   // Returns by how much the next heartbeat is overdue at `time_us`.
@@ -94,10 +105,12 @@ class Observer {
 
   const int64_t interval_us_;
   const int64_t failure_timeout_us_;
+  int64_t intervals_per_tick_ = 1;
   std::map<NodeId, Link> links_;
   uint64_t tick_count_ = 0;
   int64_t now_us_ = 0;
-  int64_t ticked_at_us_ = 0;
+  int64_t checked_at_us_ = 0;
+  int64_t next_check_time_us_ = 0;
   int64_t resumed_at_us_ = 0;  // The end of this node's last pause.
   int64_t own_stall_us_ = 0;
   RecentPeak peak_own_stall_;

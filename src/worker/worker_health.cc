@@ -30,7 +30,10 @@ WorkerHealth::WorkerHealth(replication::Host& host, EventLoop& probe_loop, PeerN
       disk_test_timer_(host.loop()) {}
 
 void WorkerHealth::ApplyUpdate(const rpc::PrimaryMessage& update) {
-  if (update.has_health() || !update.coordinators().empty()) UpdateTopology(update);
+  if (update.has_health() || !update.coordinators().empty() ||
+      topology_.worker_count != host_.cluster().worker_count) {
+    UpdateTopology(update);
+  }
   if (update.has_health()) {
     is_suspected_ = update.health().is_suspected();
     peer_timeout_us_ = update.health().peer_timeout_us();
@@ -113,6 +116,7 @@ void WorkerHealth::UpdateTopology(const rpc::PrimaryMessage& update) {
   if (!update.coordinators().empty()) {
     topology_.report_recipients = MakeEndpoints(update.coordinators());
   }
+  topology_.worker_count = host_.cluster().worker_count;
   monitor_.SetTopology(topology_);
 }
 
