@@ -299,7 +299,10 @@ void Replica::ReportApplied(bool is_forced) {
       commit_time_offset_expiry_us_ = now_us + kClockLeadRetentionUs;
     }
     silent_ids.insert(loop.silent_worker_ids.begin(), loop.silent_worker_ids.end());
-    answering_ids.insert(loop.reachable_worker_ids.begin(), loop.reachable_worker_ids.end());
+    // Only the first loop's WorkerProber keeps testing the network.
+    if (&loop == &shared_state_.loops.front()) {
+      answering_ids.insert(loop.reachable_worker_ids.begin(), loop.reachable_worker_ids.end());
+    }
     report.set_applied_index(std::min(report.applied_index(), loop.applied_index));
     for (LockId id : loop.undrained_lock_ids) report.add_undrained_lock_ids(id);
     std::erase_if(reachable_ids, [&loop](NodeId id) {

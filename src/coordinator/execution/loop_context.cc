@@ -140,7 +140,8 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
       shard_client_(std::make_unique<ShardClient>(loop(), *cluster_view_, node.credentials,
                                                   node.config.request_timeout_ms)),
       worker_prober_(std::make_unique<WorkerProber>(
-          *shard_client_, std::bind_front(&metadata::Client::ReportReachableWorkers, &metadata))),
+          *shard_client_, /*tests_network=*/loop_index == 0,
+          std::bind_front(&metadata::Client::ReportReachableWorkers, &metadata))),
       reference_visibility_(
           std::make_unique<ReferenceVisibility>(metadata, node.config.request_timeout_ms)),
       table_locks_(std::make_unique<TableLocks>(metadata, *shard_client_)),

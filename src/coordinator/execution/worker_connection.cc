@@ -61,6 +61,7 @@ void WorkerConnection::SendBatch(uint32_t origin, uint64_t sequence_floor) {
   control_fields_.AppendToString(&encoded_requests_);
   control_fields_.Clear();
   channel_->SendSerialized(encoded_requests_);
+  receive_time_at_send_us_ = last_receive_time_us();
   encoded_requests_.clear();
   if (encoded_requests_.capacity() > kMaxRetainedBufferBytes) std::string().swap(encoded_requests_);
 }

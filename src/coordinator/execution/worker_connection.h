@@ -39,6 +39,11 @@ class WorkerConnection {
   // The batch's fields other than `requests`.
   rpc::RequestBatch& control_fields() { return control_fields_; }
   int64_t last_receive_time_us() const { return channel_->last_receive_time_us(); }
+  // Whether no request is in flight, and bytes have arrived since the last batch was sent.
+  bool IsIdle() const {
+    return request_count == 0 && has_completed_handshake() &&
+           last_receive_time_us() != receive_time_at_send_us_;
+  }
   size_t batch_size_bytes() const { return encoded_requests_.size(); }
   void SendBatch(uint32_t origin, uint64_t sequence_floor);
 
@@ -67,6 +72,7 @@ class WorkerConnection {
   rpc::RequestBatch control_fields_;
 
   int64_t last_receive_time_us_ = 0;
+  int64_t receive_time_at_send_us_ = 0;
   int silent_tick_count_ = 0;  // Negative during the ping backoff.
   int ping_backoff_tick_count_ = 0;
   int remaining_grace_tick_count_ = 0;

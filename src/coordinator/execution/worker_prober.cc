@@ -19,8 +19,9 @@ constexpr int64_t kMaxAnswerAgeUs = 500 * kMicrosecondsPerMillisecond;
 
 }  // namespace
 
-WorkerProber::WorkerProber(ShardClient& client, Reporter report)
+WorkerProber::WorkerProber(ShardClient& client, bool tests_network, Reporter report)
     : client_(client),
+      tests_network_(tests_network),
       report_(std::move(report)),
       tick_timer_(client.loop()),
       answer_timer_(client.loop()) {
@@ -52,6 +53,7 @@ void WorkerProber::UpdateWorkers() {
     Worker& worker = workers_[node_id] = previous[node_id];
     if (std::exchange(worker.is_down, is_down) != is_down) {
       worker.tick_count = worker.unanswered_tick_count = 0;
+      worker.trusted_at_us = 0;
     }
   };
   for (const NodeId node_id : down_ids_) add_worker(node_id, /*is_down=*/true);
@@ -81,12 +83,24 @@ bool WorkerProber::HasAnsweredWithin(NodeId node_id, int64_t max_age_us) const {
          client_.loop().GetMonotonicTimeUs() - connection->last_receive_time_us() <= max_age_us;
 }
 
+bool WorkerProber::IsReachable(NodeId node_id, const Worker& worker) const {
+  return HasAnsweredWithin(node_id, kMaxAnswerAgeUs) ||
+         (worker.trusted_at_us != 0 &&
+          client_.loop().GetMonotonicTimeUs() - worker.trusted_at_us <= kMaxAnswerAgeUs);
+}
+
+bool WorkerProber::MayTrustConnection(NodeId node_id, const Worker& worker) const {
+  if (tests_network_ || worker.is_down || suspected_ids_.contains(node_id)) return false;
+  const WorkerConnection* connection = client_.FindOpenConnection(node_id);
+  return connection != nullptr && connection->IsIdle() && IsReachable(node_id, worker);
+}
+
 void WorkerProber::ReportReachableWorkers() {
   std::vector<NodeId> reachable_ids;
   std::vector<NodeId> silent_ids;
   for (const auto& [node_id, worker] : workers_) {
     if (worker.is_down) continue;
-    if (HasAnsweredWithin(node_id, kMaxAnswerAgeUs)) {
+    if (IsReachable(node_id, worker)) {
       reachable_ids.push_back(node_id);
     } else if (worker.unanswered_tick_count >= kSilenceReportTickCount) {
       silent_ids.push_back(node_id);
@@ -107,7 +121,7 @@ void WorkerProber::Tick() {
   bool needs_tick = false;
   for (auto& [node_id, worker] : workers_) {
     ProbeWorker(node_id, worker);
-    const bool is_awaited = !worker.is_down && !HasAnsweredWithin(node_id, kMaxAnswerAgeUs);
+    const bool is_awaited = !worker.is_down && !IsReachable(node_id, worker);
     worker.unanswered_tick_count =
         is_awaited ? std::min(worker.unanswered_tick_count + 1, kSilenceReportTickCount) : 0;
     needs_tick |= !worker.is_down || client_.FindOpenConnection(node_id) != nullptr;
@@ -118,12 +132,19 @@ void WorkerProber::Tick() {
 }
 
 void WorkerProber::ProbeWorker(NodeId node_id, Worker& worker) {
+  if (MayTrustConnection(node_id, worker)) {
+    worker.trusted_at_us = client_.loop().GetMonotonicTimeUs();
+    worker.tick_count = 1;
+    worker.silent_tick_count = 0;
+    return;
+  }
   WorkerConnection* connection = client_.FindOpenConnection(node_id);
   if (worker.tick_count == 0 && (connection != nullptr || !worker.is_down))
     client_.SendPing(node_id);
   worker.tick_count = (worker.tick_count + 1) % kPingIntervalTickCount;
   if (connection == nullptr) {
     worker.silent_tick_count = 0;
+    worker.trusted_at_us = 0;
     return;
   }
   const int64_t receive_time_us = connection->last_receive_time_us();
