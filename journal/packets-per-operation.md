@@ -53,3 +53,31 @@ load generator stays an ordinary client. The 40 ms cannot be raised: `TCP_DELACK
 nearly always. It costs a second round trip and a second wake-up of the leader, and its ACKs travel on links that are even quieter. The price of the change is that
 coordinators handle 28% more packets; `read_proof = "confirmation"` still moves them to the workers. A confirmation's timeout of 50 ms was below the p99 there,
 and each timeout repeats a read. It now rises to 200 ms with the mean latency, and a follower that has let one expire is not asked again until it answers.
+
+### Half as many heartbeats
+
+The silence that an observer tolerates is a heartbeat's period plus its permitted lateness, and it looked only in its own ticks. So detection took two uniform delays of up to 15 ms.
+With a period of 30 ms and a timer at the exact deadline there is one of up to 30 ms: the same mean and maximum. The timer is needed only if a deadline precedes the next heartbeat, which a longer
+round trip or recent jitter rules out. Workers do this from 32 on. In a smaller cluster one worker has a large share of the traffic, and heartbeats are few.
+
+| | every 15 ms | every 30 ms |
+|---|---|---|
+| UDP packets per worker and second | 285 | 151 |
+| CPU time of the heartbeat thread, idle; loaded, ms | 9.4; 10.6 | 7.3; 7.8 |
+| Three of four observers report `SHORT_SILENCE`: mean; maximum of 200 simulated runs, ms | 33.7; 46.0 | 31.5; 47.1 |
+| The same for `SILENCE` | 85.4; 96.6 | 82.9; 98.5 |
+| The same for a packet loss of 5%: mean of 50 runs | 381 | 780 |
+
+The last row is the price. With the longer period forced on its six workers, `detect_slow_worker` missed its deadline of a second in 8 of 160 seeds for that reason.
+
+| not built | why not |
+|---|---|
+| Two observers instead of four | One slow or lost neighbour would leave no agreement. |
+| The short period again after a loss | An observer takes a peer's longer period for a longer `failure_timeout_ms`, so it would find silences later just then. |
+| Reports only to the voters | The other coordinators need the suspicions, to sample their clients' load faster. The voters would get as many packets as before. |
+
+### Pings from one thread
+
+The balancer and repairs kept most workers probed, and each of a coordinator's three SQL threads pinged each of them five times a second, unless it had other answers. The probes exist to find connections in TCP's
+retransmission backoff. An idle connection that has answered has nothing to retransmit, so only the first thread keeps pinging. That one is always active, and its traffic replaces nearly all of its pings.
+By calculation this saves a coordinator of 400 workers up to 4,000 pings a second, or 12,000 packets, less what the primary has since stopped requesting. It was not measured, because nothing keeps workers probed on one quiet machine.
