@@ -10,6 +10,7 @@ import re
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
@@ -69,8 +70,9 @@ def read_thread_counters(nodes: list[Node]) -> Counter[str]:
 
 def measure_rates(cluster: harness.Cluster, duration_seconds: int) -> Report:
     nodes = list_nodes(cluster)
-    readers = [lambda: count_tcp_packets(nodes), lambda: read_thread_counters(nodes),
-               lambda: Counter({"packets: UDP": count_udp_packets()})]
+    readers: list[Callable[[], Counter[str]]] = [
+        lambda: count_tcp_packets(nodes), lambda: read_thread_counters(nodes),
+        lambda: Counter({"packets: UDP": count_udp_packets()})]
     samples = [(read(), time.monotonic()) for read in readers]
     time.sleep(duration_seconds)
     worker_count = len(list_nodes(cluster, "worker"))
