@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "common/probe.h"
+#include "shard/table_scope.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -58,18 +58,25 @@ bool HasTimedOut(const PendingRequest& request, int64_t waited_us) {
   return timeout_us != 0 && waited_us >= timeout_us;
 }
 
-// Requires that a transaction other than `transaction` blocks `request`.
-LockWait MakeLockWait(PendingRequest& request, const Transaction* transaction,
-                      const LockTable& lock_table, int64_t blocker_count) {
-  const std::span<const ShardLock> locks = request.GetLocks();
-  const auto lock = std::ranges::find_if(
-      locks, [&](ShardLock needed) { return lock_table.HasConflict(transaction, needed); });
-  KINTSUGI_CHECK(lock != locks.end());
+// Prefers the lock of a table or a row, because transactions of other tables may keep a key.
+// Returns nothing if only such a key tells of the blockers.
+std::optional<LockWait> MakeLockWait(PendingRequest& request, const Transaction* transaction,
+                                     const LockTable& lock_table, int64_t blocker_count,
+                                     bool has_passed_holder) {
+  const auto has_conflict = [&](ShardLock needed) {
+    return lock_table.HasConflict(transaction, needed);
+  };
+  std::vector<ShardLock> locks = ListTableAndRowLocks(request);
+  if (!has_passed_holder) std::ranges::copy(request.GetLocks(), std::back_inserter(locks));
+  const auto lock = std::ranges::find_if(locks, has_conflict);
+  if (lock == locks.end()) return std::nullopt;
   const int64_t timeout_us =
       request.request.write().lock_timeout_ms() * kMicrosecondsPerMillisecond;
-  return {.lock = *lock,
-          .deadline_us = timeout_us != 0 ? request.blocked_since_us + timeout_us : INT64_MAX,
-          .weight = 1 + blocker_count / kBlockersPerWeight + std::ssize(locks) / kLocksPerWeight};
+  return LockWait{
+      .lock = *lock,
+      .deadline_us = timeout_us != 0 ? request.blocked_since_us + timeout_us : INT64_MAX,
+      .weight = 1 + blocker_count / kBlockersPerWeight +
+                std::ssize(request.GetLocks()) / kLocksPerWeight};
 }
 
 bool IsReportDue(const PendingRequest& request, int64_t now_us) {
@@ -95,7 +102,16 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   std::vector<Transaction*> blockers =
       request.IsFence() ? FindFenceBlockers(request)
                         : transactions_.FindBlockers(transaction, request.GetLocks());
-  const bool may_pass = PassOtherTables(request, transaction, blockers);
+  const size_t holder_count = blockers.size();
+  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  if (PassOtherTables(request, transaction, transactions_, now_us, blockers) && blockers.empty()) {
+    // This wait ends by itself, so probes do not follow it.
+    const int64_t waited_us = request.MeasureWaitUs(now_us);
+    const bool has_timed_out =
+        waited_us >= kRunningWriteTimeoutUs && HasTimedOut(request, waited_us);
+    return has_timed_out ? Verdict::kTimedOut : Verdict::kWait;
+  }
+  const bool has_passed_holder = blockers.size() != holder_count;
   const bool had_blockers = !blockers.empty();
   AbortIdleBlockers(request, blockers);
   const bool may_yield = blockers.empty() && transaction != nullptr;
@@ -105,7 +121,6 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   const bool is_reserved = reservation != nullptr;
   if (!had_blockers && !must_yield && !is_reserved) return Verdict::kGranted;
 
-  const int64_t now_us = host_.loop().GetMonotonicTimeUs();
   const int64_t waited_us = request.MeasureWaitUs(now_us);
   if (blockers.empty() && is_reserved) {
     if (IsReportDue(request, now_us)) SendReport(request, reservation->report, now_us);
@@ -120,7 +135,7 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
 
   const bool is_exclusive = !request.LocksRows() && !request.IsFence();
   // New transactions do not yield to a request that waits for a client.
-  if (is_exclusive && request.key_hashes().empty() &&
+  if (is_exclusive && request.key_hashes().empty() && !request.NamesItsTables() &&
       std::ranges::none_of(blockers, &Transaction::is_idle)) {
     EraseEndedShardWaits();
     request.shard_wait = std::make_shared<bool>();
@@ -132,9 +147,9 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   if (IsReportDue(request, now_us)) SendReport(request, MakeReport(blockers), now_us);
   if (transaction != nullptr && CanDeadlock(request))
     StartProbes(request, *transaction, blockers, now_us);
-  if (!request.IsFence() && !may_pass) {
-    request.lock_wait =
-        MakeLockWait(request, transaction, *transactions_.lock_table(), std::ssize(blockers));
+  if (!request.IsFence()) {
+    request.lock_wait = MakeLockWait(request, transaction, *transactions_.lock_table(),
+                                     std::ssize(blockers), has_passed_holder);
   }
   return Verdict::kWait;
 }
@@ -171,22 +186,6 @@ void LockWaits::SendReport(PendingRequest& request, rpc::BlockerReport report, i
   request.last_report_time_us = now_us;
   report.set_sequence(request.request.sequence());
   host_.clients().SendBlockerReport(request.connection_id, std::move(report));
-}
-
-bool LockWaits::PassOtherTables(const PendingRequest& request, const Transaction* transaction,
-                                std::vector<Transaction*>& blockers) const {
-  if (blockers.empty() || request.LocksRows() || !request.NamesItsTables()) return false;
-  const bool has_locks = transaction != nullptr && !transaction->lock_tags.empty();
-  const auto may_pass = [has_locks](const Transaction* blocker) {
-    return !blocker->has_exclusive_locks && (blocker->is_idle || has_locks);
-  };
-  if (std::ranges::none_of(blockers, may_pass)) return false;
-  const std::vector<Transaction*> table_holders =
-      transactions_.FindBlockers(transaction, request.ListTableLocks(/*includes_scans=*/true));
-  std::erase_if(blockers, [&](Transaction* blocker) {
-    return may_pass(blocker) && std::ranges::count(table_holders, blocker) == 0;
-  });
-  return true;
 }
 
 void LockWaits::AbortIdleBlockers(const PendingRequest& request,
@@ -230,7 +229,7 @@ void LockWaits::UpdateReservation(PendingRequest& request, const Transaction* tr
   reservations_[request.queue_number] = request.reservation;
   LockReservation& reservation = *request.reservation;
   reservation.end_time_us = request.reservation_end_us;
-  for (const ShardLock& lock : request.GetLocks()) reservation.locks[lock.tag] |= lock.modes;
+  for (const ShardLock lock : ListScopedLocks(request)) reservation.locks[lock.tag] |= lock.modes;
   for (const Transaction* blocker : blockers) reservation.blocker_keys.push_back(blocker->key());
   reservation.report = MakeReport(blockers);
   reservation.report.set_is_yielding(true);
@@ -238,7 +237,8 @@ void LockWaits::UpdateReservation(PendingRequest& request, const Transaction* tr
 
 std::shared_ptr<const LockReservation> LockWaits::FindReservation(PendingRequest& request,
                                                                   const Transaction* transaction) {
-  if (request.is_awaited) return nullptr;
+  if (request.is_awaited || reservations_.empty()) return nullptr;
+  const std::vector<ShardLock> locks = ListScopedLocks(request);
   auto entry = reservations_.begin();
   while (entry != reservations_.end() && entry->first < request.queue_number) {
     std::shared_ptr<const LockReservation> reservation = entry->second.lock();
@@ -249,7 +249,7 @@ std::shared_ptr<const LockReservation> LockWaits::FindReservation(PendingRequest
     const auto is_reserved = [&](ShardLock lock) {
       return storage::HasConflict(reservation->locks, lock);
     };
-    if (std::ranges::any_of(request.GetLocks(), is_reserved) &&
+    if (std::ranges::any_of(locks, is_reserved) &&
         (transaction == nullptr ||
          std::ranges::count(reservation->blocker_keys, transaction->key()) == 0)) {
       return reservation;
@@ -265,11 +265,13 @@ bool LockWaits::ExpireWaitsBehind(const PendingRequest& running,
   const absl::flat_hash_set<uint64_t> running_keys(running.key_hashes().begin(),
                                                    running.key_hashes().end());
   const int64_t now_us = host_.loop().GetMonotonicTimeUs();
+  const auto running_transaction = transactions_.Find(running.request.transaction());
   const auto has_conflict = [&](PendingRequest& request) {
     const auto transaction = transactions_.Find(request.request.transaction());
     std::vector<Transaction*> blockers =
         transactions_.FindBlockers(transaction.get(), request.GetLocks());
-    PassOtherTables(request, transaction.get(), blockers);
+    PassOtherTables(request, transaction.get(), transactions_, now_us, blockers,
+                    running_transaction.get());
     if (!blockers.empty()) return true;
     // The table lacks the locks of a write outside a transaction, and the rows that one may yet
     // lock.
@@ -301,7 +303,8 @@ void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& re
   const rpc::TransactionId& initiator =
       IsYounger(target->id, probe.initiator()) ? target->id : probe.initiator();
   std::vector<Transaction*> blockers = transactions_.FindBlockers(target.get(), request.GetLocks());
-  PassOtherTables(request, target.get(), blockers);
+  PassOtherTables(request, target.get(), transactions_, host_.loop().GetMonotonicTimeUs(),
+                  blockers);
   // Passing each initiator's probe to several blockers more than once could multiply it without
   // end.
   const TransactionKey key = MakeTransactionKey(initiator);
@@ -314,16 +317,8 @@ void LockWaits::ForwardProbe(const rpc::DeadlockProbe& probe, PendingRequest& re
 
 std::vector<Transaction*> LockWaits::FindFenceBlockers(PendingRequest& request) const {
   if (!request.earlier_transactions) {
-    request.earlier_transactions.emplace();
-    const rpc::TransactionState& fence = request.request.statement().transaction_state();
-    const auto& table_ids = fence.fenced_table_ids();
-    for (const auto& [key, open] : transactions_.transactions()) {
-      if (fence.fences_only_prepared() && !open->is_prepared) continue;
-      if (table_ids.empty() ||
-          std::ranges::any_of(table_ids, std::bind_front(&Transaction::MayHaveWritten, open))) {
-        request.earlier_transactions->push_back(open);
-      }
-    }
+    request.earlier_transactions =
+        ListFencedTransactions(request.request.statement().transaction_state(), transactions_);
   }
   std::vector<Transaction*> blockers;
   for (const std::shared_ptr<Transaction>& earlier : *request.earlier_transactions) {

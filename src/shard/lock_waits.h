@@ -62,10 +62,6 @@ class LockWaits {
   void StartProbes(PendingRequest& request, const Transaction& transaction,
                    const std::vector<Transaction*>& blockers, int64_t now_us);
   void SendReport(PendingRequest& request, rpc::BlockerReport report, int64_t now_us);
-  // Removes the blockers that hold none of the tables of an exclusive request, if waiting for them
-  // could last or deadlock. Returns whether that condition holds for any blocker.
-  bool PassOtherTables(const PendingRequest& request, const Transaction* transaction,
-                       std::vector<Transaction*>& blockers) const;
   void AbortIdleBlockers(const PendingRequest& request, std::vector<Transaction*>& blockers);
   void UpdateReservation(PendingRequest& request, const Transaction* transaction,
                          const std::vector<Transaction*>& blockers, int64_t now_us);

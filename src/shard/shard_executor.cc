@@ -406,6 +406,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   }
   if (transaction != nullptr && message.has_write()) {
     transaction->is_long |= request.is_long && result.effect_digest != 0;
+    transaction->changed_row_count += result.changed_row_count;
     if (transaction->has_ended) return responder_.FailLostTransaction(request);
     escalator_.CountKeys(request, *transaction);
     Status status = host_.lock_totals().ChargeLocks(transaction->id, transaction->lock_tags.size(),

@@ -9,6 +9,7 @@
 #include "replication/replay.h"
 #include "shard/commit_validator.h"
 #include "shard/snapshot_errors.h"
+#include "shard/table_scope.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -60,7 +61,7 @@ void TransactionParticipant::LoadPreparedTransactions() {
     KINTSUGI_PROBE("transaction.recovered");
     const std::shared_ptr<Transaction> transaction = transactions_.Begin(prepared.id(), 0);
     transaction->is_long = recovered.statements.is_long();
-    transaction->may_write_any_table = transaction->has_untracked_writes = true;
+    transaction->has_untracked_writes = true;
     MarkPrepared(*transaction, prepared.deciding_shard_id(), recovered.statements.size() != 0);
     transaction->last_active_time_us = host_.GetRunningTimeUs();
     transactions_.RestoreLocks(*transaction, prepared);
@@ -137,7 +138,7 @@ std::optional<Step> TransactionParticipant::AwaitLocks(PendingRequest& request,
   }
   if (verdict == LockWaits::Verdict::kGranted) {
     if (request.blocked_since_us != 0) request.AdvanceClock(host_.loop().GetMonotonicTimeUs());
-    if (transaction != nullptr) transaction->NoteWrittenTable(request.request.statement());
+    if (transaction != nullptr) AnnounceTables(request, *transaction);
     // It must see what its blockers have seen.
     if (std::exchange(request.is_waiting_for_locks, false)) {
       request.arrival_event_number = transactions_.DrawEventNumber();

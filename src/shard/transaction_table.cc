@@ -56,18 +56,6 @@ std::vector<ShardLock> SelectDeferredReferences(std::vector<ShardLock> locks) {
   return locks;
 }
 
-void Transaction::NoteWrittenTable(const rpc::Statement& statement) {
-  if (statement.sql().empty()) return;
-  const rpc::TransactionState& state = statement.transaction_state();
-  may_write_any_table |= !state.has_written_table_id();
-  if (!MayHaveWritten(state.written_table_id()))
-    written_table_ids.push_back(state.written_table_id());
-}
-
-bool Transaction::MayHaveWritten(TableId table_id) const {
-  return may_write_any_table || std::ranges::count(written_table_ids, table_id) != 0;
-}
-
 std::shared_ptr<Transaction> TransactionTable::Find(const rpc::TransactionId& id) const {
   const auto found = transactions_.find(MakeTransactionKey(id));
   return found == transactions_.end() ? nullptr : found->second;
@@ -191,6 +179,8 @@ void TransactionTable::ShareKeys(Transaction& transaction) {
     lock_table_->UpdateModes(transaction, tag, ~AddIntention(kExclusive), shared_modes);
   }
   transaction.locks_shard = transaction.has_exclusive_locks = false;
+  transaction.has_unannounced_tables = false;
+  transaction.announced_locks = {};
   transaction.has_row_locks = true;
   if (release_handler_) release_handler_(transaction);
 }
@@ -242,12 +232,15 @@ void TransactionTable::RestoreLocks(Transaction& transaction,
   const LockModes mode = prepared.lock_tags().empty() ? lock_mode::kExclusive : lock_mode::kAccess;
   const std::vector<uint64_t> key_hashes(prepared.key_hashes().begin(),
                                          prepared.key_hashes().end());
+  transaction.has_unlisted_tables = true;
   if (!key_hashes.empty()) LockKeys(transaction, key_hashes, mode);
   if (prepared.locks_shard()) LockKeys(transaction, {}, mode);
   if (!KINTSUGI_SAFETY_RULE("prepared_row_locks_restored")) return;
   KINTSUGI_CHECK(prepared.lock_tags_size() == prepared.lock_modes_size());
   for (int index = 0; index < prepared.lock_tags_size(); ++index) {
     AddLock(transaction, {prepared.lock_tags(index), prepared.lock_modes(index)});
+    transaction.has_exclusive_locks |=
+        (prepared.lock_modes(index) & AddIntention(lock_mode::kExclusive)) != 0;
     if ((prepared.lock_modes(index) & lock_mode::kRead) != 0) MarkReader(transaction);
   }
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <atomic>
 #include <map>
 #include <memory>
@@ -28,9 +26,6 @@ struct Transaction {
   };
 
   WriteEnd GetLastWriteEnd() const { return write_ends.empty() ? WriteEnd() : write_ends.back(); }
-  // Call it before `statement` runs.
-  void NoteWrittenTable(const rpc::Statement& statement);
-  bool MayHaveWritten(TableId table_id) const;
   TransactionKey key() const { return MakeTransactionKey(id); }
 
   rpc::TransactionId id;
@@ -62,11 +57,14 @@ struct Transaction {
   bool has_read_locks = false;        // It is serializable, and its reads have been validated.
   bool has_untracked_writes = false;  // Only kExclusive covers one of its changes.
   bool has_unlisted_tables = false;   // Only kExclusive covers a row that it has changed or locked.
-  bool is_idle = false;               // See rpc::TransactionReference::IDLE.
+  bool has_unannounced_tables = false;  // It has kExclusive for a request that names no tables.
+  bool is_idle = false;                 // See rpc::TransactionReference::IDLE.
   std::vector<uint64_t> lock_tags;
+  // On the tables that its statements may yet use. Only a request that needs its keys respects
+  // them.
+  storage::LockMap announced_locks;
+  uint64_t changed_row_count = 0;                              // Without cascades.
   std::unique_ptr<replication::LockTotals::Share> lock_share;  // Null while those are few.
-  absl::InlinedVector<TableId, 2> written_table_ids;  // Without those that only cascades reach.
-  bool may_write_any_table = false;
   int64_t last_active_time_us = 0;
   int64_t last_idle_notice_time_us = 0;  // Its coordinator was alive then.
   // The monotonic time at which one of its statements last started or ended.

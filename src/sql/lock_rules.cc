@@ -10,6 +10,7 @@
 #include "rpc/schema.pb.h"
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/sqlite_text.h"
+#include "sql/ddl/staged_tables.h"
 #include "sql/tree/table_layout.h"
 #include "types/hash.h"
 
@@ -135,6 +136,42 @@ std::optional<std::string> CompileLockRules(const catalog::Catalog& catalog,
     *description.add_foreign_keys() = *std::move(foreign_key);
   }
   return rules.SerializeAsString();
+}
+
+std::string CompileTableRules(const catalog::Catalog& stored_catalog, TableId table_id) {
+  std::set<TableId> table_ids = {table_id};
+  for (const catalog::SchemaJob& job : stored_catalog.data().schema_jobs()) {
+    if (!HasPendingConstraint(job, table_id)) continue;
+    for (const catalog::Table& other : stored_catalog.data().tables()) {
+      if (HasPendingConstraint(job, other.id())) table_ids.insert(other.id());
+    }
+  }
+  Rules rules;
+  for (const TableId id : table_ids) {
+    Rules::Table& description = *rules.add_tables();
+    description.set_id(id);
+    description.mutable_distribution_column();  // It is locked only under the write's keys.
+    const catalog::Table* table = stored_catalog.FindTable(id);
+    if (table == nullptr) continue;
+    for (const catalog::Constraint& key : table->constraints()) {
+      const catalog::Table* parent = stored_catalog.FindTable(key.referenced_table_id());
+      if (parent != nullptr && parent->kind() != catalog::TABLE_REFERENCE)
+        description.add_foreign_keys()->set_parent_table_id(parent->id());
+    }
+  }
+  return rules.SerializeAsString();
+}
+
+std::set<TableId> FindCascadeTargets(const catalog::Catalog& catalog, std::set<TableId> table_ids) {
+  std::set<TableId> target_ids;
+  while (!table_ids.empty()) {
+    const TableId id = table_ids.extract(table_ids.begin()).value();
+    if (!target_ids.insert(id).second) continue;
+    for (const auto [child, key] : catalog.GetReferencingConstraints(id)) {
+      if (ddl::ChangesRows(*key)) table_ids.insert(child->id());
+    }
+  }
+  return target_ids;
 }
 
 }  // namespace kintsugi::sql

@@ -150,3 +150,16 @@ def test_mass_writes_of_different_rows_do_not_deadlock(cluster):
                                 "DELETE FROM {table} WHERE size = {key}")
     expect_fixed("40P01" not in results, f"the transactions ended with {results}")
     assert results == ["COMMIT", "COMMIT"]
+
+
+@pytest.mark.parametrize("table", ["regions", "depots"])
+def test_type_change_of_a_referenced_table_does_not_deadlock_with_its_writers(cluster, table):
+    cluster.query("CREATE TABLE regions (id int PRIMARY KEY, rate int);"
+                  "SELECT create_reference_table('regions');"
+                  "CREATE TABLE depots (id int PRIMARY KEY, rate int, region_id int "
+                  "REFERENCES regions); SELECT create_reference_table('depots');"
+                  "INSERT INTO regions VALUES (1, 0); INSERT INTO depots VALUES (1, 0, 1)")
+    with open_sessions(cluster, 2) as [migration, writer]:
+        migration.execute(f"BEGIN; ALTER TABLE {table} ALTER rate TYPE numeric")
+        update = writer.start_statement("UPDATE regions SET rate = rate + 1")
+        assert [migration.execute("COMMIT"), update.result(20)] == ["COMMIT", "UPDATE 1"]

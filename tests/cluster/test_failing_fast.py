@@ -70,3 +70,55 @@ def test_statements_do_not_wait_for_the_decision_of_an_unavailable_shard(start_c
                     assert "is unavailable" in str(error)
         finally:
             cluster.resume(paused, *deciding_names)
+
+
+def test_a_reference_delete_fails_on_an_unavailable_shard(start_cluster):
+    cluster = start_cluster(workers=6, racks=3, request_timeout_ms=REQUEST_TIMEOUT_MS,
+                            failure_timeout_ms=3000)
+    cluster.query("CREATE TABLE depots (id int PRIMARY KEY); "
+                  "SELECT create_reference_table('depots'); INSERT INTO depots VALUES (1), (2)")
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, depot_id int REFERENCES depots, "
+                  "origin_id int REFERENCES depots ON DELETE CASCADE); "
+                  "SELECT create_distributed_table('items', 'id', shard_count => 12)")
+    cluster.query("INSERT INTO items SELECT id, 1, 1 FROM generate_series(1, 60) id")
+    cluster.wait_for_redundancy()
+    names = [name for name, in cluster.query(KEY_WORKERS_SQL.format(1))]
+    cluster.pause(*names)
+    cluster.kill(*names)
+    with cluster.connect(options=OPTIONS) as connection:
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match="is unavailable"):
+            connection.execute("DELETE FROM depots WHERE id = 2")
+        # Without a key that could refuse it, the statement first needs the shard for its commit.
+        connection.execute("ALTER TABLE items DROP CONSTRAINT items_depot_id_fkey")
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match="is unavailable"):
+            connection.execute("DELETE FROM depots WHERE id = 2")
+        connection.execute("INSERT INTO depots VALUES (3)")
+        assert connection.execute("SELECT count(*) FROM depots").fetchall() == [(3,)]
+
+
+def test_a_commit_does_not_wait_for_an_unavailable_participant(start_cluster):
+    cluster = start_cluster(request_timeout_ms=REQUEST_TIMEOUT_MS, balance_leaders=False,
+                            session_lease_ms=60_000, failure_timeout_ms=3000)
+    create_accounts(cluster, account_count=100, shard_count=12)
+    locked_id, written_id = find_accounts_on_disjoint_workers(cluster)
+    names = get_placement_nodes(cluster, written_id)
+    paused, _ = restart_with_pause(cluster, "coordinator.two_phase_commit_prepared")
+    with open_sessions(cluster, 1, paused) as [writer]:
+        try:
+            commit = commit_until_pause(cluster, paused, writer, locked_id, written_id)
+            cluster.pause(*names)
+            cluster.kill(*names)
+        finally:
+            cluster.resume(paused)
+        # If the pause has lasted for seconds, the participant may have aborted the transaction.
+        outcome = commit.result(60)
+    assert outcome in ("08007", "40001")
+    cluster.start_node(*names)
+
+    def read_balance():
+        try:
+            return cluster.query(READ_BALANCE(written_id))
+        except errors.ObjectNotInPrerequisiteState:
+            return None
+
+    assert wait_until(read_balance) == [(INITIAL_BALANCE + (outcome == "08007"),)]

@@ -58,7 +58,7 @@ def test_a_cascade_obeys_lock_timeout(cluster):
         early.execute(f"BEGIN; {UPDATE(1)}")
         deleter.execute("SET lock_timeout = 2000")
         deletion = deleter.start_statement("DELETE FROM branches WHERE id = 2")
-        late.execute(f"BEGIN; {UPDATE(2)}")
+        late.execute(f"BEGIN; {UPDATE(22)}")
         late.start_statement("SELECT pg_sleep(60)")
         early.execute("COMMIT")
         assert deletion.result(20) == "55P03"

@@ -45,9 +45,10 @@ def format_transaction(locked_id, written_id):
 
 def commit_until_pause(cluster, name, session, locked_id, written_id):
     session.execute(format_transaction(locked_id, written_id))
-    session.start_statement("COMMIT")
+    commit = session.start_statement("COMMIT")
     pid = cluster.get_node(name)["pid"]
     wait_until(lambda: is_stopped(pid), description="the pause")
+    return commit
 
 
 def kill_after_prepare(cluster, worker_names, locked_id, written_id):

@@ -29,6 +29,7 @@ if(NOT KINTSUGI_SANITIZERS)
   add_test(NAME simulator_determinism COMMAND simulator run --seeds 20 --check-determinism)
   add_test(NAME simulator_global_indexes
            COMMAND simulator run --seeds 30 --scenario interrupt_global_indexes)
+  add_test(NAME simulator_fences COMMAND simulator run --seeds 30 --scenario interrupt_fences)
   foreach(part RANGE 3)
     add_test(NAME simulator_mutations_${part}
              COMMAND simulator mutate --seeds 300 --jobs 2 --part-count 4 --part-index ${part})

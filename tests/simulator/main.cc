@@ -16,6 +16,7 @@ namespace {
 // Raft and of the redo file have such checks in their unit tests.
 const std::map<std::string, std::string>& GetRuleScenarios() {
   static const std::map<std::string, std::string> scenarios = {
+      {"announced_tables_conflict", "interrupt_fences"},
       {"answer_follows_visibility", "read_after_long_writes"},
       {"backfill_rereads_rows", "interrupt_index_builds"},
       {"backup_awaits_prepared", "stall_commits_during_backup"},
@@ -53,6 +54,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"final_write_answers", "queue_writes_during_restart"},
       {"functions_check_work", "isolate_leader"},
       {"limit_suspects", "detect_general_slowness"},
+      {"fence_awaits_table_writers", "interrupt_fences"},
       {"global_index_backfill_locks_rows", "interrupt_global_indexes"},
       {"global_index_build_blocks_writes", "interrupt_global_indexes"},
       {"global_index_entries_removed", "interrupt_global_indexes"},
@@ -120,6 +122,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"snapshot_read_raises_clock", "delay_snapshot_reads"},
       {"snapshot_reference_version", "delay_snapshot_reads"},
       {"stable_row_ids", "restart_with_cold_caches"},
+      {"rows_conflict_with_tables", "interrupt_fences"},
       {"staged_column_ids_not_reused", "interrupt_migrations"},
       {"staged_constraints_validated", "interrupt_migrations"},
       {"staged_tables_locked", "interrupt_migrations"},

@@ -67,6 +67,12 @@ Task<> WriteDuringMigrations(Cluster* cluster, Verdict* verdict) {
 
 }  // namespace
 
+void Simulation::InterruptFences(const Cast& /*cast*/) {
+  ImposeFaultsAtProbe(random_.DrawElement<std::string>({"schema.staged", "reference.keys_retiring",
+                                                        "reference.cascade_executed",
+                                                        "coordinator.two_phase_commit_prepared"}));
+}
+
 void Simulation::InterruptMigrations(const Cast& /*cast*/) {
   workload_.set_suspended(false);
   for (int round = 0; round < 3 && !is_ended(); ++round) {

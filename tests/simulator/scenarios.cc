@@ -99,6 +99,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"detect_stalled_leader", &Simulation::DetectStalledLeader},
       {"detect_isolated_primary", &Simulation::DetectIsolatedPrimary},
       {"interrupt_migrations", &Simulation::InterruptMigrations},
+      {"interrupt_fences", &Simulation::InterruptFences},
       {"interrupt_global_indexes", &Simulation::InterruptGlobalIndexes},
       {"interrupt_index_builds", &Simulation::InterruptIndexBuilds},
       {"interrupt_splits", &Simulation::InterruptSplits},

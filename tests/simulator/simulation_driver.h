@@ -106,6 +106,7 @@ class Simulation {
 
   // In index_scenarios.cc.
   void InterruptIndexBuilds(const Cast& cast);
+  void InterruptFences(const Cast& cast);
   void InterruptGlobalIndexes(const Cast& cast);
   void ImposeFaultsAtProbe(const std::string& probe_name);
 

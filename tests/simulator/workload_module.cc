@@ -5,6 +5,7 @@
 #include "simulator/backup_workload.h"
 #include "simulator/constraint_race_workload.h"
 #include "simulator/costly_workload.h"
+#include "simulator/fence_workload.h"
 #include "simulator/generated_workload.h"
 #include "simulator/global_index_workload.h"
 #include "simulator/index_workload.h"
@@ -47,6 +48,7 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
       {CreateModule<CostlyWorkload>, 30, {}},
       {CreateModule<RowLockWorkload>, 30, {"contend_for_row_lock"}},
       {CreateModule<ConstraintRaceWorkload>, 25, {}},
+      {CreateModule<FenceWorkload>, 0, {"interrupt_fences"}},
       {CreateModule<GlobalIndexWorkload>, 0, {"interrupt_global_indexes"}},
       {CreateModule<IsolationWorkload>,
        15,

@@ -50,11 +50,14 @@ bool ShardStatement::IsSmallWrite() const {
          statement.ByteSizeLong() * targets.size() <= kMaxSmallWriteTotalBytes;
 }
 
-bool ShardStatement::IsSingleRequest() const {
-  return targets.size() == 1 &&
-         (partitioned_input == nullptr || !splits_input ||
-          partitioned_input->GetSizeBytes(targets[0].partition) <= kInputBatchSizeBytes);
+bool ShardStatement::HasSeveralBatches() const {
+  return partitioned_input != nullptr && splits_input &&
+         std::ranges::any_of(targets, [this](const ShardTarget& target) {
+           return partitioned_input->GetSizeBytes(target.partition) > kInputBatchSizeBytes;
+         });
 }
+
+bool ShardStatement::IsSingleRequest() const { return targets.size() == 1 && !HasSeveralBatches(); }
 
 FanOut::FanOut(ShardClient& client, const ShardStatement& statement, ShardTransaction* transaction,
                RowSink* sink)
@@ -79,7 +82,8 @@ Task<Result<uint64_t>> FanOut::Write() {
   const std::vector<ShardTarget>& targets = statement_.targets;
   KINTSUGI_CHECK(transaction_ != nullptr || statement_.IsSingleRequest());
   const bool needs_locks = targets.size() > 1 && !statement_.are_targets_locked;
-  const bool is_small = needs_locks && statement_.IsSmallWrite();
+  const bool is_small =
+      needs_locks && (statement_.waits_in_shard_order || statement_.IsSmallWrite());
   if (is_small) held_responses_.resize(targets.size());
   // The last write of a transaction prepares its shard, if another one can decide.
   if (statement_.write.is_last_write() && statement_.IsSingleRequest()) {
@@ -178,6 +182,11 @@ Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool include
   const uint32_t attempt_timeout_ms =
       indexes.size() <= kMaxSequentialShardCount ? kShortAttemptTimeoutMs : kLongAttemptTimeoutMs;
   const uint32_t lock_timeout_ms = is_attempt ? attempt_timeout_ms : statement_.lock_timeout_ms;
+  NodeMemoryCharge charge;
+  size_t max_concurrency = GetRowlessConcurrency(client_.GetNodeCount());
+  if (statement_.waits_in_shard_order) {
+    CO_ASSIGN_OR_RETURN(max_concurrency, ReserveRequests(charge));
+  }
   CallGroup group(client_);
   Status status;
   Indexes conflicts;
@@ -185,8 +194,7 @@ Task<Result<FanOut::Indexes>> FanOut::RequestLocks(Indexes indexes, bool include
   while (true) {
     // The window grows with each granted lock, because a conflict wastes all that is in flight.
     const size_t concurrency =
-        std::min(kMaxFanOutConcurrency + started_count - group.active_count(),
-                 GetRowlessConcurrency(client_.GetNodeCount()));
+        std::min(kMaxFanOutConcurrency + started_count - group.active_count(), max_concurrency);
     while (status.ok() && conflicts.empty() && started_count < indexes.size() &&
            group.active_count() < concurrency) {
       const size_t index = indexes[started_count++];

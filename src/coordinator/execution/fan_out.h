@@ -47,6 +47,8 @@ struct ShardStatement {
   bool IsSingleRequest() const;
   // A small write travels with its lock requests, at the risk of being undone after a conflict.
   bool IsSmallWrite() const;
+  // Whether some shard gets its input in more than one request.
+  bool HasSeveralBatches() const;
 
   rpc::Statement statement;
   rpc::Write write;                  // The arguments that all its WRITEs share.
@@ -57,6 +59,9 @@ struct ShardStatement {
   bool splits_input = false;
   // It is an INSERT or COPY whose rows do not depend on each other or on existing duplicates.
   bool only_adds_rows = false;
+  // A write without results that travels with its lock requests whatever its size, and so waits for
+  // its rows in shard order.
+  bool waits_in_shard_order = false;
   bool skips_locked_rows = false;  // For a read.
   // The input that each target's `keys` replace.
   std::optional<int> key_input_index;

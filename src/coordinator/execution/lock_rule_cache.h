@@ -2,55 +2,46 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "catalog/catalog.h"
 #include "metadata/snapshot.h"
 #include "rpc/data.pb.h"
-#include "sql/lock_rules.h"
 #include "sql/plan.h"
 
 namespace kintsugi::coordinator {
 
-// One event loop's results of sql::CompileLockRules for the latest catalog.
+// Tells leaders what a WRITE locks, from one event loop's rules for the latest catalog.
 class LockRuleCache {
  public:
   // Makes `write` lock only the rows of `step`. Returns false if the rules cannot cover those.
   bool RequestRowLocks(const metadata::Snapshot& metadata, const sql::Step& step,
-                       rpc::Write& write) {
-    const metadata::Group* group = metadata.FindGroup(step.colocation_id);
-    if (group == nullptr) return false;
-    const auto add_rules = [&](TableId table_id) {
-      const auto& rules = GetRules(*metadata.catalog, table_id);
-      if (rules) write.mutable_lock_rules()->append(*rules);
-      return rules.has_value();
-    };
-    if (step.IsWrite() && !(add_rules(step.written_table_id) &&
-                            std::ranges::all_of(step.cascade_table_ids, add_rules))) {
-      write.clear_lock_rules();
-      return false;
-    }
-    write.set_lock_rules_version(group->schema_version);
-    write.set_skips_duplicates(step.conflict_action == sql::ConflictAction::kDoNothing);
-    write.set_skips_locked_rows(step.skips_locked_rows);
-    return true;
-  }
+                       rpc::Write& write);
+  // Adds the tables that `step` may change to an exclusive `write`.
+  void AddTableRules(const metadata::Snapshot& metadata, const sql::Step& step, rpc::Write& write);
+  // Makes `write` lock `table_ids` and the tables that they cascade to, in the group of `shard_id`.
+  // With `locks_rows` it locks only their changed rows, if the rules cover those.
+  void RequestLocks(const metadata::Snapshot& metadata, ShardId shard_id,
+                    std::set<TableId> table_ids, bool locks_rows, rpc::Write& write);
 
  private:
-  // The result is valid until the next call. It is empty for a table that does not exist.
-  const std::optional<std::string>& GetRules(const catalog::Catalog& catalog, TableId table_id) {
-    if (catalog_version_ != catalog.version()) rules_.clear();
-    catalog_version_ = catalog.version();
-    const auto [entry, is_new] = rules_.try_emplace(table_id);
-    const catalog::Table* table = is_new ? catalog.FindTable(table_id) : nullptr;
-    if (table != nullptr) entry->second = sql::CompileLockRules(catalog, *table);
-    return entry->second;
-  }
+  struct Rules {
+    std::optional<std::string> row_rules;  // See sql::CompileLockRules.
+    std::string table_rules;               // Empty until they are needed.
+  };
+
+  // These results are valid until the next call.
+  Rules& GetRules(const catalog::CatalogPtr& catalog, TableId table_id);
+  const std::string& GetTableRules(const catalog::CatalogPtr& catalog, TableId table_id);
+  const catalog::Catalog& GetStoredCatalog(const catalog::CatalogPtr& catalog);
+  void DiscardOldRules(const catalog::Catalog& catalog);
+  bool AddRowRules(const catalog::CatalogPtr& catalog, TableId table_id, rpc::Write& write);
 
   uint64_t catalog_version_ = 0;
-  absl::flat_hash_map<TableId, std::optional<std::string>> rules_;
+  catalog::CatalogPtr stored_catalog_;  // Null until it is needed.
+  absl::flat_hash_map<TableId, Rules> rules_;
 };
 
 }  // namespace kintsugi::coordinator

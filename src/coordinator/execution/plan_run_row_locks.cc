@@ -4,6 +4,7 @@
 
 #include "coordinator/execution/lock_rule_cache.h"
 #include "coordinator/execution/plan_run.h"
+#include "rpc/pseudo_tables.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -49,6 +50,7 @@ bool PlanRun::RequestRowLocks(const sql::Step& step, rpc::Write& write) const {
   if (session_.schema_transaction.GetPrivateCatalog() != nullptr ||
       !session_.context.lock_rule_cache().RequestRowLocks(*session_.context.snapshot(), step,
                                                           write)) {
+    DescribeTableUse({&step, 1}, write);
     return false;
   }
   if (session_.is_in_transaction) write.set_defers_reference_locks(true);
@@ -81,12 +83,15 @@ bool PlanRun::ScansOptimistically(const sql::Step& step,
 void PlanRun::DescribeTableUse(std::span<const sql::Step> steps, rpc::Write& write) const {
   write.set_aborts_idle_blockers(session_.schema_transaction.is_active());
   const auto first_step = std::ranges::find_if(steps, &sql::Step::TakesLocks);
-  if (first_step == steps.end() || session_.schema_transaction.is_active()) return;
+  if (first_step == steps.end() || write.has_table_use()) return;
   const metadata::Group* group = session_.context.snapshot()->FindGroup(first_step->colocation_id);
   if (group == nullptr) return;
   rpc::TableUse& use = *write.mutable_table_use();
   use.set_schema_version(group->schema_version);
+  const bool has_row_rules = !write.lock_rules().empty();
   for (const sql::Step& step : steps) {
+    if (!has_row_rules && step.IsWrite() && step.RunsOnShards())
+      session_.context.lock_rule_cache().AddTableRules(*session_.context.snapshot(), step, write);
     for (const sql::TableScan& scan : step.scans) {
       // FOR UPDATE needs that privilege.
       const auto access =
@@ -112,14 +117,23 @@ Task<Status> PlanRun::ChooseLocks(const sql::Step& step, ShardStatement& stateme
     statement.write.set_needs_snapshot_rows(true);
   }
   // Without a snapshot, only key locks make several requests read one state.
+  const bool has_row_rules = RequestRowLocks(step, statement.write);
   const bool locks_rows =
-      RequestRowLocks(step, statement.write) && !statement.are_targets_locked &&
+      has_row_rules && !statement.are_targets_locked &&
       (LocksRowsWithoutKeys(step) ||
        MayLockRows(step, statement, had_locks_, session_.UsesTransactionSnapshot())) &&
       !NeedsNewSnapshot(step, statement.IsSingleRequest(), /*locks_keys=*/false);
   // The rules still tell the leader which tables it writes.
   if (!locks_rows) statement.write.clear_lock_rules_version();
   DescribeTableUse({&step, 1}, statement.write);
+  // Beside an idle holder, a leader makes a last write that names its tables restart with row
+  // locks.
+  if (!has_row_rules && (precedes_commit_ || IsWholeTransaction(step)) &&
+      (restart_count_ > 0 || !IsPlanRestartable())) {
+    statement.write.clear_table_use();
+  }
+  if (!locks_rows && statement.write.has_table_use() && statement.HasSeveralBatches())
+    statement.write.mutable_table_use()->add_scanned_table_ids(rpc::kBulkLoadTableId);
   statement.write.set_compares_outcomes((had_locks_ && !IsAlsoReadWithoutLocks(plan_, step)) ||
                                         step.skips_locked_rows ||
                                         session_.UsesTransactionSnapshot());

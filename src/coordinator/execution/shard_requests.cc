@@ -7,6 +7,7 @@
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/concurrency_limits.h"
 #include "coordinator/execution/fan_out.h"
+#include "coordinator/execution/lock_rule_cache.h"
 #include "coordinator/execution/shard_transaction.h"
 #include "io/future.h"
 #include "rpc/deferred_checks.h"
@@ -17,6 +18,31 @@ namespace kintsugi::coordinator {
 namespace {
 
 constexpr size_t kMaxResponseSizeBytes = 64 << 20;
+
+Task<Result<rpc::Response>> RunCall(LoopContext& context, rpc::Request request,
+                                    CallOptions options) {
+  if (!context.is_serving())
+    CO_RETURN_IF_ERROR(co_await context.WaitUntilServing(options.cancellation));
+  ShardCall call(context.shard_client());
+  FillMissingContext(context.loop(), request);
+  call.request() = std::move(request);
+  call.Start(options);
+  CO_RETURN_IF_ERROR(co_await call.Wait());
+  rpc::Response response = call.response();
+  while (call.has_more_rows()) {
+    if (response.rows().size() > kMaxResponseSizeBytes) {
+      co_return MakeError(sqlstate::kProgramLimitExceeded,
+                          "the result of shard {} exceeds {} bytes", call.request().shard_id(),
+                          kMaxResponseSizeBytes);
+    }
+    call.Continue();
+    CO_RETURN_IF_ERROR(co_await call.Wait());
+    response.mutable_rows()->append(call.response().rows());
+    response.set_row_count(response.row_count() + call.response().row_count());
+  }
+  response.set_is_partial(false);
+  co_return response;
+}
 
 // The state that the tasks of CallShards() share.
 struct FanOutState {
@@ -43,33 +69,38 @@ Task<> CallRemainingShards(LoopContext& context, FanOutState& state, Cancellatio
 
 class RunnerTransaction final : public ShardRunner::Transaction {
  public:
-  RunnerTransaction(LoopContext& context, int32_t process_id)
-      : context_(context), process_id_(process_id) {}
+  RunnerTransaction(LoopContext& context, const CallOptions& options)
+      : context_(context), options_(options) {}
 
-  Task<Status> Lock(std::vector<ShardId> shard_ids, uint32_t timeout_ms) override {
+  Task<Status> WriteRows(std::vector<ShardId> shard_ids, rpc::Statement statement,
+                         std::set<TableId> table_ids, uint32_t timeout_ms) override {
     CO_RETURN_IF_ERROR(co_await Begin());
-    ShardStatement statement;
-    for (const ShardId shard_id : shard_ids) statement.targets.emplace_back().shard_id = shard_id;
-    statement.lock_timeout_ms = timeout_ms;
-    statement.call_options.process_id = process_id_;
-    FanOut fan_out(context_.shard_client(), statement, transaction_.get(), nullptr);
-    const Result<bool> result = co_await fan_out.Lock();
-    co_return result.status();
+    ShardStatement write;
+    for (const ShardId shard_id : shard_ids) write.targets.emplace_back().shard_id = shard_id;
+    write.statement = std::move(statement);
+    context_.lock_rule_cache().RequestLocks(*context_.snapshot(), shard_ids.at(0),
+                                            std::move(table_ids), /*locks_rows=*/true, write.write);
+    write.waits_in_shard_order = true;
+    write.lock_timeout_ms = timeout_ms;
+    write.call_options = options_;
+    FanOut fan_out(context_.shard_client(), write, transaction_.get(), nullptr);
+    const Result<uint64_t> changed_row_count = co_await fan_out.Write();
+    co_return changed_row_count.status();
   }
 
-  Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
+  Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement,
+                                  WriteScope scope) override {
     CO_RETURN_IF_ERROR(co_await Begin());
-    rpc::Request request = MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement));
+    rpc::Request request =
+        MakeWriteRequest(context_, shard_id, std::move(statement), std::move(scope));
     co_return co_await CallShardInTransaction(context_, *transaction_, std::move(request),
-                                              process_id_);
+                                              options_.process_id);
   }
 
   Task<Status> RunDeferredChecks(ShardId shard_id, const rpc::TransactionState& modes,
                                  const std::string& reference_change) override {
-    // Writes to other shards may append to the checks meanwhile.
-    // NOLINTNEXTLINE(modernize-loop-convert)
-    for (size_t i = 0; i < transaction_->pending_checks().size(); ++i) {
-      const ShardTransaction::PendingCheck& pending = transaction_->pending_checks()[i];
+    if (transaction_ == nullptr) co_return Status();
+    for (const ShardTransaction::PendingCheck& pending : transaction_->pending_checks()) {
       if (pending.shard_id != shard_id || rpc::FindDeferredConstraint(modes, pending.check.sql())) {
         continue;
       }
@@ -77,7 +108,8 @@ class RunnerTransaction final : public ShardRunner::Transaction {
       statement.mutable_transaction_state()->set_reference_change(reference_change);
       rpc::Request request = MakeRequest(rpc::Request::kRead, shard_id, std::move(statement));
       transaction_->AttachRead(request);
-      const Result<rpc::Response> response = co_await CallShard(context_, std::move(request));
+      const Result<rpc::Response> response =
+          co_await RunCall(context_, std::move(request), options_);
       CO_RETURN_IF_ERROR(response.status());
     }
     co_return Status();
@@ -101,14 +133,17 @@ class RunnerTransaction final : public ShardRunner::Transaction {
   }
 
   LoopContext& context_;
-  const int32_t process_id_;
+  const CallOptions options_;
   std::unique_ptr<ShardTransaction> transaction_;
 };
 
 class LoopShardRunner final : public ShardRunner {
  public:
-  LoopShardRunner(LoopContext& context, int32_t process_id)
-      : context_(context), process_id_(process_id) {}
+  LoopShardRunner(LoopContext& context, int32_t process_id, bool fails_fast)
+      : context_(context),
+        options_{.cancellation = fails_fast ? &cancellation_ : nullptr,
+                 .process_id = process_id,
+                 .waits_through_outage = !fails_fast} {}
 
   size_t GetConcurrency() const override {
     return GetRowlessConcurrency(context_.shard_client().GetNodeCount());
@@ -117,14 +152,9 @@ class LoopShardRunner final : public ShardRunner {
   Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) override {
     return FetchRows(MakeRequest(rpc::Request::kRead, shard_id, std::move(statement)));
   }
-  Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override {
-    return FetchRows(MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement)));
-  }
-  Task<Result<std::string>> WriteKey(ShardId shard_id, rpc::Statement statement,
-                                     uint64_t key_hash) override {
-    rpc::Request request = MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement));
-    request.add_key_hashes(key_hash);
-    return FetchRows(std::move(request));
+  Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement,
+                                  WriteScope scope) override {
+    return FetchRows(MakeWriteRequest(context_, shard_id, std::move(statement), std::move(scope)));
   }
   Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id,
                                                  std::string index_name) override {
@@ -136,18 +166,19 @@ class LoopShardRunner final : public ShardRunner {
     co_return response.index_build_status();
   }
   std::unique_ptr<Transaction> BeginTransaction() override {
-    return std::make_unique<RunnerTransaction>(context_, process_id_);
+    return std::make_unique<RunnerTransaction>(context_, options_);
   }
 
  private:
   Task<Result<std::string>> FetchRows(rpc::Request request) {
     CO_ASSIGN_OR_RETURN(rpc::Response response,
-                        co_await CallShard(context_, std::move(request), nullptr, process_id_));
+                        co_await RunCall(context_, std::move(request), options_));
     co_return std::move(*response.mutable_rows());
   }
 
   LoopContext& context_;
-  const int32_t process_id_;
+  Cancellation cancellation_;  // Never cancelled. It identifies the session to the OutageTracker.
+  const CallOptions options_;
 };
 
 Task<Result<std::string>> RunWrite(LoopContext& context, ShardTransaction& transaction,
@@ -173,6 +204,19 @@ rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statem
   if (request.has_write()) request.mutable_write()->set_aborts_idle_blockers(true);
   request.set_shard_id(shard_id);
   *request.mutable_statement() = std::move(statement);
+  return request;
+}
+
+rpc::Request MakeWriteRequest(LoopContext& context, ShardId shard_id, rpc::Statement statement,
+                              WriteScope scope) {
+  rpc::Request request = MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement));
+  if (scope.key_hash) request.add_key_hashes(*scope.key_hash);
+  const auto& fenced_ids = request.statement().transaction_state().fenced_table_ids();
+  if (scope.table_ids.empty() && fenced_ids.empty()) return request;
+  rpc::Write& write = *request.mutable_write();
+  *write.mutable_table_use()->mutable_scanned_table_ids() = fenced_ids;
+  context.lock_rule_cache().RequestLocks(*context.snapshot(), shard_id, std::move(scope.table_ids),
+                                         /*locks_rows=*/false, write);
   return request;
 }
 
@@ -211,27 +255,9 @@ void FillMissingContext(EventLoop& loop, rpc::Request& request) {
 
 Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,
                                       Cancellation* cancellation, int32_t process_id) {
-  if (!context.is_serving()) CO_RETURN_IF_ERROR(co_await context.WaitUntilServing(cancellation));
-  ShardCall call(context.shard_client());
-  FillMissingContext(context.loop(), request);
-  call.request() = std::move(request);
-  call.Start(
+  return RunCall(
+      context, std::move(request),
       {.cancellation = cancellation, .process_id = process_id, .waits_through_outage = true});
-  CO_RETURN_IF_ERROR(co_await call.Wait());
-  rpc::Response response = call.response();
-  while (call.has_more_rows()) {
-    if (response.rows().size() > kMaxResponseSizeBytes) {
-      co_return MakeError(sqlstate::kProgramLimitExceeded,
-                          "the result of shard {} exceeds {} bytes", call.request().shard_id(),
-                          kMaxResponseSizeBytes);
-    }
-    call.Continue();
-    CO_RETURN_IF_ERROR(co_await call.Wait());
-    response.mutable_rows()->append(call.response().rows());
-    response.set_row_count(response.row_count() + call.response().row_count());
-  }
-  response.set_is_partial(false);
-  co_return response;
 }
 
 Task<Status> CallShards(LoopContext& context, std::vector<ShardId> shard_ids, rpc::Request request,
@@ -267,8 +293,9 @@ Task<Result<std::vector<ShardId>>> FindUnresolvedShards(LoopContext& context,
   co_return found_ids;
 }
 
-std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context, int32_t process_id) {
-  return std::make_unique<LoopShardRunner>(context, process_id);
+std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context, int32_t process_id,
+                                             bool fails_fast) {
+  return std::make_unique<LoopShardRunner>(context, process_id, fails_fast);
 }
 
 }  // namespace kintsugi::coordinator

@@ -30,6 +30,9 @@ using ResponseHandler = Function<Status(ShardId shard_id, rpc::Response& respons
 class ShardTransaction;
 
 rpc::Request MakeRequest(rpc::Operation operation, ShardId shard_id, rpc::Statement statement);
+// In a transaction, a fence waits until no other one has written its tables.
+rpc::Request MakeWriteRequest(LoopContext& context, ShardId shard_id, rpc::Statement statement,
+                              WriteScope scope);
 // Draws a statement's `random_seed` and UUID key.
 void SeedRandomValues(EventLoop& loop, rpc::StatementContext& context);
 void FillMissingContext(EventLoop& loop, rpc::Request& request);
@@ -57,8 +60,10 @@ Task<Result<std::vector<ShardId>>> FindUnresolvedShards(LoopContext& context,
                                                         UnresolvedFilter filter,
                                                         Cancellation* cancellation = nullptr);
 
-// The same requests for schema changes and reference writes, on behalf of `process_id`.
+// The same requests for schema changes and reference writes, on behalf of `process_id`. With
+// `fails_fast`, an unavailable shard gives an early 55000, as it does for a statement.
 std::unique_ptr<ShardRunner> MakeShardRunner(LoopContext& context,
-                                             int32_t process_id = kRecoveryProcessId);
+                                             int32_t process_id = kRecoveryProcessId,
+                                             bool fails_fast = false);
 
 }  // namespace kintsugi::coordinator

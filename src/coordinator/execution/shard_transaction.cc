@@ -424,7 +424,11 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
   ShardClient& client = transaction->client_;
   rpc::Request request = transaction->MakeRequest(rpc::Request::kCommitPrepared);
   *request.mutable_commit_prepared()->mutable_timestamp() = transaction->commit_timestamp_;
-  const CallOptions options{.statement_cancellation = transaction->statement_cancellation_};
+  // With a cancellation, the calls fail early on an unavailable shard, which later gets the
+  // decision from the deciding one.
+  Cancellation unused_cancellation;
+  const CallOptions options{.cancellation = &unused_cancellation,
+                            .statement_cancellation = transaction->statement_cancellation_};
   status = co_await SendToParticipants(client, request, prepared, options);
   // Until every participant has committed durably, a later read could miss the writes, and the loss
   // of the deciding shard's disks could abort them.

@@ -8,9 +8,13 @@
 
 namespace kintsugi::coordinator {
 
+// Unlike a schema change, a reference write is cheap to repeat, and other writers wait for it.
 ShardRunner& TransactionShards::GetLoopRunner() const {
-  if (loop_runner_ == nullptr) loop_runner_ = MakeShardRunner(session_.context, GetProcessId());
-  return *loop_runner_;
+  const SchemaTransaction& transaction = session_.schema_transaction;
+  const bool fails_fast = transaction.is_active() && transaction.GetPrivateCatalog() == nullptr;
+  std::unique_ptr<ShardRunner>& runner = fails_fast ? fail_fast_runner_ : waiting_runner_;
+  if (runner == nullptr) runner = MakeShardRunner(session_.context, GetProcessId(), fails_fast);
+  return *runner;
 }
 
 int32_t TransactionShards::GetProcessId() const { return session_.host.GetProcessId(); }
@@ -34,15 +38,11 @@ Task<Result<std::string>> TransactionShards::ReadInTransaction(rpc::Request requ
   co_return std::move(*response.mutable_rows());
 }
 
-Task<Result<std::string>> TransactionShards::Write(ShardId shard_id, rpc::Statement statement) {
-  if (!IsParticipant(shard_id)) return GetLoopRunner().Write(shard_id, std::move(statement));
-  return WriteInTransaction(shard_id, std::move(statement), std::nullopt);
-}
-
-Task<Result<std::string>> TransactionShards::WriteKey(ShardId shard_id, rpc::Statement statement,
-                                                      uint64_t key_hash) {
-  if (IsParticipant(shard_id)) return WriteInTransaction(shard_id, std::move(statement), key_hash);
-  return GetLoopRunner().WriteKey(shard_id, std::move(statement), key_hash);
+Task<Result<std::string>> TransactionShards::Write(ShardId shard_id, rpc::Statement statement,
+                                                   WriteScope scope) {
+  return IsParticipant(shard_id)
+             ? WriteInTransaction(shard_id, std::move(statement), std::move(scope))
+             : GetLoopRunner().Write(shard_id, std::move(statement), std::move(scope));
 }
 
 Task<Result<rpc::IndexBuildStatus>> TransactionShards::BuildIndex(ShardId shard_id,
@@ -65,12 +65,12 @@ std::vector<ShardId> TransactionShards::ListParticipants() const {
 
 Task<Result<std::string>> TransactionShards::WriteInTransaction(ShardId shard_id,
                                                                 rpc::Statement statement,
-                                                                std::optional<uint64_t> key_hash) {
+                                                                WriteScope scope) {
   if (session_.constraint_modes != nullptr && !statement.sql().empty()) {
     statement.mutable_transaction_state()->MergeFrom(*session_.constraint_modes);
   }
-  rpc::Request request = MakeRequest(rpc::Request::kWrite, shard_id, std::move(statement));
-  if (key_hash) request.add_key_hashes(*key_hash);
+  rpc::Request request =
+      MakeWriteRequest(session_.context, shard_id, std::move(statement), std::move(scope));
   request.mutable_write()->set_lock_timeout_ms(session_.GetLockTimeoutMs());
   return CallShardInTransaction(session_.context, session_.GetShardTransaction(),
                                 std::move(request), GetProcessId());

@@ -16,15 +16,14 @@ class TransactionShards final : public SessionShards {
   size_t GetConcurrency() const override;
   bool IsParticipant(ShardId shard_id) const override;
   Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) override;
-  Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) override;
-  Task<Result<std::string>> WriteKey(ShardId shard_id, rpc::Statement statement,
-                                     uint64_t key_hash) override;
+  Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement,
+                                  WriteScope scope) override;
   Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id, std::string index_name) override;
   std::unique_ptr<Transaction> BeginTransaction() override;
 
   std::vector<ShardId> ListParticipants() const override;
   Task<Result<std::string>> WriteInTransaction(ShardId shard_id, rpc::Statement statement,
-                                               std::optional<uint64_t> key_hash) override;
+                                               WriteScope scope) override;
   Task<Status> MigrateParticipant(ShardId shard_id) override;
   void RenumberConstraintModes(const ObjectIdMap& new_ids) override;
   std::set<catalog::ObjectId> ListDeferredConstraints() const override;
@@ -52,7 +51,9 @@ class TransactionShards final : public SessionShards {
 
   SessionState& session_;
   TransactionControl& control_;
-  mutable std::unique_ptr<ShardRunner> loop_runner_;  // Created at its first use.
+  // Each is created at its first use.
+  mutable std::unique_ptr<ShardRunner> waiting_runner_;
+  mutable std::unique_ptr<ShardRunner> fail_fast_runner_;
   JobFilter awaited_jobs_;
 };
 

@@ -155,6 +155,7 @@ std::map<ColocationId, RemovalStatements> CompileRemovals(const catalog::Catalog
       search.set_sql(RemovalSql(catalog, *removal, 0).RenderSearch());
       *search.add_inputs() = removal->keys;
       attach_state(removal->is_deferred, search);
+      statements.table_ids.insert(catalog.FindConstraint(removal->constraint_id).table->id());
       statements.is_cascading |= IsCascading(catalog, *removal);
       reads_references |= removal->is_deferred || WritesNewKeys(catalog, *removal);
     }

@@ -41,6 +41,7 @@ struct ReferenceEffect {
 // Removals of one statement, as statements for the shards of one group.
 struct RemovalStatements {
   bool is_cascading = false;
+  std::set<TableId> table_ids;  // The referencing tables.
   // Reads, to be run in order until one returns a row. That shard then needs `action`. A read
   // raises 23503 if it finds a reference that no earlier cascade can remove.
   std::vector<rpc::Statement> searches;

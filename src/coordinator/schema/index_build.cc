@@ -1,6 +1,7 @@
 #include "coordinator/schema/index_build.h"
 
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -35,7 +36,8 @@ class IndexBuildDriver {
     progress_.set_complete_shard_count(0);
     // The writes of these transactions ran before the triggers that refuse duplicates existed.
     if (KINTSUGI_SAFETY_RULE("unique_build_waits_for_transactions")) {
-      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(build_.colocation_id));
+      const std::set<TableId> table_ids = {build_.table_id};
+      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(build_.colocation_id, table_ids));
     }
     co_return co_await VisitShards(&IndexBuildDriver::ValidateShard);
   }

@@ -136,10 +136,9 @@ class JobRunner {
   Task<Status> SearchRecordTable(ShardId shard_id, std::string table_name, bool* is_found) {
     rpc::Statement search;
     search.set_sql("SELECT 1 FROM " + table_name);
-    // The record's transaction has locked the job's id. A lock on the whole shard would starve
-    // behind overlapping transactions, which may themselves be waiting for the job's tables.
-    CO_ASSIGN_OR_RETURN(const std::string rows,
-                        co_await shards_.WriteKey(shard_id, std::move(search), job_id_));
+    Task<Result<std::string>> write =
+        shards_.Write(shard_id, std::move(search), MakeRecordScope(job_id_));
+    CO_ASSIGN_OR_RETURN(const std::string rows, co_await write);
     *is_found |= !rows.empty();
     co_return Status();
   }

@@ -33,8 +33,9 @@ Task<Status> RunRemovalOnShard(SessionShards* shards, const RemovalStatements* s
                                ShardId shard_id) {
   CO_ASSIGN_OR_RETURN(const bool is_found, co_await SearchShard(*shards, shard_id, *statements));
   if (!is_found) co_return Status();
-  const Result<std::string> result =
-      co_await shards->WriteInTransaction(shard_id, statements->action, std::nullopt);
+  Task<Result<std::string>> write = shards->WriteInTransaction(
+      shard_id, statements->action, {.table_ids = statements->table_ids});
+  const Result<std::string> result = co_await write;
   co_return result.status();
 }
 
@@ -163,8 +164,8 @@ Task<Result<bool>> KeyRemover::PrepareRemoval(catalog::ObjectId constraint_id) {
 
 Task<Status> KeyRemover::RunRemovalsInGroup(ColocationId group_id,
                                             const RemovalStatements& statements) {
-  CO_RETURN_IF_ERROR(
-      ConvertStageError(co_await context_.interruption.Run(context_.locks.FenceGroup(group_id))));
+  CO_RETURN_IF_ERROR(ConvertStageError(co_await context_.interruption.Run(
+      context_.locks.FenceGroup(group_id, statements.table_ids))));
   Task<Status> visit = context_.service.VisitShards(
       context_.service.ListShards(group_id),
       [&](ShardId id) { return RunRemovalOnShard(&context_.shards, &statements, id); },

@@ -12,7 +12,6 @@
 #include "coordinator/schema/job_runner.h"
 #include "coordinator/schema/pending_commit.h"
 #include "coordinator/schema/referential_actions.h"
-#include "sql/ddl/staged_tables.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -131,8 +130,8 @@ class ReferenceCommit final : public JobDriver {
     job.mutable_table_ids()->Add(locks_.table_ids().begin(), locks_.table_ids().end());
     std::set<catalog::ObjectId> cascading_ids;
     std::set<catalog::ObjectId> constraint_ids;
-    std::set<TableId> child_ids;
     RowMap retiring_rows;
+    fenced_table_ids_.clear();
     for (const ReferenceEffect& effect : effects_) {
       for (const KeyRemoval& removal : effect.removals) {
         const catalog::Constraint& constraint =
@@ -146,7 +145,7 @@ class ReferenceCommit final : public JobDriver {
                               constraint, &retiring_rows);
         }
         if (!IsReferenced(catalog, removal)) continue;
-        child_ids.insert(catalog.FindConstraint(removal.constraint_id).table->id());
+        fenced_table_ids_.insert(catalog.FindConstraint(removal.constraint_id).table->id());
         if (IsCascading(catalog, removal)) cascading_ids.insert(removal.constraint_id);
         writes_new_keys_ |= WritesNewKeys(catalog, removal);
       }
@@ -162,7 +161,6 @@ class ReferenceCommit final : public JobDriver {
     actions_.emplace(service_, locks_, catalog, effects_, ReferentialActions::Timing::kCommit,
                      job.rollback_changes());
     job.mutable_cascading_constraint_ids()->Add(cascading_ids.begin(), cascading_ids.end());
-    fenced_table_ids_ = sql::ddl::FindCascadeSources(catalog, std::move(child_ids));
     for (const ColocationId group_id : actions_->ListGroups()) {
       job.add_colocation_ids(group_id);
       if (!cascading_ids.empty()) catalog::AddRecordTable(group_id, job);
@@ -182,21 +180,19 @@ class ReferenceCommit final : public JobDriver {
   Task<Status> ApplyActions() {
     for (const ColocationId group_id : actions_->ListGroups()) {
       CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id, fenced_table_ids_));
-      CO_RETURN_IF_ERROR(co_await actions_->SearchGroup(service_.shard_runner(), group_id));
+      CO_RETURN_IF_ERROR(co_await actions_->SearchGroup(locks_.loop_runner(), group_id));
     }
-    const std::set<ColocationId> group_ids = actions_->ListReferencingGroups();
-    if (group_ids.empty()) co_return Status();
-    // The cascade locks whole shards. Waiting for their other transactions while it holds some
-    // would block more writers, and could deadlock.
-    for (const ColocationId id : group_ids) CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(id));
-    transaction_ = locks_.loop_runner().BeginTransaction();
     const std::vector<ShardId> shard_ids = actions_->ListReferencingShards();
+    if (shard_ids.empty()) co_return Status();
+    transaction_ = locks_.loop_runner().BeginTransaction();
     Task<Status> cascade = actions_->Apply(*transaction_, shard_ids);
     CO_RETURN_IF_ERROR(co_await cascade);
     // A rollback by recovery drops the record's table, so no write may follow and repeat this one.
     rpc::Statement record;
     record.set_sql(catalog::RenderRecordInsert(job_id_));
-    const Result<std::string> rows = co_await transaction_->Write(shard_ids[0], std::move(record));
+    Task<Result<std::string>> write =
+        transaction_->Write(shard_ids[0], std::move(record), MakeRecordScope(job_id_));
+    const Result<std::string> rows = co_await write;
     CO_RETURN_IF_ERROR(rows.status());
     // A statement that begins after another has shown a row with a new key must find that key.
     // Those that are running read one snapshot, which has all of the cascade or nothing.
@@ -214,7 +210,7 @@ class ReferenceCommit final : public JobDriver {
   metadata::SnapshotPtr snapshot_;  // Of the last Prepare.
   bool writes_new_keys_ = false;
   std::optional<ReferentialActions> actions_;
-  std::set<TableId> fenced_table_ids_;  // Those whose writes can add or remove a reference.
+  std::set<TableId> fenced_table_ids_;  // The referencing tables.
   std::unique_ptr<ShardRunner::Transaction> transaction_;
 };
 

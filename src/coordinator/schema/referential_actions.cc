@@ -102,23 +102,26 @@ std::vector<ShardId> ReferentialActions::ListReferencingShards() const {
   return shard_ids;
 }
 
-std::set<ColocationId> ReferentialActions::ListReferencingGroups() const {
-  std::set<ColocationId> group_ids;
-  for (const auto& entry : referencing_shards_) group_ids.insert(entry.second);
-  return group_ids;
-}
-
 Task<Status> ReferentialActions::Apply(ShardRunner::Transaction& transaction,
                                        std::vector<ShardId> shard_ids) {
   const int64_t timeout_ms = locks_.timeout_us() != 0
                                  ? locks_.timeout_us() / kMicrosecondsPerMillisecond
                                  : service_.config().request_timeout_ms;
-  Task<Status> locking = transaction.Lock(shard_ids, timeout_ms);
-  CO_RETURN_IF_ERROR(co_await locking);
-  Task<Status> visit = service_.VisitShards(
-      std::move(shard_ids), [&](ShardId id) { return ApplyToShard(transaction, id); },
-      MeasureLargestAction());
-  co_return co_await visit;
+  std::map<ColocationId, std::vector<ShardId>> shard_ids_by_group;
+  for (const ShardId id : shard_ids) shard_ids_by_group[referencing_shards_.at(id)].push_back(id);
+  for (const auto& entry : shard_ids_by_group) {
+    for (const RemovalStatements& statements : statements_.at(entry.first)) {
+      const rpc::Statement& action = statements.action;
+      CO_RETURN_IF_ERROR(
+          co_await RunDeferredChecks(transaction, entry.second, action.transaction_state()));
+      CO_RETURN_IF_ERROR(
+          co_await transaction.WriteRows(entry.second, action, statements.table_ids, timeout_ms));
+    }
+  }
+  if (timing_ == Timing::kStatementEnd) co_return Status();
+  rpc::TransactionState commit_modes;
+  commit_modes.set_defers_all(false);
+  co_return co_await RunDeferredChecks(transaction, std::move(shard_ids), commit_modes);
 }
 
 Task<Status> ReferentialActions::DryRun() {
@@ -150,22 +153,18 @@ Task<Status> ReferentialActions::Search(ShardRunner& runner, ColocationId group_
   co_return Status();
 }
 
-Task<Status> ReferentialActions::ApplyToShard(ShardRunner::Transaction& transaction,
-                                              ShardId shard_id) {
-  for (const RemovalStatements& statements : statements_.at(referencing_shards_.at(shard_id))) {
-    const rpc::Statement& write = statements.action;
-    CO_RETURN_IF_ERROR(
-        co_await transaction.RunDeferredChecks(shard_id, write.transaction_state(), change_));
-    const Result<std::string> rows = co_await transaction.Write(shard_id, write);
-    CO_RETURN_IF_ERROR(rows.status());
-  }
-  if (timing_ == Timing::kStatementEnd) co_return Status();
-  rpc::TransactionState commit_modes;
-  commit_modes.set_defers_all(false);
-  co_return co_await transaction.RunDeferredChecks(shard_id, commit_modes, change_);
+Task<Status> ReferentialActions::RunDeferredChecks(ShardRunner::Transaction& transaction,
+                                                   std::vector<ShardId> shard_ids,
+                                                   const rpc::TransactionState& modes) {
+  return service_.VisitShards(
+      std::move(shard_ids),
+      [this, &transaction, &modes](ShardId id) {
+        return transaction.RunDeferredChecks(id, modes, change_);
+      },
+      change_.size());
 }
 
-// A transaction that locks one shard waits for no other while it blocks writers.
+// A transaction on one shard waits for no other while it holds rows.
 Task<Status> ReferentialActions::DryRunShard(ShardId shard_id) {
   const std::unique_ptr<ShardRunner::Transaction> transaction =
       locks_.loop_runner().BeginTransaction();

@@ -41,11 +41,10 @@ class ReferentialActions {
   // Finds the group's shards that need an action. Fails with 23503 if a row refuses a removal.
   Task<Status> SearchGroup(ShardRunner& runner, ColocationId group_id);
   Task<Status> SearchAllGroups(ShardRunner& runner);
-  // These return the result of the searches.
+  // Returns the result of the searches.
   std::vector<ShardId> ListReferencingShards() const;
-  std::set<ColocationId> ListReferencingGroups() const;
 
-  // Locks the shards, and runs the actions on each.
+  // Runs the actions on these referencing shards, and locks the rows that they change.
   Task<Status> Apply(ShardRunner::Transaction& transaction, std::vector<ShardId> shard_ids);
   // Applies the actions to each referencing shard and rolls them back, to report their errors.
   Task<Status> DryRun();
@@ -53,7 +52,9 @@ class ReferentialActions {
  private:
   size_t MeasureLargestAction() const;
   Task<Status> Search(ShardRunner& runner, ColocationId group_id, ShardId shard_id);
-  Task<Status> ApplyToShard(ShardRunner::Transaction& transaction, ShardId shard_id);
+  Task<Status> RunDeferredChecks(ShardRunner::Transaction& transaction,
+                                 std::vector<ShardId> shard_ids,
+                                 const rpc::TransactionState& modes);
   Task<Status> DryRunShard(ShardId shard_id);
 
   SchemaService& service_;

@@ -372,7 +372,7 @@ class SchemaCommit final : public JobDriver {
     for (ColocationId group_id : plan_.job.colocation_ids()) {
       // An open transaction maintains a hidden index by itself, when its writes are repeated.
       if (plan_.moves.empty() && plan_.validations.empty()) break;
-      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id));
+      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id, plan_.fenced_table_ids));
     }
     for (const ddl::TableMove& move : plan_.moves) {
       CO_RETURN_IF_ERROR(co_await MoveTable(service_, locks_, move, &moved_rows_));

@@ -147,7 +147,7 @@ Task<Status> SchemaLocks::WaitForJobs(JobFilter filter) {
 
 Task<Status> SchemaLocks::FenceGroup(ColocationId group_id, std::set<TableId> table_ids,
                                      FenceScope fence_scope) {
-  // On a participant, `shards_` would lock the whole shard.
+  // On a participant, `shards_` would wait for unprepared transactions too.
   ShardRunner& runner = fence_scope == FenceScope::kPrepared ? loop_runner() : shards_;
   Task<Status> fence = service_.FenceGroup(runner, group_id, table_ids, fence_scope);
   if (timeout_us_ == 0) co_return co_await fence;

@@ -76,7 +76,7 @@ class SchemaLocks {
   // Waits while HasPendingCommit.
   Task<Status> WaitForCommits();
   // SchemaService::FenceGroup, which waits for the locks of open transactions.
-  Task<Status> FenceGroup(ColocationId group_id, std::set<TableId> table_ids = {},
+  Task<Status> FenceGroup(ColocationId group_id, std::set<TableId> table_ids,
                           FenceScope fence_scope = FenceScope::kAll);
 
   // Makes `change` fail unless all the locks are still held and, if `releases`, release them.

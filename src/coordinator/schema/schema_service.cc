@@ -42,7 +42,8 @@ Task<> VisitRemainingShards(ShardVisit* state) {
 }
 
 Task<Status> FenceShard(ShardRunner* runner, ShardId shard_id, rpc::Statement statement) {
-  const Result<std::string> rows = co_await runner->Write(shard_id, std::move(statement));
+  Task<Result<std::string>> fence = runner->Write(shard_id, std::move(statement), WriteScope());
+  const Result<std::string> rows = co_await fence;
   co_return rows.status();
 }
 

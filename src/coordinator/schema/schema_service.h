@@ -56,8 +56,8 @@ class SchemaService {
   // Empty if the group has been dropped.
   std::vector<ShardId> ListShards(ColocationId group_id) const;
   // Ends when every shard of the group has the current schema version, so that it refuses older
-  // requests, and has ended the transactions that were open before. If there are
-  // `table_ids`, only the transactions that have written one of them count.
+  // requests, and has ended the open transactions that had changed rows of `table_ids`, directly
+  // or by a cascade.
   Task<Status> FenceGroup(ShardRunner& runner, ColocationId group_id,
                           const std::set<TableId>& table_ids, FenceScope scope);
   Task<Status> FenceShards(ShardRunner& runner, std::vector<ShardId> shard_ids,

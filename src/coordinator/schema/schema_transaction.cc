@@ -250,9 +250,8 @@ Task<Result<uint64_t>> SchemaTransaction::LockAndFenceTable(TableId table_id) {
   CO_RETURN_IF_ERROR(co_await self.RunInterruptibly(self.context.locks.Acquire(table_ids)));
   const catalog::CatalogPtr catalog = service_.metadata().snapshot()->catalog;
   if (const catalog::Table* table = catalog->FindTable(table_id)) {
-    Task<Status> fence = self.context.locks.FenceGroup(
-        table->colocation_id(), sql::ddl::FindCascadeSources(*catalog, table_ids),
-        FenceScope::kPrepared);
+    Task<Status> fence =
+        self.context.locks.FenceGroup(table->colocation_id(), table_ids, FenceScope::kPrepared);
     CO_RETURN_IF_ERROR(co_await self.RunInterruptibly(std::move(fence)));
   }
   co_return self.context.locks.GetSchemaLockId();

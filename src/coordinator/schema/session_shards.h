@@ -24,9 +24,9 @@ class SessionShards : public ShardRunner {
  public:
   // The shards that the transaction has written or locked, in id order.
   virtual std::vector<ShardId> ListParticipants() const = 0;
-  // Makes the shard a participant. Without `key_hash`, it locks the whole shard.
+  // Makes the shard a participant.
   virtual Task<Result<std::string>> WriteInTransaction(ShardId shard_id, rpc::Statement statement,
-                                                       std::optional<uint64_t> key_hash) = 0;
+                                                       WriteScope scope) = 0;
   // Makes a participant migrate to the current schema version, and adapt the transaction's writes.
   virtual Task<Status> MigrateParticipant(ShardId shard_id) = 0;
   // Moves the modes of SET CONSTRAINTS to the constraints' new ids.

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,8 +11,20 @@
 #include "common/status.h"
 #include "io/task.h"
 #include "rpc/data.pb.h"
+#include "rpc/pseudo_tables.h"
 
 namespace kintsugi::coordinator {
+
+// What a WRITE locks on its shard: these tables, and those that they cascade to.
+struct WriteScope {
+  std::set<TableId> table_ids;
+  std::optional<uint64_t> key_hash;  // If set, only their rows under this key.
+};
+
+// For the insert of a job's decision record, and for the search that must follow it.
+inline WriteScope MakeRecordScope(uint64_t job_id) {
+  return {.table_ids = {rpc::GetJobTableId(job_id)}, .key_hash = job_id};
+}
 
 // How schema changes reach shards, on one SQL loop. These requests take no table lock. Each carries
 // the schema and reference versions of the loop's current metadata, and is sent again after a
@@ -18,15 +32,17 @@ namespace kintsugi::coordinator {
 // requests may be in flight, and destroying a Task abandons its request.
 class ShardRunner {
  public:
-  // A transaction of whole-shard WRITEs. Destroying it before Commit aborts it.
+  // Destroying it before Commit aborts it.
   class Transaction {
    public:
     virtual ~Transaction() = default;
-    // Locks the shards as a statement does, so that it deadlocks with none. `shard_ids` must be
-    // ascending. A wait for one of them fails with 55P03 after `timeout_ms`.
-    virtual Task<Status> Lock(std::vector<ShardId> shard_ids, uint32_t timeout_ms) = 0;
-    // Calls for different shards may be in flight together.
-    virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) = 0;
+    // Runs `statement` on `shard_ids`, which must be ascending and of one group. It locks the rows
+    // that it changes in `table_ids` and by cascades, and waits for them in shard order, so that it
+    // deadlocks with no single statement. Such a wait fails with 55P03 after `timeout_ms`.
+    virtual Task<Status> WriteRows(std::vector<ShardId> shard_ids, rpc::Statement statement,
+                                   std::set<TableId> table_ids, uint32_t timeout_ms) = 0;
+    virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement,
+                                            WriteScope scope) = 0;
     // Fails if a deferred violation remains on the shard, of a key that is immediate in `modes`.
     // `reference_change` holds the uncommitted rows that the checks see.
     virtual Task<Status> RunDeferredChecks(ShardId shard_id, const rpc::TransactionState& modes,
@@ -43,12 +59,9 @@ class ShardRunner {
   virtual bool IsParticipant(ShardId /*shard_id*/) const { return false; }
   // A READ.
   virtual Task<Result<std::string>> Read(ShardId shard_id, rpc::Statement statement) = 0;
-  // A WRITE with no transaction and no key hashes, which runs after every open transaction of the
-  // shard has ended.
-  virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement) = 0;
-  // A WRITE with no transaction, which waits only for the holder of `key_hash` or the whole shard.
-  virtual Task<Result<std::string>> WriteKey(ShardId shard_id, rpc::Statement statement,
-                                             uint64_t key_hash) = 0;
+  // A WRITE with no transaction. Without SQL it is a fence, and has an empty `scope`.
+  virtual Task<Result<std::string>> Write(ShardId shard_id, rpc::Statement statement,
+                                          WriteScope scope) = 0;
   // A BUILD_INDEX.
   virtual Task<Result<rpc::IndexBuildStatus>> BuildIndex(ShardId shard_id,
                                                          std::string index_name) = 0;

@@ -7,6 +7,7 @@
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
 #include "io/long_work.h"
+#include "sql/ddl/shard_schema.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/staged_tables.h"
 #include "sql/ddl/table_copy.h"
@@ -18,9 +19,11 @@ namespace {
 
 namespace ddl = sql::ddl;
 
-Task<Status> WriteShard(SessionShards* shards, ShardId shard_id, rpc::Statement statement) {
-  const Result<std::string> rows =
-      co_await shards->WriteInTransaction(shard_id, std::move(statement), std::nullopt);
+Task<Status> WriteShard(SessionShards* shards, ShardId shard_id, rpc::Statement statement,
+                        TableId table_id) {
+  Task<Result<std::string>> write =
+      shards->WriteInTransaction(shard_id, std::move(statement), {.table_ids = {table_id}});
+  const Result<std::string> rows = co_await write;
   co_return rows.status();
 }
 
@@ -134,6 +137,16 @@ bool KeepsKeyValues(const EditedCatalog& edited, const catalog::Catalog& stored_
           std::ranges::none_of(key.constraint->referenced_column_ids(), is_converted));
 }
 
+// The copy renumbers the foreign keys to the table, so the commit needs their tables too. Asking
+// for those later would deadlock with a writer that has requested them together with this one.
+std::set<TableId> ListSchemaLocksOfCopy(const catalog::Catalog& catalog, TableId table_id) {
+  const catalog::Table* table = catalog.FindTable(table_id);
+  if (table == nullptr || table->kind() != catalog::TABLE_REFERENCE) return {};
+  std::set<TableId> table_ids = ddl::FindInteractingTables(catalog, {table_id});
+  ddl::AddRelatedTables(catalog, *table, &table_ids);
+  return table_ids;
+}
+
 catalog::ObjectId GetCurrentId(const ObjectIdMap& replaced_ids, catalog::ObjectId id) {
   while (replaced_ids.contains(id)) id = replaced_ids.at(id);
   return id;
@@ -193,6 +206,10 @@ Task<Status> TableCopier::CopyTable(TableId table_id) {
   CO_RETURN_IF_ERROR(co_await remover_.ApplyRemovals());
   const catalog::CatalogPtr old_catalog = ddl::GetStoredCatalog(metadata_.GetPublishedCatalog());
   const std::set<TableId> table_ids = {table_id};
+  const std::set<TableId> related_ids =
+      ListSchemaLocksOfCopy(*metadata_.GetPublishedCatalog(), table_id);
+  if (!related_ids.empty())
+    CO_RETURN_IF_ERROR(co_await context_.stage.AcquireSchemaLocks(related_ids));
   CO_RETURN_IF_ERROR(co_await context_.stage.LockAndFenceTables(
       ddl::FindInteractingTables(*old_catalog, table_ids)));
   CO_RETURN_IF_ERROR(co_await stager_.PinIds());
@@ -319,8 +336,6 @@ Task<Status> TableCopier::CopyShardRows(ColocationId source_group_id, catalog::T
                                         std::string query) {
   std::string rows;
   if (source_group_id != target.colocation_id()) {
-    CO_RETURN_IF_ERROR(
-        co_await context_.interruption.Run(context_.locks.FenceGroup(source_group_id)));
     rpc::Statement read;
     read.set_sql(ddl::RenderAllColumnIds(target, query));
     // Only a plain table moves, and its group has one shard.
@@ -355,7 +370,7 @@ Task<Status> TableCopier::CopyShardRows(ColocationId source_group_id, catalog::T
   shard_ids.reserve(inserts.size());
   for (const auto& entry : inserts) shard_ids.push_back(entry.first);
   Task<Status> visit = context_.service.VisitShards(std::move(shard_ids), [&](ShardId id) {
-    return WriteShard(&context_.shards, id, std::move(inserts[id]));
+    return WriteShard(&context_.shards, id, std::move(inserts[id]), target.id());
   });
   co_return co_await context_.interruption.Run(std::move(visit));
 }

@@ -106,8 +106,9 @@ class TableCopy {
     rpc::Statement insert;
     insert.set_sql(move_.insert_sql);
     *insert.add_inputs() = std::move(batches_[shard_id]);
-    const Result<std::string> rows =
-        co_await locks_.shard_runner().Write(shard_id, std::move(insert));
+    Task<Result<std::string>> write = locks_.shard_runner().Write(
+        shard_id, std::move(insert), {.table_ids = {rpc::GetJobTableId(move_.table_id)}});
+    const Result<std::string> rows = co_await write;
     co_return rows.status();
   }
 

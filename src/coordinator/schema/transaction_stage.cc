@@ -155,8 +155,7 @@ Task<Status> TransactionStage::LockAndFenceTables(std::set<TableId> table_ids,
     if (group_id != 0) unfenced_ids[group_id].insert(id);
   }
   for (const auto& [group_id, ids] : unfenced_ids) {
-    Task<Status> fence = interruption_.Run(
-        locks_.FenceGroup(group_id, ddl::FindCascadeSources(*catalog, ids), FenceScope::kPrepared));
+    Task<Status> fence = interruption_.Run(locks_.FenceGroup(group_id, ids, FenceScope::kPrepared));
     CO_RETURN_IF_ERROR(ConvertStageError(co_await fence));
   }
   fenced_table_ids_.merge(table_ids);
@@ -296,8 +295,9 @@ Task<Status> TransactionStage::WriteRecord() {
   CO_RETURN_IF_ERROR(co_await update);
   rpc::Statement insert;
   insert.set_sql(catalog::RenderRecordInsert(job_id_));
-  const Result<std::string> rows =
-      co_await shards_.WriteInTransaction(record_shard_id_, std::move(insert), job_id_);
+  Task<Result<std::string>> write =
+      shards_.WriteInTransaction(record_shard_id_, std::move(insert), MakeRecordScope(job_id_));
+  const Result<std::string> rows = co_await write;
   has_record_ = rows.ok();
   co_return rows.status();
 }

@@ -144,6 +144,7 @@ class ChangePlanner {
   void AddValidation(const catalog::Table& table, RuleId rule_id, std::string sql,
                      TableId input_table_id = 0) {
     plan_.validations.push_back({rule_id, table.colocation_id(), std::move(sql), input_table_id});
+    plan_.fenced_table_ids.insert(table.id());
     if (table.colocation_id() != 0) group_ids_.insert(table.colocation_id());
   }
 
@@ -172,6 +173,7 @@ class ChangePlanner {
   void AddGuard(const catalog::Table& table, std::string_view event, const std::string& violation,
                 std::string_view row = "NEW.") {
     if (!violation.empty() && IsRewritten(table)) return BlockWrites(table);
+    plan_.fenced_table_ids.insert(table.id());
     AddStagedObject(
         GetOldTable(table).colocation_id(),
         MakeGuard(MakeObjectName("guard"), table, event, RenderTriggerRow(table, row), violation));
@@ -431,6 +433,7 @@ class ChangePlanner {
                                               MakeObjectName("hidden"));
     IndexBuild build{
         .colocation_id = table.colocation_id(),
+        .table_id = table.id(),
         .hidden_name = hidden.name(),
         .index_id = index.id(),
         .table_name = catalog::GetDisplayName(new_catalog_.data(), table.schema_id(), table.name()),

@@ -85,6 +85,7 @@ struct IndexBuild {
   bool operator==(const IndexBuild& other) const { return hidden_index == other.hidden_index; }
 
   ColocationId colocation_id = 0;
+  TableId table_id = 0;
   std::string hidden_name;
   std::string hidden_index;  // Serialized.
   catalog::ObjectId index_id = 0;
@@ -106,6 +107,8 @@ struct ChangePlan {
 
   // Its guard triggers refuse, with 40001, the writes that would invalidate the work below.
   catalog::SchemaJob job;
+  // The moves and validations must follow the earlier writes of these, which no guard has checked.
+  std::set<TableId> fenced_table_ids;
   std::vector<TableMove> moves;
   std::vector<Validation> validations;   // Run after the moves.
   std::vector<IndexBuild> index_builds;  // Run after the validations.

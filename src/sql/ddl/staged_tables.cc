@@ -13,10 +13,6 @@
 namespace kintsugi::sql::ddl {
 namespace {
 
-bool ChangesRows(const catalog::Constraint& key) {
-  return std::max(key.on_delete(), key.on_update()) >= catalog::ACTION_CASCADE;
-}
-
 // Adds the tables on shards that referential actions connect to `table_ids`.
 void AddCascadingTables(const catalog::Catalog& catalog, std::set<TableId>* table_ids) {
   for (size_t old_count = 0; std::exchange(old_count, table_ids->size()) != table_ids->size();) {
@@ -103,6 +99,10 @@ Result<catalog::Table> StageTable(const StagingRequest& request, TableId id, boo
 }
 
 }  // namespace
+
+bool ChangesRows(const catalog::Constraint& key) {
+  return std::max(key.on_delete(), key.on_update()) >= catalog::ACTION_CASCADE;
+}
 
 void PutTable(const catalog::Table& table,
               google::protobuf::RepeatedPtrField<catalog::Table>* tables) {

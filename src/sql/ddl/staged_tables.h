@@ -14,6 +14,9 @@
 // rollback needs, and the migrations to and from it cannot fail on the committed rows.
 namespace kintsugi::sql::ddl {
 
+// Whether `key` is a foreign key with an action that changes the referencing rows.
+bool ChangesRows(const catalog::Constraint& key);
+
 // Replaces the table with the same id, or adds `table` in id order.
 void PutTable(const catalog::Table& table,
               google::protobuf::RepeatedPtrField<catalog::Table>* tables);

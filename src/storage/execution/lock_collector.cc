@@ -8,6 +8,7 @@
 
 #include "common/probe.h"
 #include "rpc/deferred_checks.h"
+#include "rpc/pseudo_tables.h"
 #include "storage/execution/sqlite_connection.h"
 #include "types/hash.h"
 #include "types/row.h"
@@ -337,7 +338,10 @@ void LockCollector::LockTables() {
 void LockCollector::LockScannedTables() {
   const rpc::TableUse& use = request_.write().table_use();
   for (const auto* ids : {&use.scanned_table_ids(), &use.locked_table_ids()}) {
-    for (const TableId id : *ids) locks_.LockKeys(id, GetKeyHashes(request_), lock_mode::kRead);
+    for (const TableId id : *ids) {
+      locks_.LockKeys(id, GetKeyHashes(request_),
+                      id == rpc::kBulkLoadTableId ? lock_mode::kUpdate : lock_mode::kRead);
+    }
   }
 }
 
