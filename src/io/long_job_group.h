@@ -17,6 +17,7 @@ inline constexpr uint64_t kCatchUp = kAllFlags | 2;
 inline constexpr uint64_t kMigration = kAllFlags | 3;
 inline constexpr uint64_t kSplitImport = kAllFlags | 4;
 inline constexpr uint64_t kPageRecovery = kAllFlags | 5;
+inline constexpr uint64_t kSplitRouting = kAllFlags | 6;
 inline constexpr uint64_t kIndexBuild = kUnlimitedFlag | 1;
 inline constexpr uint64_t kSplitCopy = kUnlimitedFlag | 2;
 inline constexpr uint64_t kTreeScan = kUnlimitedFlag | 3;

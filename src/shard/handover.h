@@ -48,6 +48,7 @@ class Handover {
     Admission admission = Admission::kAll;
   };
 
+  bool is_imminent() const { return stage_ >= Stage::kReplaying; }
   bool holds_transactions() const { return stage_ >= Stage::kHolding; }
   Output Step(const Input& input);
 

@@ -93,7 +93,7 @@ void Leader::Drain(NodeId successor_node_id, bool is_urgent) {
        .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
 }
 
-void Leader::DrainForSplit(Lsn imported_lsn) {
+void Leader::DrainForSplit(Lsn imported_lsn, bool awaits_import) {
   if (context_.is_log_final || needs_epoch_mark_ || !has_loaded_transactions_) return;
   // A prepared transaction counts too, because the children would lack its writes.
   const bool has_transactions = KINTSUGI_SAFETY_RULE("split_awaits_prepared")
@@ -102,11 +102,12 @@ void Leader::DrainForSplit(Lsn imported_lsn) {
   const bool was_holding = handover_.holds_transactions();
   StepHandover({.now_us = host_.GetRunningTimeUs(),
                 .last_lsn = store_.last_lsn(),
-                .follower_applied_lsn = imported_lsn,
+                .follower_applied_lsn = awaits_import ? Lsn() : imported_lsn,
                 .has_open_transactions = has_transactions,
                 .has_marked_transactions = participant_.HasMarkedTransactions(),
-                .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
-  if (context_.is_log_final) split_.Stop();
+                .is_connection_idle =
+                    !awaits_import && context_.MayLog() && !store_.is_busy() && !IsFrozen()});
+  if (context_.is_log_final) split_.NoteFinalLog();
   if (was_holding && !handover_.holds_transactions()) queues_.RequestWake();
 }
 
@@ -403,6 +404,7 @@ Step Leader::Run(const RequestPointer& request) {
       return request->request.has_transaction() ? executor_.RunStatement(request)
                                                 : reader_.RunRead(request);
     case rpc::Request::kWrite:
+      if (const auto step = split_.InterceptLongWrite(*request)) return *step;
       return executor_.RunStatement(request);
     case rpc::Request::kCommit:
       return participant_.RunCommit(*request);

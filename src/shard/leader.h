@@ -45,15 +45,17 @@ class Leader {
   // has precedence. Returns whether the call had an effect, which needs a poll.
   bool HoldNewTransactions(bool should_hold);
   // The same for a split whose children have the entries up to `imported_lsn`. It ends with
-  // split().is_stopped().
-  void DrainForSplit(Lsn imported_lsn);
+  // split().has_final_log(). With `awaits_import`, it only measures the open transactions.
+  void DrainForSplit(Lsn imported_lsn, bool awaits_import);
   // Undoes DrainForSplit(), unless that has ended.
   void CancelDrain();
+  // Whether a drain waits only for the replay, or for the transactions that it holds.
+  bool is_drain_imminent() const { return handover_.is_imminent(); }
   bool holds_transactions() const { return handover_.holds_transactions(); }
   // Whether a handover has ended the log.
   // See rpc::WorkerMessage::written_shard_ids.
   bool has_blocked_first_write() const { return has_blocked_first_write_; }
-  bool is_log_final() const { return context_.is_log_final && !split_.is_stopped(); }
+  bool is_log_final() const { return context_.is_log_final && !split_.has_final_log(); }
   bool IsLogCommitted() const;
   // Whether all logs are equal and final, so that a follower can take over as they are.
   bool IsDrained() const;

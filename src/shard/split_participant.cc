@@ -49,7 +49,7 @@ Status ApplyImport(storage::Database& database, ShardId shard_id,
 void SplitParticipant::Configure(const rpc::ShardConfig& config, bool is_new_epoch) {
   retirement_index_ = config.retirement_index();
   if (!is_new_epoch) return;
-  is_stopped_ = false;
+  has_final_log_ = is_stopped_ = false;
   required_version_ = 0;
   failure_ = {};
 }
@@ -108,7 +108,36 @@ void SplitParticipant::LogImport(RowImport import) {
   context_.writer.NoteChangedKeys({});
 }
 
+void SplitParticipant::HoldLongWrites(bool should_hold) {
+  if (!std::exchange(holds_long_writes_, should_hold) || should_hold) return;
+  context_.queues.RequestWake();
+  host_.SchedulePoll(store_.shard_id());
+}
+
+std::optional<Step> SplitParticipant::InterceptLongWrite(PendingRequest& request) {
+  if (!holds_long_writes_ || request.is_cancelled || !(request.is_long || request.HasLargeInput()))
+    return std::nullopt;
+  if (request.request.has_transaction()) {
+    rpc::Write& write = *request.request.mutable_write();
+    const std::shared_ptr<Transaction> transaction =
+        context_.transactions.Find(request.request.transaction());
+    if (transaction ? !transaction->write_ends.empty() : !write.begins_transaction())
+      return std::nullopt;
+    // Its first attempt may have locked the shard. It now waits as if it had arrived late.
+    if (transaction) context_.transactions.End(*transaction);
+    write.set_begins_transaction(true);
+  }
+  KINTSUGI_PROBE("split.long_write_held");
+  return Step::kBlocked;
+}
+
+void SplitParticipant::NoteFinalLog() {
+  KINTSUGI_PROBE("split.log_finalized");
+  has_final_log_ = true;
+}
+
 void SplitParticipant::Stop() {
+  KINTSUGI_CHECK(has_final_log_);
   KINTSUGI_PROBE("split.stopped");
   is_stopped_ = true;
   last_snapshot_number_ = host_.snapshots().last_number();

@@ -31,6 +31,17 @@ class SplitParticipant {
   // Makes the next polls apply and log the changes. Requires !has_work().
   void StartImport(uint64_t schema_version, RowImport import);
 
+  // While set, the parent starts no long write that can wait without holding a lock.
+  void HoldLongWrites(bool should_hold);
+  bool holds_long_writes() const { return holds_long_writes_; }
+  // Returns a Step if the WRITE `request` is one of those.
+  std::optional<Step> InterceptLongWrite(PendingRequest& request);
+  // The parent's last entry that may take long to import, or zero.
+  Lsn GetLastLargeLsn() const { return context_.writer.last_large_lsn(); }
+
+  // The parent then logs nothing until its epoch ends, but still serves reads.
+  void NoteFinalLog();
+  bool has_final_log() const { return has_final_log_; }
   // The parent then runs no request until its epoch ends, because its children may be serving.
   void Stop();
   bool is_stopped() const { return is_stopped_; }
@@ -54,6 +65,8 @@ class SplitParticipant {
   std::shared_ptr<RowImport> import_;
   Status failure_;
   uint64_t logged_import_count_ = 0;
+  bool holds_long_writes_ = false;
+  bool has_final_log_ = false;
   bool is_stopped_ = false;
   // Of the SnapshotRegistry at the last Stop(). No child had a write when those snapshots began.
   uint64_t last_snapshot_number_ = 0;

@@ -17,6 +17,9 @@ const ShrinkableLimit<uint64_t> kReplayBatchBytes("split.replay_batch_bytes", 64
 constexpr int64_t kMaxThrottleUs = 20 * kMicrosecondsPerMillisecond;
 // Routing and importing this many entries takes a few milliseconds.
 const ShrinkableLimit<uint64_t> kMaxCutoverBacklog("split.max_cutover_backlog", 128, 4);
+// A mass write takes few entries, and the cutover waits until the children have it. But the writes
+// of open transactions cannot be held, so it goes ahead once they have logged this many.
+constexpr int kMaxUnheldEntryCount = 3;
 
 }  // namespace
 
@@ -32,7 +35,7 @@ ShardSplitter::~ShardSplitter() {
     LOG_INFO("the cutover of a split ended", "shard_id", store_.shard_id(), "wait_us",
              host_.loop().GetMonotonicTimeUs() - *stop_time_us_);
   }
-  if (parent_.leader() != nullptr) SetThrottling(false);
+  if (parent_.leader() != nullptr) ReleaseWrites();
   if (!router_) return;
   router_->Cancel();
   // Freeing the private connection's pages takes too long for the event loop.
@@ -43,9 +46,9 @@ ShardSplitter::~ShardSplitter() {
 void ShardSplitter::Poll() {
   if (parent_.leader() == nullptr) return;
   shard::Leader& leader = *parent_.leader();
-  if (parent_.protocol().has_proposed() || parent_.IsHandingOver()) return SetThrottling(false);
+  if (parent_.protocol().has_proposed() || parent_.IsHandingOver()) return ReleaseWrites();
   FindChildren();
-  if (children_.empty()) return SetThrottling(false);
+  if (children_.empty()) return ReleaseWrites();
   if (const Status status = CheckHealth(); !status.ok()) return ProposeOutcome(status);
   if (!PinParent()) return;
 
@@ -64,21 +67,28 @@ void ShardSplitter::Poll() {
     }
   }
   const bool may_start_job = router_ && !is_job_running_ && imports_.empty();
+  TrackLargeEntries();
   if (may_start_job && router_->is_copying()) return StartCopy();
   if (router_ && !has_copied_) return;
 
   const uint64_t backlog = store_.last_lsn() - imported_lsn_;
   const bool is_archived = ReportImports(backlog);
-  if ((backlog <= kMaxCutoverBacklog && is_archived) || leader.holds_transactions())
-    leader.DrainForSplit(imported_lsn_);
-  if (leader.split().is_stopped() && !stop_time_us_)
+  const bool awaits_large_entry =
+      !large_lsns_.empty() && unheld_entry_count_ < kMaxUnheldEntryCount;
+  if (((backlog <= kMaxCutoverBacklog || awaits_large_entry) && is_archived) ||
+      leader.holds_transactions())
+    leader.DrainForSplit(imported_lsn_, awaits_large_entry);
+  leader.split().HoldLongWrites(large_lsns_.size() > max_large_entry_count_ ||
+                                (large_lsns_.empty() && is_archived && leader.is_drain_imminent()));
+  if (leader.split().has_final_log() && !stop_time_us_)
     stop_time_us_ = host_.loop().GetMonotonicTimeUs();
   if (may_start_job) AdjustThrottle(store_.last_lsn() - routed_lsn_);
   if (is_throttling_ && host_.loop().GetMonotonicTimeUs() >= throttle_end_time_us_)
     SetThrottling(false);
   if (may_start_job && store_.applied_lsn() > routed_lsn_) return StartReplay();
-  if (leader.split().is_stopped() &&
+  if (leader.split().has_final_log() &&
       (IsDurableEverywhere() || !KINTSUGI_SAFETY_RULE("split_awaits_children"))) {
+    leader.split().Stop();
     ProposeOutcome({});
   }
 }
@@ -166,13 +176,16 @@ void ShardSplitter::StartReplay() {
     job->last_lsn = records.back().lsn;
     return router->ReplayEntries(records);
   };
-  host_.loop().RunInBackground(
-      Lane::kGeneral, [job, replay = std::move(replay)] { job->imports = replay(); },
-      lifetime_.Guard([this, job] {
-        KINTSUGI_PROBE("split.entries_routed");
-        routed_lsn_ = job->last_lsn;
-        FinishJob(std::move(job->imports));
-      }));
+  auto work = [job, replay = std::move(replay)] { job->imports = replay(); };
+  auto done = lifetime_.Guard([this, job] {
+    KINTSUGI_PROBE("split.entries_routed");
+    routed_lsn_ = job->last_lsn;
+    FinishJob(std::move(job->imports));
+  });
+  // Commits and followers' replay need the threads of Lane::kGeneral.
+  if (last_large_lsn_ > routed_lsn_)
+    return host_.loop().RunLongJob(long_job_group::kSplitRouting, std::move(work), std::move(done));
+  host_.loop().RunInBackground(Lane::kGeneral, std::move(work), std::move(done));
 }
 
 void ShardSplitter::FinishJob(Result<Imports> imports) {
@@ -193,6 +206,25 @@ bool ShardSplitter::ReportImports(uint64_t backlog) {
     is_archived &= on_import_(order_.first_child_shard_id() + index, imported_lsn_);
   }
   return is_archived;
+}
+
+// After each large entry, the next long write waits until the children have imported two. So the
+// backlog shrinks however fast mass writes arrive, and none waits for all of it.
+void ShardSplitter::TrackLargeEntries() {
+  const shard::SplitParticipant& parent = parent_.leader()->split();
+  const Lsn lsn = parent.GetLastLargeLsn();
+  if (std::exchange(last_large_lsn_, lsn) != lsn && lsn > imported_lsn_) {
+    if (parent.holds_long_writes()) ++unheld_entry_count_;
+    max_large_entry_count_ = std::max<size_t>(large_lsns_.size(), 1) - 1;
+    large_lsns_.push_back(lsn);
+  }
+  while (!large_lsns_.empty() && large_lsns_.front() <= imported_lsn_) large_lsns_.pop_front();
+  if (large_lsns_.empty()) max_large_entry_count_ = 0;
+}
+
+void ShardSplitter::ReleaseWrites() {
+  SetThrottling(false);
+  parent_.leader()->split().HoldLongWrites(false);
 }
 
 // The parent's writes pause during each batch that follows one without a gain.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -41,8 +42,11 @@ class ShardSplitter {
   void FinishJob(Result<Imports> imports);
   // Tells the archiver how far the children are. Returns whether the cutover may begin.
   bool ReportImports(uint64_t backlog);
+  // Updates `large_lsns_` and the counts that depend on it.
+  void TrackLargeEntries();
   void AdjustThrottle(uint64_t backlog);
   void SetThrottling(bool should_throttle);
+  void ReleaseWrites();
   bool IsDurableEverywhere() const;
   void ProposeOutcome(const Status& status);
 
@@ -71,6 +75,11 @@ class ShardSplitter {
   Lsn routed_lsn_ = 0;
   Lsn started_lsn_ = 0;
   Lsn imported_lsn_ = 0;
+  // The parent's entries after `imported_lsn_` that may take long to import.
+  std::deque<Lsn> large_lsns_;
+  Lsn last_large_lsn_ = 0;
+  size_t max_large_entry_count_ = 0;  // With more of them, long writes wait.
+  int unheld_entry_count_ = 0;        // The large entries that were logged nevertheless.
   uint64_t previous_backlog_ = UINT64_MAX;
   int64_t throttle_end_time_us_ = 0;
   Status failure_;

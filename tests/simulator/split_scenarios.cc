@@ -48,7 +48,7 @@ void Simulation::InterruptSplits(const Cast& /*cast*/) {
     RunFor(kSecondUs);
     RequestRandomSplit();
     const Probe* probe = GetProbes().at(random_.DrawElement<std::string_view>(
-        {"split.started", "split.import_logged", "split.entries_routed", "split.stopped",
+        {"split.started", "split.import_logged", "split.entries_routed", "split.log_finalized",
          "split.outcome_proposed", "split.completed", "split.request_refused"}));
     const uint64_t hit_count = probe->hit_count();
     const auto has_ended = [&] {
