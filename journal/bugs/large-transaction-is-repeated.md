@@ -30,6 +30,15 @@ A view keeps its last 8 to 16 short writes under a savepoint, so a lock conflict
 | updates of 50 rows: before | 0.4 | 1.7 | |
 | after | 0.9 | 2.8 | 10.9 |
 
+| three alternating runs at size 4,000; load average 60 to 100 | before | after |
+|---|---|---|
+| mass update, seconds | 7.8, 12.9, 10.9 | 2.6, 1.8, 2.6 |
+| rollbacks, seconds | 24.7, 22.4, 23.9 | 2.5, 2.3, 2.6 |
+| inserts, seconds | 1.5, 1.6, 1.5 | 1.3, 0.9, 1.0 |
+| updates, seconds | 1.3, 1.7, 1.9 | 2.0, 1.8, 1.7 |
+| the other client's writes beside those updates | 64, 74, 80 | 705, 567, 470 |
+| a worker's peak memory for the mass update, MB | 74, 74, 78 | 82, 78, 82 |
+
 **Cost.** A large transaction that meets other writers runs three times on its leader: at first, on its view and at its commit. A statement on a view takes a thread hand-off,
 and small statements share the shard evenly with the other client, which the time slices starved. So they can take longer than before.
 

@@ -2,6 +2,7 @@
 
 #include "replication/entry_fragments.h"
 #include "replication/prepared_migration.h"
+#include "storage/execution/replay_memory.h"
 
 namespace kintsugi::replication {
 namespace {
@@ -34,6 +35,7 @@ Result<WriteResult> RunStatements(storage::Database& database, ShardId shard_id,
                                   const rpc::PreparedTransaction* header = nullptr,
                                   uint64_t* effect_digest = nullptr, size_t begin_index = 0,
                                   size_t end_index = SIZE_MAX) {
+  const storage::ReplayMemory memory;
   WriteResult last_result;
   const auto run_statement = [&](const rpc::LoggedStatement& logged) -> Status {
     if (logged.effect_digest() == 0) return {};
@@ -105,6 +107,7 @@ Result<WriteResult> ReplayStatements(storage::Database& database, ShardId shard_
 Result<StatementList> ReplayWithNewDigests(storage::Database& database, ShardId shard_id,
                                            const StatementList& statements,
                                            const std::shared_ptr<storage::PagePool>& pool) {
+  const storage::ReplayMemory memory;
   StatementList new_statements;
   RETURN_IF_ERROR(statements.VisitAll([&](rpc::LoggedStatement logged) -> Status {
     if (logged.effect_digest() != 0) {

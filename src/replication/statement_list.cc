@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/shrinkable_limit.h"
+#include "storage/execution/replay_memory.h"
 
 namespace kintsugi::replication {
 namespace {
@@ -32,6 +33,7 @@ Result<StatementList> StatementList::FromTail(PooledStatements tail) {
   StatementList list;
   list.tail_ = std::make_unique<PooledStatements>(std::move(tail));
   for (const PooledStatements::Extent extent : list.tail_->extents) {
+    list.has_long_statement_ |= extent.size_bytes >= storage::ReplayMemory::kMinLargeBlockBytes;
     if (list.is_long()) break;
     ASSIGN_OR_RETURN(const rpc::LoggedStatement statement, list.tail_->Read(extent));
     list.has_long_statement_ = statement.is_long();
@@ -94,8 +96,10 @@ Status StatementList::VisitRange(
       RETURN_IF_ERROR(visit(head_[static_cast<int>(index)]));
       continue;
     }
-    ASSIGN_OR_RETURN(const rpc::LoggedStatement statement,
-                     tail_->Read(tail_->extents[index - head_count]));
+    const PooledStatements::Extent extent = tail_->extents[index - head_count];
+    // It is read, and then parsed.
+    RETURN_IF_ERROR(storage::ReplayMemory::AdmitBlock(extent.size_bytes, /*copy_count=*/2));
+    ASSIGN_OR_RETURN(const rpc::LoggedStatement statement, tail_->Read(extent));
     RETURN_IF_ERROR(visit(statement));
   }
   return {};

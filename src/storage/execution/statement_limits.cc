@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
+#include "storage/execution/replay_memory.h"
 #include "storage/execution/sqlite_connection.h"
 
 namespace kintsugi::storage {
@@ -41,6 +42,9 @@ bool AdmitAllocation(int size_bytes, void* old_block) {
 
 // `old_block` may be null.
 void* Allocate(void* old_block, int size_bytes) {
+  if (static_cast<size_t>(size_bytes) >= ReplayMemory::kMinLargeBlockBytes &&
+      !ReplayMemory::AdmitBlock(size_bytes).ok())
+    return nullptr;
   const bool may_refuse = MayRefuseAllocation(size_bytes);
   if (may_refuse && !AdmitAllocation(size_bytes, old_block)) return nullptr;
   void* block = old_block == nullptr ? system_allocator.xMalloc(size_bytes)
