@@ -10,6 +10,7 @@ import json
 import os
 import statistics
 import sys
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -67,14 +68,13 @@ def measure_restore(cluster: RoutedCluster, arguments: argparse.Namespace) -> Re
     fault_counters = read_counters(cluster, names)
     fault_time = time.time()
     cluster.network.set_conditions("partition", list_links(lost_names, names), PARTITION)
-    is_cut_off = True
+    if arguments.return_after > 0:
+        threading.Timer(arguments.return_after, cluster.network.clear_conditions,
+                        ["partition"]).start()
     while not load.done() and (
             sum_metrics(cluster, names, "repairs_completed_total") < placement_count
             or sum_metrics(cluster, names, "repairs_queued", "repairs_running") > 0):
         time.sleep(POLL_SECONDS)
-        if is_cut_off and 0 < arguments.return_after < time.time() - fault_time:
-            cluster.network.clear_conditions("partition")
-            is_cut_off = False
     last_counters = read_counters(cluster, names)
     load_report = load.result()
 
@@ -98,6 +98,8 @@ def measure_restore(cluster: RoutedCluster, arguments: argparse.Namespace) -> Re
                                            2) for key in sorted(incident) if key != "time_us"},
         "p99_ms": {name: window["all"]["p99_ms"]
                    for name, window in load_report["windows"].items()},
+        "p99_ms_by_second": [round(second["all"]["p99_ms"] or 0)
+                             for second in load_report["seconds"]],
         **{key: load_report[key] for key in ("disruption_seconds", "wrong_answer_count",
                                              "lost_write_count")},
         "load_average": round(os.getloadavg()[0])}

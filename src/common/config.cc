@@ -304,7 +304,7 @@ const std::vector<Setting>& GetSettings() {
                     "The most repairs that one worker takes part in at once."),
       DefineBoolean("repair_yields_to_traffic", &C::repair_yields_to_traffic,
                     "Slows a worker's copies while its requests wait for the CPU or disk, and "
-                    "starts fewer repairs while the primary's CPUs are saturated."),
+                    "paces the starts of repairs and moves."),
       DefineChoice("repair_compression", &C::repair_compression, {"false", "true", "auto"},
                    "Compresses copies with LZ4: true, false, or auto for all but those to a "
                    "loopback address."),

@@ -51,10 +51,12 @@ class SmallShardRestoreTest : public testing::Test {
                         shard_count));
     Execute(fmt::format("INSERT INTO items SELECT generate_series(1, {})", 8 * shard_count));
     scheduler_.RunFor(5 * kSecondUs);
-    primary_ =
-        cluster_.FindMachine(FetchValue("SELECT node_name FROM kintsugi.nodes WHERE is_primary"));
+    primary_ = cluster_.FindMachine(
+        simulated_->session.QueryBlocking("SELECT node_name FROM kintsugi.nodes WHERE is_primary")
+            .rows.at(0)
+            .at(0));
     survivor_ = cluster_.coordinators()[cluster_.coordinators()[0] == primary_ ? 1 : 0];
-    simulated_->session.PinCoordinator(survivor_);
+    reader_.PinCoordinator(survivor_);
   }
 
   void Execute(const std::string& sql) {
@@ -62,7 +64,7 @@ class SmallShardRestoreTest : public testing::Test {
     EXPECT_TRUE(result.ok()) << sql << ": " << result.message;
   }
   std::string FetchValue(const std::string& sql) {
-    return simulated_->session.QueryBlocking(sql).rows.at(0).at(0);
+    return reader_.QueryBlocking(sql).rows.at(0).at(0);
   }
   int CountRepairs(const std::string& condition) {
     return std::stoi(FetchValue("SELECT count(*) FROM kintsugi.repairs WHERE " + condition));
@@ -83,10 +85,14 @@ class SmallShardRestoreTest : public testing::Test {
     const int placement_count =
         std::stoi(FetchValue("SELECT count(*) FROM kintsugi.placements JOIN kintsugi.nodes n USING "
                              "(node_name) WHERE n.rack = 'rack-1'"));
-    for (Machine* machine : cluster_.workers()) {
-      if (machine->config().rack == "rack-1") Pause(*machine);
-    }
+    ChangeRackPauseCount(+1);
     return placement_count;
+  }
+  void ChangeRackPauseCount(int delta) {
+    for (Machine* machine : cluster_.workers()) {
+      if (machine->config().rack != "rack-1") continue;
+      machine->AdjustCondition(&Machine::Conditions::pause_count, delta);
+    }
   }
   static void Pause(Machine& machine) {
     machine.AdjustCondition(&Machine::Conditions::pause_count, 1);
@@ -102,6 +108,7 @@ class SmallShardRestoreTest : public testing::Test {
   const std::unique_ptr<SimulatedCluster> simulated_ = CreateClusterWithDefaults();
   Scheduler& scheduler_ = simulated_->scheduler;
   Cluster& cluster_ = simulated_->cluster;
+  Session reader_{&cluster_, &simulated_->verdict, "reader"};
   Machine* primary_ = nullptr;
   Machine* survivor_ = nullptr;  // Another coordinator.
 };
@@ -121,6 +128,16 @@ TEST_F(SmallShardRestoreTest, CopiesOverlapTheLeaseOfASilentPrimaryAndShareRaftE
   RecordProperty("entry_count", std::to_string(GetAppliedIndex() - start_index));
   EXPECT_LT(scheduler_.now_us() - start_time_us, 3600 * kMillisecondUs);
   EXPECT_LT(GetAppliedIndex() - start_index, placement_count);
+}
+
+TEST_F(SmallShardRestoreTest, RackThatWasLostWithThePrimaryGetsItsPlacementsBackWithoutCopies) {
+  CreateShards(48);
+  const int placement_count = PauseRack();
+  Pause(*primary_);
+  ASSERT_TRUE(WaitForRepairs(placement_count));
+  ChangeRackPauseCount(-1);
+  scheduler_.RunFor(10 * kSecondUs);
+  EXPECT_EQ(CountRepairs("replaced_node_name IS NOT NULL AND bytes_copied = 0"), placement_count);
 }
 
 TEST_F(SmallShardRestoreTest, NoMoveStartsWhileASecondPlacementIsQueued) {

@@ -14,15 +14,16 @@ namespace {
 
 constexpr int64_t kCheckIntervalUs = 250 * kMicrosecondsPerMillisecond;
 // A repair costs its two workers about 5 ms of CPU however small its shard is. One start in a tick
-// for this many workers takes a tenth of a core on each. See journal/small-shard-restore.md.
-constexpr int kWorkersPerStart = 2;
-const ShrinkableLimit<int> kMinStartQuota("repair.min_start_quota", 32, 2);
-// If all nodes share a machine whose cores are saturated.
+// for this many workers takes 5% of a core on each. See journal/small-shard-restore.md.
+constexpr int kWorkersPerStart = 4;
+const ShrinkableLimit<int> kMinStartQuota("repair.min_start_quota", 16, 2);
+// If all nodes share a machine, whose cores are saturated or not.
 constexpr int kSaturatedStartQuota = 8;
+constexpr int kUnsaturatedStartQuota = 32;
 // Nothing waits for most moves.
 const ShrinkableLimit<int> kMoveQuota("repair.move_quota", 16, 1);
 // The expiry of a dead coordinator's session releases thousands of cutovers.
-const ShrinkableLimit<int> kGrantQuota("repair.grant_quota", 256, 1);
+const ShrinkableLimit<int> kGrantQuota("repair.grant_quota", 192, 1);
 const ShrinkableLimit<size_t> kMinBatchedTaskCount("repair.min_batched_task_count", 64, 1);
 // The repair of a small shard holds one unit, and any other task a whole slot.
 constexpr uint64_t kUnitsPerSlot = 4;
@@ -168,7 +169,8 @@ int RepairScheduler::ComputeStartQuota() const {
     return std::max<int>(kMinStartQuota, static_cast<int>(ring.size()) / kWorkersPerStart);
   }
   // This machine's run queue tells the workers' load only if they all share it.
-  return context_.loop.GetRunnableThreadsPerCore() > 1 ? kSaturatedStartQuota : kMinStartQuota;
+  return context_.loop.GetRunnableThreadsPerCore() > 1 ? kSaturatedStartQuota
+                                                       : kUnsaturatedStartQuota;
 }
 
 void RepairScheduler::UpdateTask(RepairId id) {
@@ -480,7 +482,7 @@ void RepairScheduler::Tick() {
   } else if (context_.IsApplied(start_ticket_)) {
     start_quota_ = ComputeStartQuota();
     StartQueuedTasks();
-    start_ticket_ = context_.proposed_count;
+    start_ticket_ = std::exchange(next_start_ticket_, context_.proposed_count);
   }
   const int64_t now_us = context_.GetTimeUs();
   if (now_us - checked_at_us_ < kCheckIntervalUs) return;

@@ -110,12 +110,14 @@ class RepairScheduler {
   std::set<std::pair<LogIndex, RepairId>> unacknowledged_cutovers_;
   size_t running_count_ = 0;
   size_t queued_second_placement_count_ = 0;
-  // What is left for this tick. `start_quota_` is renewed only once `start_ticket_` is applied, so
-  // the rate of starts falls as the commit latency rises.
+  // What is left for this tick.
   int start_quota_ = 0;
   int move_quota_ = 0;
   int grant_quota_ = 0;
+  // Of the last two renewals of `start_quota_`. The next waits until the older is applied, so the
+  // rate of starts falls once the commit latency exceeds two ticks.
   PrimaryContext::Ticket start_ticket_ = 0;
+  PrimaryContext::Ticket next_start_ticket_ = 0;
   int64_t checked_at_us_ = 0;
 };
 

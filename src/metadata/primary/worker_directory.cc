@@ -252,8 +252,11 @@ void WorkerDirectory::Tick() {
   if (stores_positions) positions_stored_at_us_ = now_us;
   for (auto& [id, worker] : workers_) {
     const int64_t silence_us = now_us - std::max(context_.GetHeardTimeUs(id), resumed_at_us_);
+    // A worker's placements move back only if it was down when they were rebuilt, so one that its
+    // observers find silent must be down before the grace period ends.
+    const bool may_reconnect = !worker.was_connected && !context_.GetVerdict(id).is_silent;
     // An awaited worker stays listed as up, so that the next process awaits it too.
-    if (silence_us > (worker.was_connected ? kDownTimeoutUs : kReconnectTimeoutUs) &&
+    if (silence_us > (may_reconnect ? kReconnectTimeoutUs : kDownTimeoutUs) &&
         !registrar_.awaited_names().contains(context_.state().FindNode(id)->name)) {
       ProposeStatus(id, false, worker.is_stopping, "it sends no heartbeat");
     }
