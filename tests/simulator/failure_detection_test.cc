@@ -176,6 +176,20 @@ TEST_F(SuspectedLeaderTest, ShortPauseAbortsNoTransaction) {
   EXPECT_EQ(session_.QueryBlocking("SELECT count(*) FROM kintsugi.repairs").rows.at(0).at(0), "0");
 }
 
+TEST_F(SuspectedLeaderTest, StallOfEveryDiskDeactivatesNoWorker) {
+  const Probe& deactivations = *GetProbes().at("health.worker_deactivated");
+  const uint64_t initial_count = deactivations.hit_count();
+  const auto set_disk_slowdown = [this](int64_t slowdown) {
+    for (Machine* worker : cluster_.workers()) worker->process().set_disk_slowdown(slowdown);
+  };
+  // Only the shard's workers have something to write. A sync takes at least a second.
+  set_disk_slowdown(10'000);
+  transaction_.set_timeout_us(20 * kMicrosecondsPerSecond);
+  EXPECT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
+  set_disk_slowdown(1);
+  EXPECT_EQ(deactivations.hit_count(), initial_count);
+}
+
 TEST_F(SuspectedLeaderTest, HandoverAfterAFailoverWaitsForAnOlderSnapshot) {
   ASSERT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
   ASSERT_TRUE(transaction_.QueryBlocking("BEGIN ISOLATION LEVEL REPEATABLE READ").ok());
