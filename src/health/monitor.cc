@@ -155,6 +155,7 @@ void Monitor::SendHeartbeats() {
   Datagram datagram = MakeDatagram();
   for (const Endpoint& peer : topology_.peers) {
     *datagram.mutable_heartbeat() = observer_.MakeHeartbeat(peer.node_id);
+    if (now_us_ < stalls_suppressed_until_us_) datagram.mutable_heartbeat()->clear_stall_us();
     Send(datagram, peer);
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -48,6 +49,8 @@ class Monitor {
   // Whether heartbeats pass between this node and a peer.
   bool IsObserved() const { return silence_timeout_ms_.value() > 0; }
   void NoteActivity() { stall_meter_.NoteActivity(); }
+  // Until that monotonic time, this node's own load explains its stalls, so it reports none.
+  void SuppressStallsUntil(int64_t time_us) { stalls_suppressed_until_us_ = time_us; }
 
  private:
   struct ReceivedDatagram {
@@ -83,6 +86,7 @@ class Monitor {
   Metric& silence_timeout_ms_;
   Metric& finding_count_;
   StallMeter stall_meter_;
+  std::atomic<int64_t> stalls_suppressed_until_us_ = 0;
   Topology posted_topology_;  // The owner's copy.
 
   std::unique_ptr<DatagramSocket> socket_;

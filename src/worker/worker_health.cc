@@ -7,6 +7,11 @@ namespace {
 
 constexpr int64_t kDiskTestIntervalUs = 5 * kMicrosecondsPerMillisecond;
 constexpr int64_t kTransactionHoldTimeoutUs = kMicrosecondsPerSecond;
+// So much new log in one iteration of the loop is a bulk write. Its checkpoints saturate the disks
+// of both placements for seconds, at different times, and a failover would only move that load.
+constexpr uint64_t kMinBulkWriteBytes = 64 << 10;
+constexpr int64_t kBulkWriteDurationUs = 10 * kMicrosecondsPerSecond;
+constexpr int64_t kBulkSyncWaitUs = kMicrosecondsPerSecond;
 constexpr const char* kSuspicionReason = "its worker is suspected";
 
 std::vector<health::Endpoint> MakeEndpoints(
@@ -28,6 +33,19 @@ WorkerHealth::WorkerHealth(replication::Host& host, EventLoop& probe_loop, PeerN
       monitor_(host.config(), host.loop(), probe_loop, {.on_peer_stall = [this] { TestDisk(); }}),
       hold_timer_(host.loop()),
       disk_test_timer_(host.loop()) {}
+
+void WorkerHealth::NoteActivity() {
+  monitor_.NoteActivity();
+  const uint64_t size_bytes = host_.log().GetUnsyncedBytes();
+  if (size_bytes < std::exchange(unsynced_bytes_, size_bytes) + kMinBulkWriteBytes) return;
+  if (is_suspected_) return;  // Its stall came first, and it may only be catching up.
+  bulk_write_until_us_ = host_.loop().GetMonotonicTimeUs() + kBulkWriteDurationUs;
+  monitor_.SuppressStallsUntil(bulk_write_until_us_);
+}
+
+int64_t WorkerHealth::GetBulkSyncWaitUs() const {
+  return host_.loop().GetMonotonicTimeUs() < bulk_write_until_us_ ? kBulkSyncWaitUs : 0;
+}
 
 void WorkerHealth::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.has_health() || !update.coordinators().empty() ||

@@ -18,10 +18,14 @@ class WorkerHealth {
                PlacementTable& placements);
 
   void Start() { monitor_.Start(); }
-  void NoteActivity() { monitor_.NoteActivity(); }
+  // Call it in each iteration of the loop.
+  void NoteActivity();
   // Call it after the placements have been configured from `update`.
   void ApplyUpdate(const rpc::PrimaryMessage& update);
   int64_t GetPeerTimeoutUs() const;
+  // The wait for a log sync that is normal for this worker and its peers, which is zero unless it
+  // has recently logged a bulk write.
+  int64_t GetBulkSyncWaitUs() const;
 
  private:
   using Deactivations = std::map<NodeId, shard::Evidence>;
@@ -46,6 +50,8 @@ class WorkerHealth {
   bool is_deactivated_ = false;
   bool is_suspected_ = false;
   int64_t peer_timeout_us_ = 0;
+  uint64_t unsynced_bytes_ = 0;  // In the previous iteration.
+  int64_t bulk_write_until_us_ = 0;
   Timer hold_timer_;
   Timer disk_test_timer_;
 };

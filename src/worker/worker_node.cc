@@ -40,7 +40,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
       scheduler_(loop, {.on_flush = [this] { Flush(); },
                         .on_tick =
                             [this] {
-                              scheduler_.AdaptTickInterval(GetPeakSyncWaitUs());
+                              scheduler_.AdaptTickInterval(placements_.GetPeakSyncWaitUs());
                               offload_policy_.RecordUtilization(loop_.MeasureUtilization());
                               const bool peers_wait = peers_.Tick(health_.GetPeerTimeoutUs());
                               return placements_.Tick() || peers_wait;

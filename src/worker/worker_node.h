@@ -50,7 +50,9 @@ class WorkerNode : public replication::Host {
   rpc::FencingTokens& fencing_tokens() override { return fencing_tokens_; }
   ResourceScheduler& resources() override { return resources_; }
   int64_t GetRunningTimeUs() const override { return scheduler_.running_time_us(); }
-  int64_t GetPeakSyncWaitUs() const override { return placements_.GetPeakSyncWaitUs(); }
+  int64_t GetPeakSyncWaitUs() const override {
+    return std::max(placements_.GetPeakSyncWaitUs(), health_.GetBulkSyncWaitUs());
+  }
   void SchedulePoll(ShardId shard_id) override { placements_.SchedulePoll(shard_id); }
   void SchedulePollAfterSync(ShardId shard_id) override {
     placements_.SchedulePollAfterSync(shard_id);

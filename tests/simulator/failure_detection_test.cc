@@ -190,6 +190,25 @@ TEST_F(SuspectedLeaderTest, StallOfEveryDiskDeactivatesNoWorker) {
   EXPECT_EQ(deactivations.hit_count(), initial_count);
 }
 
+TEST_F(SuspectedLeaderTest, SlowDiskRemovesNoPlacementUntilTenSecondsAfterABulkWrite) {
+  ASSERT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
+  ASSERT_TRUE(session_.QueryBlocking("CREATE TABLE notes (body text)").ok());
+  ASSERT_TRUE(session_
+                  .QueryBlocking("INSERT INTO notes SELECT md5(random()::text) "
+                                 "FROM generate_series(1, 10000)")
+                  .ok());
+  follower_->process().set_disk_slowdown(1000);  // A sync takes 0.1 to 2 s.
+  const int64_t start_time_us = scheduler_.now_us();
+  const auto get_elapsed_seconds = [&] {
+    return (scheduler_.now_us() - start_time_us) / kMicrosecondsPerSecond;
+  };
+  const auto has_follower = testing::Contains(testing::ElementsAre(follower_->name(), "f"));
+  while (get_elapsed_seconds() < 30 && testing::Value(ListActivePlacements().rows, has_follower)) {
+    ASSERT_TRUE(InsertRow());
+  }
+  EXPECT_THAT(get_elapsed_seconds(), testing::AllOf(testing::Ge(9), testing::Lt(30)));
+}
+
 TEST_F(SuspectedLeaderTest, HandoverAfterAFailoverWaitsForAnOlderSnapshot) {
   ASSERT_TRUE(transaction_.QueryBlocking("COMMIT").ok());
   ASSERT_TRUE(transaction_.QueryBlocking("BEGIN ISOLATION LEVEL REPEATABLE READ").ok());
