@@ -19,7 +19,7 @@ Three refinements keep that wait rare:
 
 - **Column masks.** A step records which columns of reference tables it reads. A write that only updates unreferenced columns affects neither foreign key checks nor readers of
   other columns. Those wait neither for the announcement nor for their worker to receive the version.
-- **Withdrawal.** After 100 ms the writer releases the announcement, waits for the slow coordinator, and announces again.
+- **Withdrawal.** After 250 ms the writer releases the announcement, waits for the slow coordinator, and announces again.
 - **Late barriers.** A loop proposes no barrier in an announcement's first 10 ms, and one at a time. Each reaches every coordinator, and most announcements end sooner.
 
 ## Options that were not built

@@ -25,7 +25,7 @@ constexpr int64_t kMaxDrainTimeoutUs = 1600 * kMicrosecondsPerMillisecond;
 constexpr int kShortAttemptCount = 8;
 // An announcement that takes longer is withdrawn until the slow coordinator has answered or lost
 // its session, because it makes the readers of its columns pass barriers.
-constexpr int64_t kAnnouncementTimeoutUs = 100 * kMicrosecondsPerMillisecond;
+constexpr int64_t kAnnouncementTimeoutUs = 250 * kMicrosecondsPerMillisecond;
 constexpr int64_t kNoDeadline = std::numeric_limits<int64_t>::max();
 constexpr int64_t kWorkerRetryIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxWaitUs = 60 * kMicrosecondsPerSecond;

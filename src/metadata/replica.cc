@@ -400,6 +400,7 @@ void Replica::UpdateStandbyState(const Snapshot& previous, const Changes& change
   }
   health_->UpdateShardCounts(shard_changes);
   feed_history_.RecordChanges(snapshot_->index, changes.node_ids, shard_changes);
+  feed_history_.RecordReferenceChanges(snapshot_->reference_version, changes.reference_changes);
   if (shard_index_) shard_index_->Update(previous, *snapshot_, shard_changes);
 }
 

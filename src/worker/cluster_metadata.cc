@@ -45,7 +45,11 @@ void ClusterMetadata::ApplyUpdate(const rpc::PrimaryMessage& update) {
   uint64_t version = update.reference_version() - update.reference_changes_size();
   bool resets_references = update.resets_references();
   for (const std::string& change : update.reference_changes()) {
-    pending_versions_.push_back({++version, std::exchange(resets_references, false), change});
+    // A registration names the applied version, so a new primary repeats those that were pending.
+    const uint64_t last_version =
+        pending_versions_.empty() ? reference_version : pending_versions_.back().number;
+    if (++version <= last_version && !resets_references) continue;
+    pending_versions_.push_back({version, std::exchange(resets_references, false), change});
   }
   ApplyReferenceChanges();
   stored_position = std::max(stored_position, update.stored_position());

@@ -1,10 +1,19 @@
 #include "metadata/primary/feed_history.h"
 
+#include "common/check.h"
+#include "common/shrinkable_limit.h"
+
 namespace kintsugi::metadata {
+namespace {
+
+const ShrinkableLimit<size_t> kMaxReferenceBytes("metadata.max_reference_history_bytes", 1 << 20,
+                                                 256);
+
+}  // namespace
 
 void FeedHistory::Reset(LogIndex index) {
+  *this = {};
   start_index_ = index;
-  indexes_.clear();
 }
 
 void FeedHistory::RecordChanges(LogIndex index, std::span<const NodeId> node_ids,
@@ -14,6 +23,34 @@ void FeedHistory::RecordChanges(LogIndex index, std::span<const NodeId> node_ids
     for (const NodeId id : change.previous_node_ids) EditIndexes(id).shards = index;
     for (const NodeId id : change.current_node_ids) EditIndexes(id).shards = index;
   }
+}
+
+void FeedHistory::RecordReferenceChanges(uint64_t reference_version,
+                                         std::span<const std::string> changes) {
+  KINTSUGI_CHECK(reference_changes_.empty() ||
+                 last_reference_version_ + changes.size() == reference_version);
+  last_reference_version_ = reference_version;
+  for (const std::string& change : changes) {
+    if (change.size() > kMaxReferenceBytes) {
+      reference_changes_.clear();
+      reference_bytes_ = 0;
+    } else {
+      reference_bytes_ += sizeof(change) + reference_changes_.emplace_back(change).size();
+    }
+  }
+  for (; reference_bytes_ > kMaxReferenceBytes; reference_changes_.pop_front()) {
+    reference_bytes_ -= sizeof(std::string) + reference_changes_.front().size();
+  }
+}
+
+std::optional<std::vector<std::string>> FeedHistory::ListReferenceChangesAfter(
+    uint64_t reference_version) const {
+  if (reference_version > last_reference_version_ ||
+      last_reference_version_ - reference_version > reference_changes_.size()) {
+    return std::nullopt;
+  }
+  const auto count = static_cast<int64_t>(last_reference_version_ - reference_version);
+  return std::vector(reference_changes_.end() - count, reference_changes_.end());
 }
 
 bool FeedHistory::HaveShardsChanged(NodeId worker_id, LogIndex after_index) const {

@@ -26,6 +26,12 @@ constexpr int64_t kPositionRoundIntervalUs = 2 * kMicrosecondsPerMillisecond;
 constexpr int64_t kHealthIntervalUsPerWorker = 60;
 constexpr size_t kMaxPendingOutputBytes = size_t{256} << 20;
 
+UpdateQueue::SharedBytes SerializeReferenceChanges(const std::vector<std::string>& changes) {
+  rpc::PrimaryMessage message;
+  message.mutable_reference_changes()->Add(changes.begin(), changes.end());
+  return std::make_shared<const std::string>(message.SerializeAsString());
+}
+
 // If `change` is a step of a repair, returns the workers that act on it. Witnesses and former
 // placements never do.
 std::optional<InvolvedNodes> ListRepairParticipants(const Snapshot& previous, const Snapshot& state,
@@ -135,7 +141,15 @@ void WorkerDirectory::Attach(NodeId id, std::shared_ptr<WorkerRegistrar::Link> l
   }
   worker.feed.SetHealthConfig(suspicions_.MakeHealthConfig(id));
   if (registration.reference_version() == state.reference_version) return Flush(worker);
-  Flush(worker, GetSerializedReferences());
+  const std::optional<std::vector<std::string>> changes =
+      context_.feed_history.ListReferenceChangesAfter(registration.reference_version());
+  if (!changes || registration.reference_version() == 0 ||
+      IsPositionLost(state, registration.history_position())) {
+    KINTSUGI_PROBE("metadata.all_references_sent");
+    return Flush(worker, GetSerializedReferences());
+  }
+  KINTSUGI_PROBE("metadata.missed_references_sent");
+  Flush(worker, SerializeReferenceChanges(*changes));
 }
 
 bool WorkerDirectory::CanResumeFeed(NodeId id, const rpc::Registration& registration) const {
@@ -357,10 +371,7 @@ void WorkerDirectory::OnApplied(const Snapshot& previous, const Changes& changes
   UpdateQueue::SharedBytes serialized_references;
   if (!changes.reference_changes.empty()) {
     serialized_references_ = nullptr;
-    rpc::PrimaryMessage message;
-    message.mutable_reference_changes()->Add(changes.reference_changes.begin(),
-                                             changes.reference_changes.end());
-    serialized_references = std::make_shared<const std::string>(message.SerializeAsString());
+    serialized_references = SerializeReferenceChanges(changes.reference_changes);
   }
   const bool concerns_all =
       previous.history_position.sync_id() != state.history_position.sync_id() ||

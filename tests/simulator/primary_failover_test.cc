@@ -1,0 +1,81 @@
+// The loss of the primary, on six simulated workers in three racks.
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "common/probe.h"
+#include "common/shrinkable_limit.h"
+#include "simulator/session.h"
+
+namespace kintsugi::simulator {
+namespace {
+
+constexpr int64_t kMillisecondUs = kMicrosecondsPerMillisecond;
+constexpr int64_t kSecondUs = kMicrosecondsPerSecond;
+
+class PrimaryFailoverTest : public testing::Test {
+ protected:
+  PrimaryFailoverTest() {
+    for (const auto& [name, limit] : GetShrinkableLimits()) limit->set_shrunk(false);
+    scheduler_.RunFor(5 * kSecondUs);
+    session_.set_timeout_us(60 * kSecondUs);
+    primary_ =
+        cluster_.FindMachine(FetchValue("SELECT node_name FROM kintsugi.nodes WHERE is_primary"));
+    survivor_ = cluster_.coordinators()[cluster_.coordinators()[0] == primary_ ? 1 : 0];
+    session_.Disconnect();
+    session_.PinCoordinator(survivor_);
+  }
+
+  void CreateTables(int shard_count) {
+    Execute("CREATE TABLE depots (id integer PRIMARY KEY, name text)");
+    Execute("CREATE TABLE items (id integer, depot_id integer)");
+    Execute(
+        fmt::format("SELECT create_reference_table('depots'), create_distributed_table('items', "
+                    "'id', shard_count => {})",
+                    shard_count));
+    Execute("INSERT INTO depots VALUES (1, 'north')");
+    Execute(fmt::format("INSERT INTO items SELECT generate_series(1, {}), 1", 8 * shard_count));
+    scheduler_.RunFor(5 * kSecondUs);
+  }
+  void Execute(const std::string& sql) {
+    const QueryResult result = session_.QueryBlocking(sql);
+    EXPECT_TRUE(result.ok()) << sql << ": " << result.message;
+  }
+  std::string FetchValue(const std::string& sql) {
+    return session_.QueryBlocking(sql).rows.at(0).at(0);
+  }
+  static uint64_t GetHitCount(std::string_view probe_name) {
+    return GetProbes().at(probe_name)->hit_count();
+  }
+  static void Pause(Machine& machine) {
+    machine.AdjustCondition(&Machine::Conditions::pause_count, 1);
+  }
+
+  Scheduler scheduler_{4};
+  Verdict verdict_;
+  Cluster cluster_{&scheduler_, &verdict_, "detect_rack"};
+  Session session_{&cluster_, &verdict_, "client"};
+  Machine* primary_ = nullptr;
+  Machine* survivor_ = nullptr;  // Another coordinator.
+};
+
+TEST_F(PrimaryFailoverTest, WorkersGetOnlyTheReferenceWritesThatTheyMissed) {
+  CreateTables(6);
+  for (const Machine* worker : cluster_.workers())
+    cluster_.network().CutLink(primary_->name(), worker->name());
+  Execute("UPDATE depots SET name = 'east'");
+  Execute("UPDATE depots SET name = name || 'ern'");
+  const uint64_t reset_count = GetHitCount("metadata.all_references_sent");
+  Pause(*primary_);
+  for (int id = 1; id <= 20; ++id) {
+    EXPECT_EQ(
+        FetchValue(fmt::format(
+            "SELECT name FROM items JOIN depots ON depots.id = depot_id WHERE items.id = {}", id)),
+        "eastern");
+  }
+  EXPECT_EQ(GetHitCount("metadata.all_references_sent"), reset_count);
+}
+
+}  // namespace
+}  // namespace kintsugi::simulator
