@@ -6,6 +6,7 @@
 namespace kintsugi::metadata {
 namespace {
 
+constexpr size_t kChangeOverheadBytes = 32;
 const ShrinkableLimit<size_t> kMaxReferenceBytes("metadata.max_reference_history_bytes", 1 << 20,
                                                  256);
 
@@ -35,11 +36,11 @@ void FeedHistory::RecordReferenceChanges(uint64_t reference_version,
       reference_changes_.clear();
       reference_bytes_ = 0;
     } else {
-      reference_bytes_ += sizeof(change) + reference_changes_.emplace_back(change).size();
+      reference_bytes_ += kChangeOverheadBytes + reference_changes_.emplace_back(change).size();
     }
   }
   for (; reference_bytes_ > kMaxReferenceBytes; reference_changes_.pop_front()) {
-    reference_bytes_ -= sizeof(std::string) + reference_changes_.front().size();
+    reference_bytes_ -= kChangeOverheadBytes + reference_changes_.front().size();
   }
 }
 
