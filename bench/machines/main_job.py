@@ -23,7 +23,7 @@ from traffic import END_LINE, FAULT_LINE, FIRST_SECOND_LINE
 LOST_RACK = "rack-1"
 SAMPLE_INTERVAL_SECONDS = 0.1
 FAILOVER_SECONDS = 5
-TRAFFIC_OPTIONS = {"reference_writes": "4", "connections": "1024", "threads": "2", "warmup": "2",
+TRAFFIC_OPTIONS = {"reference_writes": "4", "connections": "384", "threads": "2", "warmup": "2",
                    "request_timeout": "5", "no_verify_placements": "true", "fault_command": "true"}
 METRIC_PATTERN = re.compile(r"^kintsugi_(\w+) (\d+)$", re.MULTILINE)
 ELECTION_PATTERN = re.compile(r"^time=(\S+) .*primary elected.* term=(\d+)", re.MULTILINE)

@@ -36,6 +36,8 @@ constexpr int64_t kMaxSuspicion = 1000;
 // machine is often another one a minute later.
 constexpr int64_t kMinFlappingTime = 20;
 constexpr int64_t kMinFlappingTimeIfNoisy = 50;
+// From this sum on, it is likely to be silent at any short pause of another machine.
+constexpr int64_t kMinUnstableTime = 3;
 // A worker that answers, and is inactive for this long, is about to have its placements rebuilt.
 constexpr int64_t kMinLastingSlowness = 6;
 constexpr int64_t kMaxPauseOfSlowWorker = 2;
@@ -72,7 +74,7 @@ void Arbiter::Update(const Reports& reports, int64_t now_us) {
       std::min(now_us - std::exchange(now_us_, now_us), kMaxUpdateIntervalUs);
   Conditions conditions =
       ring_.FindAgreedConditions(reports, [this](NodeId id) { return HasSymptom(id); });
-  std::map<NodeId, RackSilence> rack_silences = ring_.FindSilentRackWorkers(conditions);
+  std::map<NodeId, RackSilence> rack_silences = FindRackSilences(conditions);
   silent_ids_.clear();
   for (const auto& [id, condition] : conditions) {
     if (condition.IsSilent()) silent_ids_.insert(id);
@@ -146,6 +148,24 @@ bool Arbiter::IsRecent(const Episode& episode) const {
 
 bool Arbiter::IsClusterNoisy(std::string_view excluded_rack) const {
   return symptom_times_us_.size() - symptom_times_us_.count(excluded_rack) >= kMinNoisyRackCount;
+}
+
+// A rack with a machine that keeps pausing needs more than a short silence.
+std::map<NodeId, RackSilence> Arbiter::FindRackSilences(Conditions conditions) const {
+  std::set<std::string_view> unstable_racks;
+  for (const auto& [id, condition] : conditions) {
+    const auto found = histories_.find(id);
+    if (condition.IsSilent() && found != histories_.end() &&
+        found->second.active_slow_time_us.GetValue(now_us_) >=
+            kMinUnstableTime * failure_timeout_us_) {
+      unstable_racks.insert(ring_.FindWorker(id)->rack);
+    }
+  }
+  std::erase_if(conditions, [&](const auto& entry) {
+    return entry.second.symptom == SHORT_SILENCE &&
+           unstable_racks.contains(ring_.FindWorker(entry.first)->rack);
+  });
+  return ring_.FindSilentRackWorkers(conditions);
 }
 
 void Arbiter::RecordSymptomTimes(const Conditions& conditions) {

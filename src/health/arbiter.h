@@ -99,6 +99,7 @@ class Arbiter {
   bool HasSymptom(NodeId node_id) const;
   bool MayBeTentative(const History& history) const;
   bool IsRecent(const Episode& episode) const;
+  std::map<NodeId, RackSilence> FindRackSilences(Conditions conditions) const;
   void RecordSymptomTimes(const Conditions& conditions);
   // Drops the workers that are not suspected yet, if too many have the same kind of symptom.
   void IgnoreGeneralFaults(Conditions& conditions) const;

@@ -404,6 +404,23 @@ TEST_F(ArbiterTest, TakesAPausedMachineAndOneOtherWorkerForNoSilentRack) {
   EXPECT_FALSE(RunFor(200).at(10).is_deactivated);
 }
 
+TEST_F(ArbiterTest, NeedsALongSilenceOfARackWithAMachineThatKeepsPausing) {
+  CreateWorkers(400, 20, 40);
+  MakeClusterNoisy();
+  for (int count = 0; count < 10; ++count) {
+    ReportMachine(10, SILENCE, 100);
+    RunFor(100);
+    reports_.clear();
+    RunFor(500);
+  }
+  for (const Symptom symptom : {SHORT_SILENCE, SILENCE}) {
+    ReportMachine(10, SILENCE, 100);
+    ReportMachine(30, symptom, 40);
+    EXPECT_EQ(RunFor(1).at(10).is_deactivated, symptom == SILENCE);
+    reports_.clear();
+  }
+}
+
 TEST_F(ArbiterTest, TakesASlowWorkerForSilentOnlyIfMostObserversDo) {
   for (const NodeId id : {2, 3, 5}) AddFinding(id, 1, NETWORK_DELAY, 15);
   AddFinding(6, 1, SILENCE, 100);
