@@ -41,3 +41,7 @@ The machines mostly waited.
 
 A second cut, at 120,000 operations/s, cost **23 s** and was restored after **41 s**. Its backlog made machines look slow: 6,057 more placements were deactivated, and the primary changed again.
 Its report was not fetched, so only those totals and the logs remain. `rebalance()` after the first rack's return took 163 s without traffic.
+
+## After the first changes
+
+**Question.** Announced reference writes, batched repairs, the noisy-cluster rules and fewer packets each gained on one machine. What is the largest item on the same 400 workers now?
