@@ -45,3 +45,14 @@ Its report was not fetched, so only those totals and the logs remain. `rebalance
 ## After the first changes
 
 **Question.** Announced reference writes, batched repairs, the noisy-cluster rules and fewer packets each gained on one machine. What is the largest item on the same 400 workers now?
+
+**Result** (5ab1f2a0, one run of each). These hosts withheld 17 to 25% of the CPU time, and up to 72% of one machine's. Saturation was 86,000 to 105,000 operations/s, and the old code's
+90,000 and 109,000, so the hosts hide any difference. The servers sent 730,000 packets/s instead of 990,000.
+
+| | at 68,000/s | at 120,000/s, 30% above saturation |
+|---|---|---|
+| election; the last shard's failover | 0.42 s; 1.4 s | 0.24 s; 1.1 s |
+| disruption, and in a healthy window | 1.6 s; 0.22 s | all requests were late |
+| the last repair ends | 8.3 s | 5.5 s |
+
+The stall was gone. But a reference write now took 330 to 550 ms, so four a second on one connection fell behind without limit, and the election was three times slower.
