@@ -36,8 +36,8 @@ constexpr int64_t kMaxSuspicion = 1000;
 // machine is often another one a minute later.
 constexpr int64_t kMinFlappingTime = 20;
 constexpr int64_t kMinFlappingTimeIfNoisy = 50;
-// From this sum on, it is likely to be silent at any short pause of another machine.
-constexpr int64_t kMinUnstableTime = 3;
+// A worker whose recent silences add up to this is likely to be silent together with another.
+constexpr int64_t kMinUnstableTime = 2;
 // A worker that answers, and is inactive for this long, is about to have its placements rebuilt.
 constexpr int64_t kMinLastingSlowness = 6;
 constexpr int64_t kMaxPauseOfSlowWorker = 2;
@@ -156,7 +156,7 @@ std::map<NodeId, RackSilence> Arbiter::FindRackSilences(Conditions conditions) c
   for (const auto& [id, condition] : conditions) {
     const auto found = histories_.find(id);
     if (condition.IsSilent() && found != histories_.end() &&
-        found->second.active_slow_time_us.GetValue(now_us_) >=
+        found->second.active_silent_time_us.GetValue(now_us_) >=
             kMinUnstableTime * failure_timeout_us_) {
       unstable_racks.insert(ring_.FindWorker(id)->rack);
     }
@@ -296,6 +296,7 @@ void Arbiter::ExtendEpisode(History& history, Condition condition, int64_t elaps
   episode.slow_time_us += elapsed_us * severity;
   if (!history.backoff.is_postponed()) {
     history.active_slow_time_us.AddAmount(elapsed_us * severity, now_us_);
+    if (condition.IsSilent()) history.active_silent_time_us.AddAmount(elapsed_us, now_us_);
   }
   const double cost_rate = std::max(
       EstimateWaitingCostUs(condition, 1, request_share, client_load_), request_share * severity);

@@ -86,6 +86,7 @@ class Arbiter {
     double intolerable_time_us = 0;
     DecayingValue<120'000'000> peak_transient_cost_us;
     DecayingValue<30'000'000> active_slow_time_us;  // Weighted by the severity.
+    DecayingValue<30'000'000> active_silent_time_us;
     bool needs_drain = false;  // It stays slow, at a cost that is too low for a deactivation.
     ActivationBackoff backoff;
     int64_t inactive_slow_time_us = 0;  // Of the current postponement, without long silences.

@@ -391,6 +391,10 @@ TEST_F(ArbiterTest, AddsUpNoPausesOfAMachineInANoisyCluster) {
 TEST_F(ArbiterTest, DeactivatesASilentRackOrMachineOfANoisyClusterWithoutFurtherDelay) {
   CreateWorkers(400, 20, 40);
   MakeClusterNoisy();
+  ReportMachine(10, NETWORK_DELAY, 100);
+  RunFor(5000);
+  reports_.clear();
+  RunFor(1);
   for (const NodeId first_id : {10, 30}) ReportMachine(first_id, SHORT_SILENCE, 40);
   EXPECT_EQ(MeasureDeactivationMs(10), 0);
   ReportMachine(15, SILENCE, 0);
