@@ -47,11 +47,11 @@ With 15 coordinators, which stand for the 9 to 18 active SQL threads of the real
 
 **Delayed ACKs.** I expected an ACK for each response that no request follows within 40 ms, which is 45% of them. It was 70%. Once a delayed ACK has timed out, Linux
 acknowledges at once, until a send follows a receive within 40 ms. A send after a pause now clears `TCP_QUICKACK`. Only channels between nodes do that, so the
-load generator stays an ordinary client. The 40 ms cannot be raised: `TCP_DELACK_MAX_US` only lowers them.
+load generator stays an ordinary client. The 40 ms cannot be raised by a socket option.
 
 **Parallel confirmations at any load.** A SQL thread with between 64 calls and two per worker left the proofs to the leaders, to spare three coordinators. At the target size that is
 nearly always. It costs a second round trip and a second wake-up of the leader, and its ACKs travel on links that are even quieter. The price of the change is that
-coordinators handle 28% more packets; `read_proof = "confirmation"` still moves them to the workers. A confirmation's timeout of 50 ms was below the p99 there,
+coordinators handle about a quarter more packets; `read_proof = "confirmation"` still moves them to the workers. A confirmation's timeout of 50 ms was below the p99 there,
 and each timeout repeats a read. It now rises to 200 ms with the mean latency, and a follower that has let one expire is not asked again until it answers.
 
 ### Half as many heartbeats
@@ -66,9 +66,10 @@ round trip or recent jitter rules out. Workers do this from 32 on. In a smaller 
 | CPU time of the heartbeat thread, idle; loaded, ms | 9.4; 10.6 | 7.3; 7.8 |
 | Three of four observers report `SHORT_SILENCE`: mean; maximum of 200 simulated runs, ms | 33.7; 46.0 | 31.5; 47.1 |
 | The same for `SILENCE` | 85.4; 96.6 | 82.9; 98.5 |
-| The same for a packet loss of 5%: mean of 50 runs | 381 | 780 |
+| 40 processes, a rack of five stopped: most; all are suspected, mean of 14 stops | 34.0; 39.9 | 32.3; 42.9 |
+| Three of four observers report a packet loss of 5%: mean of 50 runs | 381 | 780 |
 
-The last row is the price. With the longer period forced on its six workers, `detect_slow_worker` missed its deadline of a second in 8 of 160 seeds for that reason.
+The last row is the price, with 3 ms for a rack's last worker. With the longer period forced on its six workers, `detect_slow_worker` missed its deadline of a second in 8 of 160 seeds for that reason.
 
 | not built | why not |
 |---|---|
@@ -81,3 +82,40 @@ The last row is the price. With the longer period forced on its six workers, `de
 The balancer and repairs kept most workers probed, and each of a coordinator's three SQL threads pinged each of them five times a second, unless it had other answers. The probes exist to find connections in TCP's
 retransmission backoff. An idle connection that has answered has nothing to retransmit, so only the first thread keeps pinging. That one is always active, and its traffic replaces nearly all of its pings.
 By calculation this saves a coordinator of 400 workers up to 4,000 pings a second, or 12,000 packets, less what the primary has since stopped requesting. It was not measured, because nothing keeps workers probed on one quiet machine.
+
+### Together
+
+a078d397 against the delayed ACKs, confirmations and heartbeats, alternating, with nine coordinators and at load averages of 46 to 207. Both request confirmations in parallel here, because few calls are in flight.
+
+| per worker and second | before | after |
+|---|---|---|
+| packets between nodes at 170 operations/s | 1,251 / 1,253 / 1,232 | 1,045 / 1,031 / 1,000 |
+| at 300 | 1,693 / 1,676 / 1,638 | 1,444 / 1,452 / 1,479 |
+| CPU time of all nodes at 170, ms | 107 / 120 / 112 | 106 / 101 / 96 |
+| at 300 | 150 / 138 / 139 | 138 / 139 / 130 |
+| six workers, 192 connections: 1,000 operations/s, while the load average fell from 105 to 63 | 30 / 69 / 98 / 138 | 40 / 66 / 80 / 152 |
+| their CPU time for an operation, us | 124 / 86 / 85 / 77 | 110 / 89 / 83 / 76 |
+
+## Tried and not kept
+
+**Workers that sleep between batches.** They do so only if two packets arrive within the interval, which they do not at this size. A temporary build forced an interval on 20 workers
+at 300 operations/s each, alternating within one run. I expected 13% from 2 ms. But a request's own cache misses remain, coordinators wake more often, and workers send more pure ACKs.
+
+| interval | wake-ups of the worker's loop | CPU time of all nodes, ms | packets | median latency, ms |
+|---|---|---|---|---|
+| none | 811 / 841 / 877 | 164 / 180 / 166 | 1,748 / 1,763 / 1,791 | 2.0 / 1.2 / 0.9 |
+| 2 ms | 481 / 484 / 484 | 158 / 168 / 157 | 1,815 / 1,815 / 1,830 | 2.5 / 2.5 / 2.4 |
+| 4 ms | 242 / 242 / 242 | 155 / 141 / 148 | 1,823 / 1,782 / 1,833 | 4.3 / 4.2 / 4.1 |
+
+That is 5% and 13% of the CPU time, for more of the packets that limit the real machines. The sleep would also count as the loop's delay, by which leaders are balanced.
+
+## What stands in the way of 250 us
+
+At 300 operations/s an operation still takes 450 us here. It needs 4.9 packets between nodes and five wake-ups, and each wake-up costs 27 us or more before any work.
+
+| remaining item | size | why it stays |
+|---|---|---|
+| Read confirmations | A build that skips them sent 1,130 packets instead of 1,546, and took 136 ms instead of 145 (one run each). | A lease rests on clocks. One round trip to a majority of the voters could prove all of a thread's reads at once, without them. But it needs Raft's rules for forgetful and replaced voters, and either a wait for every pending entry or a list of the shards that those change. It was not built. |
+| Log syncs | 15% of the CPU time, and five wake-ups each. | An interval of 8 ms would save about a third of them, by calculation, and delay each write by 3 to 4 ms. |
+| Load samples, ticks and the test of the loop | 5% at 170 operations/s. | They measure the loop's delay, which needs a wake-up at a known time. |
+| Requests, responses and entries | Over half of the rest. | Nothing shares a packet without a delay of several milliseconds. |
