@@ -16,6 +16,7 @@ Each `ROLLBACK TO` did the same without any other client. A transaction of small
 
 **Fix.** The last two: see `TransactionView` and [the leader's description](../../src/shard/README.md#what-the-connection-holds). The time slices and the escalation after 5,000 writes are gone.
 A view keeps its last 8 to 16 short writes under a savepoint, so a lock conflict or a short `ROLLBACK TO` undoes only those. It expires once others' entries have cost a few times as much as building it again.
+The first version missed reads of several shards: a write of another client after their snapshot still made them repeat everything. The view now catches up only to that snapshot.
 
 `bench/scale/long_transactions.py`, on a shared machine with a load average of about 65 on 32 cores. The other client writes in a closed loop.
 
@@ -42,7 +43,7 @@ A view keeps its last 8 to 16 short writes under a savepoint, so a lock conflict
 **Cost.** A large transaction that meets other writers runs three times on its leader: at first, on its view and at its commit. A statement on a view takes a thread hand-off,
 and small statements share the shard evenly with the other client, which the time slices starved. So they can take longer than before.
 
-**What remains.** All writes run again after a schema change, a cancelled write, or a `ROLLBACK TO` beyond the savepoint. So they do for a statement
-whose snapshot lacks a later write of the rows that it scans, which needs an older state than the view has.
+**What remains.** All writes run again after a schema change, a cancelled statement, or a `ROLLBACK TO` beyond the savepoint. So they do for a statement that needs an older
+state than the view has: a `REPEATABLE READ` scan of rows that others have changed, between writes, or a write without a key whose keys others have changed since its snapshot.
 
 **Tests.** `tests/simulator/long_transaction_test.cc` counts SQLite's instructions, and compares random transactions with a model. The scenario `interleave_long_transaction` covers `view_applies_entries`.

@@ -72,7 +72,11 @@ Step ShardExecutor::RunStatement(const RequestPointer& request) {
       if (const auto step = reader_.RunUnlessLatest(request, transaction.get())) return *step;
     }
   } else if (message.has_snapshot()) {
-    if (const auto step = reader_.RunUnlessLatest(request, transaction.get())) return *step;
+    const auto read_on_view = [&](const PinnedCommitPointer& commit) {
+      return ReadSnapshotOnView(request, transaction, commit);
+    };
+    if (const auto step = reader_.RunUnlessLatest(request, transaction.get(), read_on_view))
+      return *step;
   }
   return Execute(request, transaction);
 }
@@ -263,6 +267,19 @@ Step ShardExecutor::ExecuteOnView(const RequestPointer& request,
                    }
                  });
   return Step::kDone;
+}
+
+std::optional<Step> ShardExecutor::ReadSnapshotOnView(
+    const RequestPointer& request, const std::shared_ptr<Transaction>& transaction,
+    const PinnedCommitPointer& commit) {
+  // Each attempt replaces the collector, which a job might be using.
+  if (request->lock_collector || !views_.MayUseView(*transaction)) return std::nullopt;
+  views_.NoteRollbacks(*transaction);
+  std::optional<storage::ExecuteResult> result;
+  if (const auto step = views_.ReadSnapshot(request, transaction, commit, result)) return step;
+  if (!result) return std::nullopt;
+  NoteBackgroundStatementEnd(*transaction);
+  return FinishStatement(*request, transaction.get(), *std::move(result));
 }
 
 void ShardExecutor::NoteBackgroundStatementEnd(Transaction& transaction) {

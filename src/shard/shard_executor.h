@@ -35,6 +35,10 @@ class ShardExecutor {
                                            bool needs_row_locks);
   Step ExecuteOnView(const RequestPointer& request,
                      const std::shared_ptr<Transaction>& transaction);
+  // Returns nothing unless the transaction's view can show the snapshot of the READ `request`.
+  std::optional<Step> ReadSnapshotOnView(const RequestPointer& request,
+                                         const std::shared_ptr<Transaction>& transaction,
+                                         const PinnedCommitPointer& commit);
   void NoteBackgroundStatementEnd(Transaction& transaction);
   Step FinishStatement(PendingRequest& request, Transaction* transaction,
                        storage::ExecuteResult result);

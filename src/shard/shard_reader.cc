@@ -102,7 +102,8 @@ bool ShardReader::OpenReader(const storage::ShardSnapshot& image, Lsn lsn) {
 }
 
 std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
-                                                 const Transaction* transaction) {
+                                                 const Transaction* transaction,
+                                                 ViewReader read_on_view) {
   const size_t write_count = transaction != nullptr && request->request.has_write()
                                  ? transaction->write_ends.size()
                                  : request->request.read().write_count();
@@ -113,6 +114,9 @@ std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
   if (const auto step = snapshot_resolver_.ResolveRead(*request, commit)) return step;
   if (!commit && (transaction == nullptr || write_count == transaction->write_ends.size()))
     return {};
+  if (read_on_view && transaction != nullptr && write_count == transaction->write_ends.size()) {
+    if (const auto step = read_on_view(commit)) return step;
+  }
   if (!snapshot_reads_.HasCapacityFor(*request)) return Step::kBlocked;
 
   PrivateView::Definition view = {.last_lsn = store_.applied_lsn()};

@@ -27,8 +27,10 @@ class ShardReader {
   // For a READ with a snapshot, of `transaction` unless that is null. Returns nothing if the
   // shard's latest rows give the right answer now. Otherwise it waits, or runs on a private view.
   // A WRITE returns from there to its queue, with its `snapshot_outcome`.
-  std::optional<Step> RunUnlessLatest(const RequestPointer& request,
-                                      const Transaction* transaction);
+  // A READ of all the transaction's writes first tries `read_on_view`, if that is not null.
+  using ViewReader = Function<std::optional<Step>(const PinnedCommitPointer&)>;
+  std::optional<Step> RunUnlessLatest(const RequestPointer& request, const Transaction* transaction,
+                                      ViewReader read_on_view = nullptr);
   // Whether the answer needs no proof from this leader.
   bool IsConfirmedBySender(const PendingRequest& request) const;
   // Runs a READ in the background on the latest rows, and the writes of `transaction` if not null.

@@ -19,12 +19,12 @@ constexpr uint64_t kReplayBatchBytes = 1 << 20;
 // Of one shard. The steps of writes may exceed it by as many again.
 const ShrinkableLimit<size_t> kMaxReadCount("reader.max_snapshot_read_count", 256, 1);
 
+}  // namespace
+
 bool ServesWrite(const PendingRequest& request) {
   return request.request.has_write() ||
          request.request.statement().transaction_state().has_written_table_id();
 }
-
-}  // namespace
 
 // The fields below `is_fetching` belong to the background job while it is set.
 struct SnapshotReads::Read {

@@ -13,6 +13,9 @@
 
 namespace kintsugi::shard {
 
+// Whether `request` is a WRITE, or a READ of a statement that writes.
+bool ServesWrite(const PendingRequest& request);
+
 // Runs long reads in the background on private views of a shard, and streams their rows: one
 // partial response for each continuation that the client sends. A WRITE gets only its
 // `snapshot_outcome` there, and returns to its queue.

@@ -23,6 +23,8 @@ class TransactionView {
       : shard_id_(shard_id), image_(std::move(image)), applied_lsn_(file_lsn) {}
 
   Lsn applied_lsn() const { return applied_lsn_; }
+  // The highest timestamp of those entries. Requires an earlier ApplyEntries().
+  LogicalTime max_timestamp() const { return state_.max_timestamp(); }
   // How many of the transaction's statements it has.
   size_t write_count() const { return write_count_; }
   // Whether the next blocking call must undo a long statement.

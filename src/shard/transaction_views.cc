@@ -6,6 +6,8 @@
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
 #include "io/long_job_group.h"
+#include "replication/paced_job.h"
+#include "shard/snapshot_reads.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -23,6 +25,9 @@ const ShrinkableLimit<uint64_t> kMinLifetimeEntryCount("transaction_view.min_lif
                                                        8192, 8);
 constexpr uint64_t kMaxLifetimeEntryCount = 1 << 20;
 constexpr uint64_t kWrittenBytesPerLifetimeEntry = 64;
+// A larger result is streamed from a private view of its own.
+const ShrinkableLimit<uint64_t> kMaxSnapshotResultBytes(
+    "transaction_view.max_snapshot_result_bytes", 4 << 20, 128);
 
 using RecordReader = std::function<Result<std::vector<storage::LogRecord>>()>;
 
@@ -39,6 +44,26 @@ Status CatchUp(TransactionView& view, const RecordReader& read_records, Lsn last
   return view.applied_lsn() == last_lsn && writes != nullptr ? view.ApplyWrites(*writes) : Status();
 }
 
+// A READ of a snapshot, which stays among the blocked requests while a job runs it.
+struct SnapshotRead {
+  // Blocking. Requires that `view` has the transaction's writes, and every entry of the snapshot.
+  void Run(TransactionView& view, ShardId shard_id) {
+    has_ended = true;
+    if (view.max_timestamp() > timestamp) return;
+    result =
+        view.Execute(request->request.statement(), {.reference_snapshot = references.get(),
+                                                    .is_read_only = true,
+                                                    .max_result_bytes = kMaxSnapshotResultBytes,
+                                                    .random_salt = shard_id});
+  }
+
+  RequestPointer request;
+  LogicalTime timestamp;
+  std::shared_ptr<const storage::ReferenceSnapshot> references;
+  bool has_ended = false;
+  std::optional<storage::ExecuteResult> result;
+};
+
 }  // namespace
 
 struct TransactionViews::Entry {
@@ -52,6 +77,7 @@ struct TransactionViews::Entry {
   bool is_busy = false;
   std::shared_ptr<std::atomic<bool>> is_cancelled;
   std::weak_ptr<PendingRequest> waiter;
+  std::shared_ptr<SnapshotRead> read;  // That of `waiter`, or null.
   // The transaction has not rolled back any of its first statements since the view's last job.
   size_t valid_write_count = 0;
   int round_count = 0;    // Since its last statement.
@@ -75,14 +101,19 @@ void TransactionViews::NoteRollbacks(const Transaction& transaction) {
   write_count = std::min(write_count, transaction.writes.size());
 }
 
-bool TransactionViews::ShouldUseView(const Transaction& transaction) const {
+bool TransactionViews::MayUseView(const Transaction& transaction) const {
   if (!transaction.is_long || transaction.writes.size() == 0 || transaction.has_own_migration ||
       context_.scheduler.IsResident(transaction)) {
     return false;
   }
-  if (const Entry* entry = FindEntry(transaction)) return entry->failure_count < kMaxFailureCount;
+  const Entry* entry = FindEntry(transaction);
+  return entry == nullptr || entry->failure_count < kMaxFailureCount;
+}
+
+bool TransactionViews::ShouldUseView(const Transaction& transaction) const {
+  if (!MayUseView(transaction)) return false;
   // On a view, the further writes run twice. One repetition is cheaper if no eviction follows.
-  return transaction.was_repeated ||
+  return FindEntry(transaction) != nullptr || transaction.was_repeated ||
          (!transaction.locks_shard && transaction.writes.tail() != nullptr);
 }
 
@@ -91,25 +122,65 @@ bool TransactionViews::HasOverrunBudget(const Transaction& transaction) const {
   return entry != nullptr && entry->has_overrun_budget;
 }
 
-std::optional<Step> TransactionViews::PrepareView(const RequestPointer& request,
-                                                  const std::shared_ptr<Transaction>& transaction) {
+const TransactionViews::EntryPointer& TransactionViews::AddWaiter(
+    const RequestPointer& request, const std::shared_ptr<Transaction>& transaction) {
   EntryPointer& entry = entries_[transaction.get()];
   if (!entry) entry = std::make_shared<Entry>(Entry{.transaction = transaction});
   entry->waiter = request;
-  if (entry->is_busy) return Step::kBlocked;
-  if (entry->view && !entry->view->TruncateWrites(entry->valid_write_count)) {
+  if (entry->read && entry->read->request != request) entry->read = nullptr;
+  return entry;
+}
+
+void TransactionViews::TruncateView(Entry& entry) {
+  if (entry.view && !entry.view->TruncateWrites(entry.valid_write_count)) {
     KINTSUGI_PROBE("transaction_view.rolled_back");
-    DiscardView(*entry);
+    DiscardView(entry);
   }
+  entry.valid_write_count = entry.transaction->writes.size();
+}
+
+void TransactionViews::CreateView(Entry& entry, replication::PinnedCommitPointer commit) {
+  KINTSUGI_PROBE("transaction_view.created");
+  entry.view =
+      std::make_shared<TransactionView>(store_.shard_id(), commit->image, commit->file_lsn);
+  entry.commit = std::move(commit);
+  entry.is_cancelled = std::make_shared<std::atomic<bool>>(false);
+}
+
+std::optional<Step> TransactionViews::ReadSnapshot(const RequestPointer& request,
+                                                   const std::shared_ptr<Transaction>& transaction,
+                                                   const replication::PinnedCommitPointer& commit,
+                                                   std::optional<storage::ExecuteResult>& result) {
+  const EntryPointer& entry = AddWaiter(request, transaction);
+  if (entry->is_busy) return Step::kBlocked;
+  if (entry->read && entry->read->has_ended) {
+    result = std::move(std::exchange(entry->read, nullptr)->result);
+    if (result && result->outcome == storage::ExecuteOutcome::kResultTooLarge) result.reset();
+    if (result) KINTSUGI_PROBE("transaction_view.snapshot_read");
+    return std::nullopt;
+  }
+  TruncateView(*entry);
+  if (!entry->view) CreateView(*entry, commit);
+  const LogicalTime timestamp = request->GetSnapshotTimestamp();
+  entry->read = std::make_shared<SnapshotRead>(
+      SnapshotRead{request, timestamp, request->GetReferences(host_.cluster())});
+  entry->round_end_lsn =
+      std::max(entry->view->applied_lsn(), context_.history.GetLastVisibleLsn(timestamp));
+  StartCatchUp(*request, entry);
+  return Step::kBlocked;
+}
+
+std::optional<Step> TransactionViews::PrepareView(const RequestPointer& request,
+                                                  const std::shared_ptr<Transaction>& transaction) {
+  const EntryPointer& entry = AddWaiter(request, transaction);
+  if (entry->is_busy) return Step::kBlocked;
+  entry->read = nullptr;
+  TruncateView(*entry);
   if (!entry->view) {
-    entry->commit = store_.PinLastCommit();
-    if (!entry->commit) return Step::kStalled;
-    KINTSUGI_PROBE("transaction_view.created");
-    entry->view = std::make_shared<TransactionView>(store_.shard_id(), entry->commit->image,
-                                                    entry->commit->file_lsn);
-    entry->is_cancelled = std::make_shared<std::atomic<bool>>(false);
+    replication::PinnedCommitPointer commit = store_.PinLastCommit();
+    if (!commit) return Step::kStalled;
+    CreateView(*entry, std::move(commit));
   }
-  entry->valid_write_count = transaction->writes.size();
   if (entry->built_lsn == 0 || (entry->round_count < kMaxRoundCount && NeedsLongCatchUp(*entry))) {
     StartCatchUp(*request, entry);
     return Step::kBlocked;
@@ -134,39 +205,46 @@ void TransactionViews::StartCatchUp(const PendingRequest& request, const EntryPo
   const StatementList& writes = entry->transaction->writes;
   // A rollback may change the list during the job. Copying takes time in proportion to its size.
   std::shared_ptr<const StatementList> copied_writes;
-  if (entry->built_lsn == 0 || writes.size() > entry->view->write_count() + kMaxShortBacklog)
+  if (entry->built_lsn == 0 || entry->read ||
+      writes.size() > entry->view->write_count() + kMaxShortBacklog)
     copied_writes = std::make_shared<StatementList>(writes.CopyPrefix(writes.size()));
   auto status = std::make_shared<Status>();
   auto work = [view = entry->view, is_cancelled = entry->is_cancelled, last_lsn, copied_writes,
-               read_records = PrepareRead(host_, store_.shard_id(), *entry->view, last_lsn),
-               status] {
+               read_records = PrepareRead(host_, store_.shard_id(), *entry->view, last_lsn), status,
+               read = entry->read, shard_id = store_.shard_id()] {
     WorkMeter meter(/*budget=*/0, is_cancelled.get());
     meter.Attach();
     *status = CatchUp(*view, read_records, last_lsn, copied_writes.get());
+    if (read && status->ok() && view->applied_lsn() == last_lsn) read->Run(*view, shard_id);
   };
   // `view` lets a discarded one be freed in the background.
-  auto finish = [this, entry, view = entry->view, last_lsn, status]() mutable {
+  auto finish = [this, entry, view = entry->view, last_lsn, status, read = entry->read]() mutable {
     entry->is_busy = false;
     context_.queues.RequestWake();
     host_.SchedulePoll(store_.shard_id());
     if (!entry->view) {
+      if (read) read->result.reset();
       entry->view = std::move(view);
       return DiscardView(*entry);
     }
     view = nullptr;
+    if (read) CheckResult(*entry, read->result);
+    if (!entry->view) return;
     if (!status->ok()) {
       ++entry->failure_count;
       DiscardView(*entry);
     } else if (entry->view->applied_lsn() == last_lsn) {
-      ++entry->round_count;
+      if (!read) ++entry->round_count;
       entry->round_end_lsn = 0;
       if (entry->built_lsn == 0) entry->built_lsn = last_lsn;
     }
   };
   entry->is_busy = true;
-  host_.loop().RunLongJob(
-      long_job_group::MakeStatementId(request.GetJobGroupId(), /*serves_write=*/true),
-      std::move(work), lifetime_.Guard(std::move(finish)));
+  const uint64_t group_id = long_job_group::MakeStatementId(request.GetJobGroupId(),
+                                                            !entry->read || ServesWrite(request));
+  Callback done = lifetime_.Guard(std::move(finish));
+  if (!entry->read) return host_.loop().RunLongJob(group_id, std::move(work), std::move(done));
+  replication::RunPacedJob(host_, WorkClass::kLong, group_id, std::move(work), std::move(done));
 }
 
 void TransactionViews::Execute(const RequestPointer& request, const Transaction& transaction,
@@ -191,22 +269,12 @@ void TransactionViews::Execute(const RequestPointer& request, const Transaction&
   auto finish = [this, entry, outcome, handle_result = std::move(handle_result)]() mutable {
     entry->is_busy = false;
     std::optional<storage::ExecuteResult>& result = outcome->result;
-    if (!outcome->status.ok() ||
-        (result && result->outcome == storage::ExecuteOutcome::kStorageFault)) {
+    if (!outcome->status.ok()) {
       ++entry->failure_count;
       DiscardView(*entry);
-      result.reset();
     }
+    CheckResult(*entry, result);
     if (!result) return handle_result(std::nullopt);
-    entry->failure_count = entry->round_count = 0;
-    entry->round_end_lsn = 0;
-    // Neither flag concerns the shard's connection.
-    result->has_reset_schema = false;
-    if (std::exchange(result->is_transaction_rolled_back, false)) {
-      KINTSUGI_PROBE("transaction_view.lost");
-      entry->has_overrun_budget |= result->outcome == storage::ExecuteOutcome::kBudgetExceeded;
-      DiscardView(*entry);
-    }
     const StatementList& writes = entry->transaction->writes;
     const size_t earlier_write_count = writes.size();
     handle_result(std::move(result));
@@ -225,6 +293,23 @@ void TransactionViews::Execute(const RequestPointer& request, const Transaction&
               : std::nullopt);
 }
 
+void TransactionViews::CheckResult(Entry& entry, std::optional<storage::ExecuteResult>& result) {
+  if (!result) return;
+  if (result->outcome == storage::ExecuteOutcome::kStorageFault) {
+    ++entry.failure_count;
+    result.reset();
+    return DiscardView(entry);
+  }
+  entry.failure_count = entry.round_count = 0;
+  entry.round_end_lsn = 0;
+  // Neither flag concerns the shard's connection.
+  result->has_reset_schema = false;
+  if (!std::exchange(result->is_transaction_rolled_back, false)) return;
+  KINTSUGI_PROBE("transaction_view.lost");
+  entry.has_overrun_budget |= result->outcome == storage::ExecuteOutcome::kBudgetExceeded;
+  DiscardView(entry);
+}
+
 void TransactionViews::Poll() {
   std::erase_if(entries_, [this](const auto& item) {
     Entry& entry = *item.second;
@@ -237,7 +322,10 @@ void TransactionViews::Poll() {
 }
 
 bool TransactionViews::IsExpired(const Entry& entry) const {
-  if (!entry.view || entry.is_busy || !entry.waiter.expired()) return false;
+  // Discarding the view stops its job.
+  if (entry.is_busy && entry.read && entry.read->request->is_cancelled) return true;
+  const bool has_waiter = entry.waiter.use_count() > (entry.read ? 1 : 0);
+  if (!entry.view || entry.is_busy || has_waiter) return false;
   const replication::PooledStatements* tail = entry.transaction->writes.tail();
   const uint64_t written_bytes = tail != nullptr ? tail->bytes.size_bytes() : 0;
   const uint64_t lifetime_entry_count =

@@ -24,7 +24,8 @@ class TransactionViews {
 
   // Must precede each execution of a statement of `transaction`, on any connection.
   void NoteRollbacks(const Transaction& transaction);
-  // Whether a statement that needs the writes of `transaction` runs on a view.
+  bool MayUseView(const Transaction& transaction) const;
+  // Whether a statement that needs the latest rows and the writes of `transaction` runs on a view.
   bool ShouldUseView(const Transaction& transaction) const;
   // Whether a statement's overrun of its work budget has cost `transaction` a view.
   bool HasOverrunBudget(const Transaction& transaction) const;
@@ -35,6 +36,13 @@ class TransactionViews {
   // logged before `handle_result` has taken the statement's locks.
   void Execute(const RequestPointer& request, const Transaction& transaction,
                const storage::ExecuteOptions& options, ResultHandler handle_result);
+  // Runs a READ whose snapshot lacks the latest writes, while others use the shard. `commit` has
+  // none of those. Returns a Step until it has ended. `result` then stays empty if the view could
+  // not serve it.
+  std::optional<Step> ReadSnapshot(const RequestPointer& request,
+                                   const std::shared_ptr<Transaction>& transaction,
+                                   const replication::PinnedCommitPointer& commit,
+                                   std::optional<storage::ExecuteResult>& result);
   // Frees the views that are no longer needed, or no longer worth keeping.
   void Poll();
 
@@ -43,7 +51,15 @@ class TransactionViews {
   using EntryPointer = std::shared_ptr<Entry>;
 
   const Entry* FindEntry(const Transaction& transaction) const;
+  const EntryPointer& AddWaiter(const RequestPointer& request,
+                                const std::shared_ptr<Transaction>& transaction);
+  // Makes the view follow the transaction's rollbacks, or discards it.
+  void TruncateView(Entry& entry);
+  void CreateView(Entry& entry, replication::PinnedCommitPointer commit);
+  // Discards the view if `result` has made it unusable, and resets `result` after a fault.
+  void CheckResult(Entry& entry, std::optional<storage::ExecuteResult>& result);
   bool NeedsLongCatchUp(const Entry& entry) const;
+  // Then runs the entry's SnapshotRead, if it has one.
   void StartCatchUp(const PendingRequest& request, const EntryPointer& entry);
   bool IsExpired(const Entry& entry) const;
   void DiscardView(Entry& entry);

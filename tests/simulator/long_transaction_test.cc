@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
 #include <map>
 #include <string>
 
+#include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/work_meter.h"
 #include "simulator/session.h"
@@ -13,6 +15,16 @@ namespace kintsugi::simulator {
 namespace {
 
 constexpr int64_t kSecondUs = kMicrosecondsPerSecond;
+
+Task<> InsertForever(Session* session, int* last_id) {
+  co_await session->EnsureConnected();
+  while (true) {
+    auto insert = session->Query(fmt::format("INSERT INTO prices VALUES ({}, 0)", --*last_id));
+    const QueryResult result = co_await insert;
+    EXPECT_TRUE(result.ok()) << result.message;
+    if (!result.ok()) co_return;
+  }
+}
 
 class TwoClients {
  protected:
@@ -86,6 +98,43 @@ TEST_F(LongTransactionTest, RollbacksToSavepointsDoNotRepeatAMassUpdate) {
       "UPDATE prices SET amount = 0 WHERE id = {0}; SAVEPOINT attempt;"
       "UPDATE prices SET amount = 5 WHERE id = {0}; DELETE FROM prices WHERE id = {0} + 1;"
       "ROLLBACK TO attempt; RELEASE attempt");
+}
+
+TEST_F(LongTransactionTest, ReadsOfSeveralShardsDoNotRepeatAMassUpdate) {
+  Execute(other_, "SELECT create_distributed_table('prices', 'id', shard_count => 2)");
+  Execute(other_, "CREATE INDEX ON prices (amount)");
+  Execute(other_, "INSERT INTO prices SELECT id, 0 FROM generate_series(1, 9000) AS id");
+  scheduler_.RunFor(5 * kSecondUs);
+  Execute(owner_, "BEGIN; UPDATE prices SET amount = id");
+
+  // Some of their writes follow a read's snapshot.
+  std::list<Session> writers;
+  int last_id = 0;
+  TaskScope scope;
+  for (int count = 0; count < 8; ++count)
+    scope.Spawn(InsertForever(&writers.emplace_back(&cluster_, &verdict_, "writer"), &last_id));
+  const Probe& exclusions = *GetProbes().at("snapshot.later_writes_excluded");
+  const Probe& repetitions = *GetProbes().at("snapshot.own_writes_replayed");
+  const uint64_t last_exclusion_count = exclusions.hit_count() + 20;
+  const uint64_t earlier_repetition_count = repetitions.hit_count();
+  for (int id = 1; exclusions.hit_count() < last_exclusion_count; ++id) {
+    ASSERT_LE(id, 9000);
+    const std::string sql = fmt::format("SELECT id FROM prices WHERE amount = {}", id);
+    EXPECT_EQ(Execute(owner_, sql).rows.at(0).at(0), std::to_string(id));
+  }
+  EXPECT_EQ(repetitions.hit_count(), earlier_repetition_count);
+}
+
+TEST_F(LongTransactionTest, ReadsOnAViewKeepTheTransactionsSnapshot) {
+  Execute(other_, "INSERT INTO prices SELECT id, 0 FROM generate_series(1, 9000) AS id");
+  Execute(owner_, "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE prices SET amount = 1");
+  for (int id = 1; id <= 6; ++id) {
+    Execute(other_, fmt::format("INSERT INTO prices VALUES (-{}, 100)", id));
+    // This gives the view the later inserts.
+    if (id == 4) Execute(owner_, "UPDATE prices SET amount = 1 WHERE id = 1");
+    EXPECT_EQ(Execute(owner_, "SELECT sum(amount) FROM prices").rows.at(0).at(0), "9000");
+  }
+  Execute(owner_, "COMMIT");
 }
 
 TEST_F(LongTransactionTest, InsertsOfNewRowsTakeLinearWork) {
