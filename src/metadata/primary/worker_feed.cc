@@ -62,6 +62,10 @@ WorkerCounts CountWorkers(const Snapshot& snapshot) {
 void WorkerFeed::AddShard(const Snapshot& snapshot, const Shard& shard, std::string_view config,
                           const InvolvedNodes& node_ids) {
   shard_configs_ += config;
+  // The worker applies a message's removals after its configurations.
+  auto& removed_ids = *message_.mutable_removed_shard_ids();
+  removed_ids.erase(std::remove(removed_ids.begin(), removed_ids.end(), shard.id),
+                    removed_ids.end());
   for (const NodeId id : node_ids) {
     if (MarkNodeSent(id)) AddNode(snapshot, id);
   }
