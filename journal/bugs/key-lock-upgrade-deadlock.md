@@ -14,6 +14,10 @@ Since 0.7.0, a statement that can neither name nor search for its keys also lock
 Its size is unknown, so after two restarts it locks the shards. Its rows wait in a spool, because the last shard may still cause a restart.
 We rejected a short attempt at the shard locks first: a shard with earlier writes cannot give such a lock back, so each transaction could keep one.
 
-**Still open** for a statement that is known to find over 10,000 rows. Under row locks, each other writer of the shard would make the leader undo and repeat it, and a busy table would restart it every time.
+Such locks now [stop at their tables](../table-scoped-locks.md), so different tables no longer deadlock. A statement that is known to find over 10,000 rows also locks rows after its transaction's first write,
+and so does an `INSERT` of up to 128 rows for each shard. Beside other writers, the former runs twice to compare its outcomes, and up to twice more after restarts.
 
-**Tests.** `test_writes_of_different_rows_without_keys_do_not_deadlock`, of whose 12 cases 8 failed on 0.6.0. `test_mass_writes_of_different_rows_do_not_deadlock` is expected to fail.
+**Still open** if both transactions have written one table on a shard, and each then changes over 10,000 keys or 30,000 unique values of it there, or inserts more rows than that. Row locks then escalate to the table.
+Running the statement again without escalation was rejected by reasoning: it would add millions of locks in one callback of the event loop, whenever a short transaction has a row of that table.
+
+**Tests.** `test_writes_of_different_rows_without_keys_do_not_deadlock`, of whose 12 cases 8 failed on 0.6.0, and `test_mass_writes_of_different_rows_do_not_deadlock`. `test_mass_writes_that_escalate_to_one_table_do_not_deadlock` is expected to fail.

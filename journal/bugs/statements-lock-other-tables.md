@@ -10,6 +10,7 @@
 |---|---|---|
 | large `INSERT`, `UPDATE`, `DELETE`, `FOR UPDATE`, `COPY` | keys or shards | its tables there |
 | write of a table whose constraint is being validated | keys | the tables of that constraint there |
+| write that meets a schema change on its way | keys | its rows, by rules that the coordinator renews |
 | statement of a migration; a table's copy | keys or shards | its tables there |
 | move of a table's rows | every transaction of the target shard | its staged table |
 | cascade from a reference table | every transaction of the group, and then whole shards | the rows that it changes |
@@ -26,4 +27,4 @@
 
 **Cost.** A writer of another table evicts the large statement's writes, which the leader then repeats for `PREPARE` and for the commit. A cascade collects row locks, and no longer aborts an idle transaction that has only locked one of its rows.
 
-**Tests.** `tests/cluster/test_lock_scope.py` runs each caller beside another table's transactions, in both orders, for distributed and plain tables. The simulator's `interrupt_fences` catches the removal of each of the three new safety rules.
+**Tests.** `tests/cluster/test_lock_scope.py` runs each caller beside another table's transactions, in both orders, for distributed and plain tables. The simulator's `interrupt_fences` catches the removal of each new safety rule.

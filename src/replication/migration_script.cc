@@ -1,5 +1,7 @@
 #include "replication/migration_script.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -10,6 +12,16 @@ namespace kintsugi::replication {
 namespace {
 
 constexpr uint64_t kMaxDeferredVersionCount = 16;
+
+// A match in another name or in a literal only causes an early migration.
+bool ContainsName(std::string_view sql, std::string_view name) {
+  for (size_t offset = sql.find(name); offset != std::string_view::npos;
+       offset = sql.find(name, offset + 1)) {
+    const size_t end_offset = offset + name.size();
+    if (end_offset == sql.size() || !absl::ascii_isdigit(sql[end_offset])) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -151,7 +163,7 @@ const rpc::HiddenIndex* FindHiddenIndex(const ClusterView& cluster, ColocationId
 bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, uint64_t old_version,
                        uint64_t new_version, std::string_view sql) {
   const rpc::SchemaChanges history = cluster.GetSchemaHistory(colocation_id);
-  if (new_version - old_version > kMaxDeferredVersionCount ||
+  if (old_version == 0 || new_version - old_version > kMaxDeferredVersionCount ||
       new_version > rpc::GetLastVersion(history)) {
     return false;
   }
@@ -159,8 +171,7 @@ bool CanDeferMigration(const ClusterView& cluster, ColocationId colocation_id, u
        rpc::GetChangesAfter(rpc::GetChangesUpTo(history, new_version), old_version)) {
     if (!change->has_deferrable()) return false;
     for (const std::string& name : change->deferrable().added_column_names()) {
-      // A match in another name or in a literal only causes an early migration.
-      if (sql.find(name) != std::string_view::npos) return false;
+      if (ContainsName(sql, name)) return false;
     }
   }
   return true;

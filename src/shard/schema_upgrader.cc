@@ -13,6 +13,10 @@ namespace {
 
 // A smaller shard has too little space to return.
 constexpr uint64_t kMinEagerDropShardBytes = 128 << 10;
+// Migrations without a request start at this many different times. Otherwise all shards of a worker
+// would hold their writes while they queue for its threads.
+constexpr int64_t kEagerMigrationCount = 97;
+constexpr int64_t kEagerMigrationIntervalUs = 20 * kMicrosecondsPerMillisecond;
 constexpr uint64_t kMinLongMigrationShardBytes = 16 << 20;
 // The delay after a failed migration is this multiple of its duration, and at least the minimum.
 constexpr int64_t kRetryDelayFactor = 4;
@@ -47,16 +51,26 @@ std::optional<Step> SchemaUpgrader::CheckVersions(PendingRequest& request) {
   }
   if (message.reference_version() > host_.cluster().reference_version) return Step::kBlocked;
   if (message.schema_version() == schema_version) return std::nullopt;
-  if (CanRunOnOldSchema(request) && !host_.AdmitDeferredMigration()) {
-    KINTSUGI_PROBE("leader.migration_deferred");
-    return std::nullopt;
+  if (CanRunOnOldSchema(request)) {
+    if (due_version_ <= schema_version && host_.AdmitDeferredMigration())
+      due_version_ = message.schema_version();
+    // Continuous writes would never leave the file current for ApplyPendingDrops().
+    const bool starts_migration = message.has_write() && due_version_ > schema_version &&
+                                  failure_.status.ok() && store_.state().prepared().empty();
+    if (!starts_migration) {
+      KINTSUGI_PROBE("leader.migration_deferred");
+      return std::nullopt;
+    }
   }
   request.needs_migration = true;
   return UpgradeSchema(message.schema_version(), &request);
 }
 
 void SchemaUpgrader::InspectNewVersions() {
-  inspected_version_ = std::max(inspected_version_, store_.state().schema_version());
+  const uint64_t version = store_.state().schema_version();
+  inspected_version_ = std::max(inspected_version_, version);
+  if (std::max(last_dropping_version_, last_growing_version_) <= version)
+    first_inspection_time_us_ = host_.GetRunningTimeUs();
   const rpc::SchemaChanges history = host_.cluster().GetSchemaHistory(context_.colocation_id);
   for (const auto& change : rpc::GetChangesAfter(history, inspected_version_)) {
     inspected_version_ = change->version();
@@ -72,7 +86,12 @@ bool SchemaUpgrader::ApplyPendingDrops() {
   InspectNewVersions();
   const bool returns_space =
       last_dropping_version_ > version && store_.GetSizeBytes() >= kMinEagerDropShardBytes;
-  if (last_growing_version_ <= version && !returns_space && failure_.status.ok()) return false;
+  if (due_version_ <= version && failure_.status.ok()) {
+    if (last_growing_version_ <= version && !returns_space) return false;
+    const int64_t delay_us = kEagerMigrationIntervalUs * (store_.shard_id() % kEagerMigrationCount);
+    if (host_.GetRunningTimeUs() < first_inspection_time_us_ + delay_us) return true;
+    due_version_ = inspected_version_;
+  }
   KINTSUGI_PROBE("leader.drop_without_request");
   // A later version may cancel a step that would fail.
   UpgradeSchema(inspected_version_, nullptr);

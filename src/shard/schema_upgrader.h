@@ -15,7 +15,7 @@ class SchemaUpgrader {
   // Returns a Step if the request cannot run at the current schema and reference versions.
   std::optional<Step> CheckVersions(PendingRequest& request);
   // Applies a pending migration that drops a table, so that an idle shard returns its space too, or
-  // that adds pages, while the disk still has room for them.
+  // that adds pages, while the disk still has room for them, or whose turn has come.
   // Returns whether it must be called again.
   bool ApplyPendingDrops();
   // Starts a migration to `version`, if one can start now. Fails if an earlier one has failed.
@@ -52,6 +52,8 @@ class SchemaUpgrader {
   // Of those up to inspected_version_.
   uint64_t last_dropping_version_ = 0;
   uint64_t last_growing_version_ = 0;
+  int64_t first_inspection_time_us_ = 0;  // Of the oldest pending one of those two.
+  uint64_t due_version_ = 0;              // A migration to this version is no longer deferred.
   Failure failure_;
   storage::DiskReservation reservation_{store_.pool()->disk_budget()};  // While a job runs.
   Lifetime lifetime_;

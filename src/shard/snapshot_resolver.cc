@@ -4,6 +4,7 @@
 
 #include "common/probe.h"
 #include "shard/snapshot_errors.h"
+#include "shard/table_scope.h"
 
 namespace kintsugi::shard {
 
@@ -125,7 +126,11 @@ std::optional<Step> SnapshotResolver::AskAboutPreparedTransactions(PendingReques
 std::optional<Step> SnapshotResolver::AwaitOutcomes(
     PendingRequest& request, absl::FunctionRef<bool(const Transaction&)> needs_outcome) {
   const Transaction* awaited = nullptr;
-  for (Transaction* holder : context_.transactions.FindPreparedKeyHolders(request.GetReadKeys())) {
+  std::vector<Transaction*> holders =
+      context_.transactions.FindPreparedKeyHolders(request.GetReadKeys());
+  if (!request.request.has_snapshot())
+    IgnoreWritersOfOtherTables(request, context_.transactions, holders);
+  for (Transaction* holder : holders) {
     if (needs_outcome(*holder)) {
       awaited = holder;
       ReportWait(request, *holder);

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/probe.h"
+#include "rpc/table_names.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -60,6 +61,23 @@ std::vector<ShardLock> AddParentReads(std::vector<ShardLock> locks) {
     if ((lock.modes & GetIntention(kKeyShare)) != 0) lock.modes |= GetIntention(kRead);
   }
   return locks;
+}
+
+// Those with `has_untracked_writes` may be missing.
+absl::flat_hash_set<const Transaction*> FindWriters(std::span<const TableId> table_ids,
+                                                    const TransactionTable& transactions,
+                                                    bool is_prepared_only) {
+  storage::RowLockSet table_reads(/*max_value_count=*/0);
+  for (const TableId id : table_ids) table_reads.LockKeys(id, {}, lock_mode::kRead);
+  std::vector<ShardLock> locks;
+  table_reads.AppendLocks(&locks);
+  const std::vector<Transaction*> writers =
+      transactions.FindBlockers(nullptr, locks, is_prepared_only);
+  return {writers.begin(), writers.end()};
+}
+
+bool AreWritesKnown(const Transaction& transaction) {
+  return !transaction.has_untracked_writes && !transaction.has_unlisted_tables;
 }
 
 void PassBlockersOfExclusiveRequest(const PendingRequest& request, const Transaction* transaction,
@@ -151,18 +169,35 @@ bool PassOtherTables(PendingRequest& request, const Transaction* transaction,
          !request.request.statement().sql().empty();
 }
 
+void IgnoreWritersOfOtherTables(const PendingRequest& request, const TransactionTable& transactions,
+                                std::vector<Transaction*>& holders) {
+  const auto is_candidate = [](const Transaction* holder) {
+    return holder->covers_shard && AreWritesKnown(*holder);
+  };
+  if (std::ranges::none_of(holders, is_candidate)) return;
+  std::vector<TableId> table_ids = rpc::ListNamedTables(request.request.statement().sql());
+  rpc::LockRules rules;
+  if (table_ids.empty() || !rules.ParseFromString(request.request.write().lock_rules())) return;
+  // A write's triggers also read the children of a removed row, whose changes conflict with it.
+  for (const rpc::LockRules::Table& table : rules.tables()) {
+    table_ids.push_back(table.id());
+    for (const auto& key : table.foreign_keys()) table_ids.push_back(key.parent_table_id());
+  }
+  const auto writers = FindWriters(table_ids, transactions, /*is_prepared_only=*/true);
+  std::erase_if(holders, [&](const Transaction* holder) {
+    return is_candidate(holder) && !writers.contains(holder);
+  });
+}
+
 std::vector<std::shared_ptr<Transaction>> ListFencedTransactions(
     const rpc::TransactionState& state, const TransactionTable& transactions) {
-  storage::RowLockSet table_reads(/*max_value_count=*/0);
-  for (const TableId id : state.fenced_table_ids()) table_reads.LockKeys(id, {}, lock_mode::kRead);
-  std::vector<ShardLock> locks;
-  table_reads.AppendLocks(&locks);
-  const std::vector<Transaction*> writer_list = transactions.FindBlockers(nullptr, locks);
-  const absl::flat_hash_set<const Transaction*> writers(writer_list.begin(), writer_list.end());
+  const auto& table_ids = state.fenced_table_ids();
+  const auto writers = FindWriters({table_ids.data(), static_cast<size_t>(table_ids.size())},
+                                   transactions, state.fences_only_prepared());
   std::vector<std::shared_ptr<Transaction>> fenced_transactions;
   for (const auto& [key, open] : transactions.transactions()) {
     if (state.fences_only_prepared() && !open->is_prepared) continue;
-    if (locks.empty() || open->has_untracked_writes || open->has_unlisted_tables ||
+    if (table_ids.empty() || !AreWritesKnown(*open) ||
         (writers.contains(open.get()) && KINTSUGI_SAFETY_RULE("fence_awaits_table_writers"))) {
       fenced_transactions.push_back(open);
     }

@@ -27,6 +27,11 @@ bool PassOtherTables(PendingRequest& request, const Transaction* transaction,
                      const TransactionTable& transactions, int64_t now_us,
                      std::vector<Transaction*>& blockers, const Transaction* running = nullptr);
 
+// Removes the prepared transactions that lock whole shards, and have changed no table that
+// `request` may read.
+void IgnoreWritersOfOtherTables(const PendingRequest& request, const TransactionTable& transactions,
+                                std::vector<Transaction*>& holders);
+
 // Returns the transactions that a fence with `state` waits for.
 std::vector<std::shared_ptr<Transaction>> ListFencedTransactions(
     const rpc::TransactionState& state, const TransactionTable& transactions);

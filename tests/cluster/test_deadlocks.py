@@ -142,12 +142,21 @@ def test_writes_of_different_rows_without_keys_do_not_deadlock(cluster, tables, 
         assert len(cluster.query(f"SELECT FROM {table} WHERE id = {key}")) == row_count
 
 
-@mark_open_bug("key-lock-upgrade-deadlock", is_strict=True)
-def test_mass_writes_of_different_rows_do_not_deadlock(cluster):
+def run_mass_deletes(cluster, row_count):
     create_items(cluster, ["items"])
-    cluster.query("INSERT INTO items SELECT n, n % 2 FROM generate_series(2, 30001) n")
-    results = run_after_inserts(cluster, ["items"] * 2, [0, 1],
-                                "DELETE FROM {table} WHERE size = {key}")
+    cluster.query(f"INSERT INTO items SELECT n, n % 2 FROM generate_series(2, {row_count + 1}) n")
+    return run_after_inserts(cluster, ["items"] * 2, [0, 1],
+                             "DELETE FROM {table} WHERE size = {key}")
+
+
+def test_mass_writes_of_different_rows_do_not_deadlock(cluster):
+    assert run_mass_deletes(cluster, row_count=30_000) == ["COMMIT", "COMMIT"]
+    assert cluster.query_value("SELECT count(*) FROM items") == 2
+
+
+@mark_open_bug("key-lock-upgrade-deadlock", is_strict=True)
+def test_mass_writes_that_escalate_to_one_table_do_not_deadlock(cluster):
+    results = run_mass_deletes(cluster, row_count=90_000)
     expect_fixed("40P01" not in results, f"the transactions ended with {results}")
     assert results == ["COMMIT", "COMMIT"]
 

@@ -55,3 +55,20 @@ def test_shards_at_any_version_follow_a_compacted_history(connection):
     for row_id in range(1, 401):
         assert (get_violation_detail(connection, "UPDATE t SET value = -1 WHERE id = %s", row_id)
                 == f"Failing row contains ({row_id}, -1, n, {added_values}).")
+
+
+def create_child_table(connection):
+    connection.execute("ALTER TABLE t ADD UNIQUE (id, value)")
+    connection.execute("CREATE TABLE child (id integer, value integer)")
+    connection.execute("SELECT create_distributed_table('child', 'id', colocate_with => 't')")
+    connection.execute("INSERT INTO child SELECT id, value FROM t")
+
+
+def test_a_cascade_meets_a_new_constraint_of_its_target(connection):
+    create_child_table(connection)
+    connection.execute(
+        "ALTER TABLE child ADD FOREIGN KEY (id, value) REFERENCES t (id, value) ON UPDATE CASCADE")
+    connection.execute("TABLE child")  # Migrates every shard.
+    connection.execute("ALTER TABLE child ADD CHECK (value = 0) NOT VALID")
+    for row_id in ROW_IDS:
+        get_violation_detail(connection, "UPDATE t SET value = 1 WHERE id = %s", row_id)

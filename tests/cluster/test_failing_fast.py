@@ -2,6 +2,7 @@
 
 import pytest
 from harness import wait_until
+from process_status import is_stopped
 from psycopg import errors
 from test_prepared_transactions import (INITIAL_BALANCE, READ_BALANCE, commit_until_pause,
                                         create_accounts, find_accounts_on_disjoint_workers,
@@ -122,3 +123,29 @@ def test_a_commit_does_not_wait_for_an_unavailable_participant(start_cluster):
             return None
 
     assert wait_until(read_balance) == [(INITIAL_BALANCE + (outcome == "08007"),)]
+
+
+def test_statements_ignore_the_undecided_write_of_another_table(start_cluster):
+    cluster = start_cluster(request_timeout_ms=REQUEST_TIMEOUT_MS, balance_leaders=False)
+    create_accounts(cluster, account_count=100, shard_count=12)
+    cluster.query("CREATE TABLE marks (id int PRIMARY KEY)")
+    # The plain shard has the smallest write, and so decides.
+    deciding_names = [name for name, in cluster.query(
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = 1")]
+    key = next(key for key in range(1, 101)
+               if set(get_placement_nodes(cluster, key)).isdisjoint(deciding_names))
+    cluster.query(f"INSERT INTO marks VALUES (0); INSERT INTO ledger VALUES ({key}, 0, 0)")
+    paused, primary = restart_with_pause(cluster, "coordinator.two_phase_commit_prepared")
+    with open_sessions(cluster, 1, paused) as [writer], \
+            cluster.connect(primary, options=OPTIONS) as connection:
+        try:
+            writer.execute("BEGIN; UPDATE accounts SET balance = 0 WHERE random() < 2 AND "
+                           f"balance::text <> '{'x' * 1000}'; INSERT INTO marks VALUES (1)")
+            writer.start_statement("COMMIT")
+            wait_until(lambda: is_stopped(cluster.get_node(paused)["pid"]))
+            cluster.pause(*deciding_names)
+            connection.execute(f"INSERT INTO ledger VALUES ({key}, 1, 0)")
+            assert connection.execute(
+                f"SELECT count(*) FROM ledger WHERE id = {key}").fetchall() == [(2,)]
+        finally:
+            cluster.resume(paused, *deciding_names)

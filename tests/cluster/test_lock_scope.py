@@ -177,3 +177,44 @@ def test_open_transaction_blocks_writers_of_its_own_table(cluster, statement, wr
     with open_sessions(cluster, 2) as (session, writer):
         assert_success(session.execute(f"BEGIN; {STATEMENTS[statement]}", timeout=60))
         assert writer.execute(f"SET lock_timeout = 300; {write}") == "55P03"
+
+
+def test_write_that_meets_a_schema_change_ignores_another_table(cluster):
+    with open_sessions(cluster, 3) as (unrelated, holder, writer):
+        unrelated.execute(f"BEGIN; {UPDATE_FIRST_INVOICES}")
+        unrelated.start_statement("SELECT pg_sleep(600)")
+        holder.execute("BEGIN; UPDATE parcels SET weight = 2 WHERE id = 1")
+        update = writer.start_statement("UPDATE parcels SET weight = weight + 1 WHERE id = 1")
+        cluster.query("ALTER TABLE events ADD CHECK (kind > 0)")
+        assert holder.execute("SELECT pg_sleep(0.2); COMMIT") == "COMMIT"
+        assert update.result(20) == "UPDATE 1"
+    assert cluster.query_value("SELECT weight FROM parcels WHERE id = 1") == 3
+
+
+def test_large_insert_with_few_rows_for_each_shard_locks_only_its_rows(module_cluster):
+    module_cluster.query("CREATE TABLE scans (id int PRIMARY KEY); "
+                         "SELECT create_distributed_table('scans', 'id', shard_count => 100)")
+    with open_sessions(module_cluster, 2) as (loader, writer):
+        loader.execute("BEGIN; INSERT INTO scans SELECT generate_series(1, 12000)", timeout=60)
+        assert writer.execute("INSERT INTO scans VALUES (0)") == "INSERT 0 1"
+        assert writer.execute("SET lock_timeout = 300; INSERT INTO scans VALUES (1)") == "55P03"
+    drop_all_objects(module_cluster)
+
+
+@pytest.mark.parametrize("change", [
+    "TRUNCATE rates", "BEGIN; ALTER TABLE rates ADD city text; UPDATE rates SET city = ''; COMMIT"])
+def test_schema_change_that_waits_for_a_silent_coordinator_blocks_no_statement(start_cluster,
+                                                                               change):
+    cluster = start_cluster(workers=2, racks=2, session_lease_ms=60_000, failure_timeout_ms=3000)
+    cluster.query("CREATE TABLE rates (id int); INSERT INTO rates VALUES (1)")
+    primary_name = cluster.get_primary_name()
+    silent_name = next(name for name in cluster.get_node_names("coordinator")
+                       if name != primary_name)
+    with open_sessions(cluster, 2, primary_name) as (migration, writer):
+        cluster.pause(silent_name)
+        try:
+            outcome = migration.start_statement(change)
+            assert writer.execute("SELECT pg_sleep(0.5); UPDATE rates SET id = 2") == "UPDATE 1"
+        finally:
+            cluster.resume(silent_name)
+        assert_success(outcome.result(60))

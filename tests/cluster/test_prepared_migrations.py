@@ -118,5 +118,6 @@ def test_a_wait_to_rebuild_a_table_of_the_transaction_ends_with_an_error(cluster
         connection.execute("ALTER TABLE ledger DROP CONSTRAINT ledger_pkey")
         connection.execute("SET statement_timeout = '5s'; SET lock_timeout = 200")
         with pytest.raises(errors.LockNotAvailable, match="prepared transaction"):
-            add_to_balance(connection, other_id, 1)
+            connection.execute(f"INSERT INTO ledger VALUES ({other_id}, 1, 1)")
+        add_to_balance(connection, other_id, 1)
     assert cluster.query_value("SELECT count(*) FROM ledger") == 100

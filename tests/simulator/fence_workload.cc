@@ -19,7 +19,7 @@ constexpr std::array<std::string_view, 6> kWrites = {
     "INSERT INTO labels SELECT key, grade FROM crates WHERE key = {0} ON CONFLICT DO NOTHING",
     "INSERT INTO labels VALUES ({0}, 1) ON CONFLICT DO NOTHING"};
 constexpr const char* kOrphanQuery =
-    "SELECT key FROM crates WHERE zone_id NOT IN (TABLE zones) UNION ALL "
+    "SELECT key FROM crates WHERE zone_id > 0 AND zone_id NOT IN (TABLE zones) UNION ALL "
     "SELECT key FROM labels WHERE (key, grade) NOT IN (SELECT key, grade FROM crates)";
 constexpr std::string_view kOrphanViolation = "dangling foreign key";
 
@@ -108,6 +108,8 @@ Task<> FenceWorkload::ValidateConstraint(Session& session) {
         RunStatement(session, "SELECT * FROM labels WHERE grade <= 0", "violated constraint");
     co_await search;
   }
+  Task<> cascade = CascadeIntoNewConstraint(session);
+  co_await cascade;
   for (; first_constraint_number_ <= last_constraint_number_; ++first_constraint_number_) {
     Task<bool> drop =
         RunStatement(session, fmt::format("ALTER TABLE labels DROP CONSTRAINT IF EXISTS graded_{}",
@@ -115,6 +117,20 @@ Task<> FenceWorkload::ValidateConstraint(Session& session) {
     if (!co_await drop) break;
   }
   is_validating_ = false;
+}
+
+// Such a constraint needs no fence, so only the cascade itself can make its shard migrate.
+Task<> FenceWorkload::CascadeIntoNewConstraint(Session& session) {
+  const int64_t key = kKeyCount + ++last_constraint_number_;
+  const std::vector<std::string> statements = {
+      fmt::format("INSERT INTO crates VALUES ({0}, 1); INSERT INTO labels VALUES ({0}, 1)", key),
+      fmt::format("ALTER TABLE labels ADD CONSTRAINT graded_{} CHECK (grade < 2) NOT VALID",
+                  last_constraint_number_),
+      fmt::format("UPDATE crates SET grade = 2 WHERE key = {} RETURNING key", key)};
+  for (const std::string& sql : statements) {
+    Task<bool> statement = RunStatement(session, sql, "violated constraint");
+    if (!co_await statement) break;
+  }
 }
 
 Task<> FenceWorkload::SearchOrphans(Session& session) {

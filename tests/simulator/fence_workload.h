@@ -24,6 +24,7 @@ class FenceWorkload final : public WorkloadModule {
   Task<> WriteTable(Session& session);
   Task<> ReplaceZone(Session& session);
   Task<> ValidateConstraint(Session& session);
+  Task<> CascadeIntoNewConstraint(Session& session);
   Task<> SearchOrphans(Session& session);
   // Returns whether `sql` has succeeded. Reports `violation` if it has returned a row.
   Task<bool> RunStatement(Session& session, std::string sql, std::string_view violation = "");

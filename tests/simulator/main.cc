@@ -22,6 +22,7 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"backup_awaits_prepared", "stall_commits_during_backup"},
       {"cancel_waiting_requests", "cancel_read_before_takeover"},
       {"cascade_needs_snapshot", "hide_cascade_commit"},
+      {"cascades_need_migration", "interrupt_fences"},
       {"catch_up_before_activation", "kill_source_in_catch_up"},
       {"children_inherit_row_ids", "interrupt_splits"},
       {"clock_follows_metadata", "hide_reference_write"},

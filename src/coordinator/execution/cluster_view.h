@@ -8,6 +8,10 @@
 #include "common/column_mask.h"
 #include "common/members.h"
 
+namespace kintsugi::rpc {
+class Request;
+}  // namespace kintsugi::rpc
+
 namespace kintsugi::coordinator {
 
 struct ShardLocation {
@@ -47,6 +51,8 @@ class ClusterView {
   // that is null.
   virtual uint64_t GetReferenceVersion(const std::vector<TableId>* table_ids,
                                        ColumnMask column_mask) const = 0;
+  // See LockRuleCache::RenewLocks.
+  virtual void RenewLocks(rpc::Request& /*request*/) {}
   // Called before any response that arrived with `position` is delivered.
   virtual void ReportDurablePosition(NodeId node_id, Incarnation incarnation,
                                      uint64_t position) = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/probe.h"
+#include "rpc/lock_rules.pb.h"
 #include "sql/ddl/staged_tables.h"
 #include "sql/lock_rules.h"
 
@@ -46,6 +48,27 @@ void LockRuleCache::RequestLocks(const metadata::Snapshot& metadata, ShardId sha
   write.clear_lock_rules();
   write.clear_lock_rules_version();
   for (const TableId id : table_ids) write.mutable_lock_rules()->append(GetTableRules(catalog, id));
+}
+
+void LockRuleCache::RenewLocks(const metadata::Snapshot& metadata, rpc::Request& request) {
+  const rpc::Write& write = request.write();
+  const bool locks_rows = write.lock_rules_version() != 0;
+  if (!locks_rows && !write.has_table_use()) return;
+  const uint64_t version =
+      locks_rows ? write.lock_rules_version() : write.table_use().schema_version();
+  if (version == request.schema_version()) return;
+  rpc::LockRules rules;
+  KINTSUGI_CHECK(rules.ParseFromString(write.lock_rules()));
+  std::set<TableId> table_ids;
+  for (const rpc::LockRules::Table& table : rules.tables()) table_ids.insert(table.id());
+  rpc::Write renewed_write = write;
+  RequestLocks(metadata, request.shard_id(), std::move(table_ids), locks_rows, renewed_write);
+  // An exclusive write must name the tables that it scans, and cannot have a row key.
+  if (renewed_write.lock_rules_version() == 0 && (!write.has_table_use() || write.has_row_key()))
+    return;
+  if (!write.has_table_use()) renewed_write.clear_table_use();
+  KINTSUGI_PROBE("row_locks.rules_renewed");
+  *request.mutable_write() = std::move(renewed_write);
 }
 
 bool LockRuleCache::AddRowRules(const catalog::CatalogPtr& catalog, TableId table_id,

@@ -25,6 +25,9 @@ class LockRuleCache {
   // With `locks_rows` it locks only their changed rows, if the rules cover those.
   void RequestLocks(const metadata::Snapshot& metadata, ShardId shard_id,
                     std::set<TableId> table_ids, bool locks_rows, rpc::Write& write);
+  // Adapts the locks of a WRITE to its schema version, if they were described under another one. A
+  // leader would otherwise lock its keys in all tables.
+  void RenewLocks(const metadata::Snapshot& metadata, rpc::Request& request);
 
  private:
   struct Rules {

@@ -24,7 +24,8 @@ constexpr int64_t kCancellationPollIntervalUs = 50 * kMicrosecondsPerMillisecond
 
 class SnapshotClusterView final : public ClusterView {
  public:
-  explicit SnapshotClusterView(metadata::Client& metadata) : metadata_(metadata) {}
+  explicit SnapshotClusterView(LoopContext& context)
+      : context_(context), metadata_(context.metadata()) {}
 
   std::optional<ShardLocation> LocateShard(ShardId shard_id) const override {
     const metadata::Snapshot& snapshot = *metadata_.snapshot();
@@ -99,11 +100,16 @@ class SnapshotClusterView final : public ClusterView {
     return version;
   }
 
+  void RenewLocks(rpc::Request& request) override {
+    context_.lock_rule_cache().RenewLocks(*metadata_.snapshot(), request);
+  }
+
   void ReportDurablePosition(NodeId node_id, Incarnation incarnation, uint64_t position) override {
     metadata_.ReportDurablePosition(node_id, incarnation, position);
   }
 
  private:
+  LoopContext& context_;
   metadata::Client& metadata_;
 };
 
@@ -136,7 +142,7 @@ LoopContext::LoopContext(const NodeResources& node, metadata::Client& metadata, 
     : node_(node),
       metadata_(metadata),
       loop_index_(loop_index),
-      cluster_view_(std::make_unique<SnapshotClusterView>(metadata)),
+      cluster_view_(std::make_unique<SnapshotClusterView>(*this)),
       shard_client_(std::make_unique<ShardClient>(loop(), *cluster_view_, node.credentials,
                                                   node.config.request_timeout_ms)),
       worker_prober_(std::make_unique<WorkerProber>(

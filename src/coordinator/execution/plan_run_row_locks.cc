@@ -61,7 +61,7 @@ bool PlanRun::RequestRowLocks(const sql::Step& step, rpc::Write& write) const {
 // may be a mass write, so it restarts only a few times.
 bool PlanRun::LocksRowsWithoutKeys(const sql::Step& step) const {
   return had_locks_ && step.route == sql::Route::kAllShards && step.ScansLockedRows() &&
-         !step.key_search && !step.skips_locked_rows && !session_.UsesTransactionSnapshot() &&
+         !SearchesKeys(step) && !step.skips_locked_rows && !session_.UsesTransactionSnapshot() &&
          restart_count_ < kMaxOptimisticRestartCount && IsPlanRestartable();
 }
 

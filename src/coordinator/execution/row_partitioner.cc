@@ -11,6 +11,10 @@ namespace {
 
 // Tracking takes about two bytes of memory for each row.
 constexpr uint64_t kMaxTrackedRowCount = 8 << 20;
+// Beyond kMaxLockedKeyCount, an input still locks only its keys if each shard's part is short.
+const ShrinkableLimit<uint64_t> kMaxKeyedRowsPerShard("row_partitioner.max_keyed_rows_per_shard",
+                                                      128, 1);
+constexpr uint64_t kMaxKeyedRowCount = 1 << 20;
 // Such an input is one request, which the coordinator and the worker hold in memory.
 constexpr uint64_t kMaxUnsplitInputBytes = uint64_t{512} << 20;
 
@@ -30,7 +34,10 @@ Status RowPartitioner::AppendRows(RowBatchView batch) {
     spool_.AppendToPartition(target.partition, batch);
     return CheckInputSize(target);
   }
-  if (spool_.row_count() + batch.row_count > kMaxLockedKeyCount) lists_keys_ = false;
+  const uint64_t max_row_count = std::max<uint64_t>(
+      kMaxLockedKeyCount,
+      std::min(kMaxKeyedRowsPerShard * group_.shard_map.shard_count(), kMaxKeyedRowCount));
+  if (spool_.row_count() + batch.row_count > max_row_count) lists_keys_ = false;
   types::RowReader reader(batch.rows);
   for (uint64_t i = 0; i < batch.row_count; ++i) {
     const std::string_view row_start = reader.remaining();

@@ -263,6 +263,7 @@ Status ShardClient::StampVersions(ShardCall& call, const ShardLocation& location
     RETURN_IF_ERROR(call.options_.schema_guard->CheckSchema());
   }
   request.set_schema_version(location.schema_version);
+  if (request.has_write()) cluster_.RenewLocks(request);
   // The rows of a snapshot do not depend on when they are read.
   const bool relies_on_locks =
       call.IsExactlyOnce() || request.write().deciding_shard_id() != 0 ||

@@ -12,6 +12,7 @@
 #include "coordinator/schema/request_memory.h"
 #include "coordinator/schema/wait_graph.h"
 #include "io/future.h"
+#include "sql/ddl/affected_names.h"
 #include "sql/ddl/draft.h"
 #include "sql/ddl/staged_tables.h"
 #include "storage/execution/database.h"
@@ -228,8 +229,9 @@ metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
   const catalog::Catalog new_catalog(std::move(new_data));
   const catalog::CatalogPtr old_overlay = sql::ddl::OverlayStagedTables(old_catalog);
   const catalog::CatalogPtr new_overlay = sql::ddl::OverlayStagedTables(new_catalog);
-  auto migrations = sql::ddl::GenerateMigrations(old_overlay ? *old_overlay : old_catalog,
-                                                 new_overlay ? *new_overlay : new_catalog, options);
+  const catalog::Catalog& old_stored = old_overlay ? *old_overlay : old_catalog;
+  const catalog::Catalog& new_stored = new_overlay ? *new_overlay : new_catalog;
+  auto migrations = sql::ddl::GenerateMigrations(old_stored, new_stored, options);
   for (const catalog::SchemaJob& job : new_catalog.data().schema_jobs()) {
     const catalog::SchemaJob* previous = catalog::FindJob(old_catalog.data(), job.id());
     if (previous != nullptr && previous->attempt() == job.attempt()) continue;
@@ -245,10 +247,13 @@ metadata::SchemaChange MakeSchemaChange(const catalog::Catalog& old_catalog,
     if (group != nullptr && group->is_dropped() && !old_catalog.GetGroupTables(group_id).empty()) {
       continue;
     }
+    const auto names = added_columns
+                           ? added_columns
+                           : sql::ddl::FindAffectedNames(old_stored, new_stored, options, steps);
     group_change->mutable_steps()->Swap(&steps);
-    if (!added_columns) continue;
-    group_change->mutable_deferrable()->mutable_added_column_names()->Add(added_columns->begin(),
-                                                                          added_columns->end());
+    if (!names) continue;
+    group_change->mutable_deferrable()->mutable_added_column_names()->Add(names->begin(),
+                                                                          names->end());
   }
   return change;
 }
