@@ -40,19 +40,26 @@ def run_case(run: Run, directory: Path, case: Case) -> Figures:
             f"{case.label}, server CPU, us": 1e6 * cpu_seconds / (rate * seconds)}
 
 
-def measure_workload(run: Run, name: str, cases: list[Case]) -> Figures:
-    """Loads schema.sql, runs `cases`, and requires that no query of checks.sql returns a row."""
-    url = run.system.urls[0]
-    directory = WORKLOADS / name
+def load_schema(run: Run, directory: Path) -> None:
     schema = (directory / "schema.sql").read_text().replace(":shard_count", str(run.shard_count))
     for statement in schema.split(";\n"):
-        run_sql(url, statement)
+        run_sql(run.system.urls[0], statement)
+
+
+def check_tables(run: Run, directory: Path) -> None:
+    """Requires that no query of checks.sql returns a row."""
+    for statement in (directory / "checks.sql").read_text().split(";\n"):
+        if violations := run_sql(run.system.urls[0], statement).strip():
+            raise RuntimeError(f"{statement} returned {violations[:500]}")
+
+
+def measure_workload(run: Run, name: str, cases: list[Case]) -> Figures:
+    directory = WORKLOADS / name
+    load_schema(run, directory)
     figures: Figures = {}
     for case in cases:
         figures |= run_case(run, directory, case)
-    for statement in (directory / "checks.sql").read_text().split(";\n"):
-        if violations := run_sql(url, statement).strip():
-            raise RuntimeError(f"{statement} returned {violations[:500]}")
+    check_tables(run, directory)
     return figures
 
 
