@@ -19,3 +19,15 @@ The rejected options were reasoned about, not built.
 
 Fences, requests that yield, and exclusive requests that may pass a holder of other tables have no single tag to wait on. They run again after each tick and each end of a transaction.
 A tick does not wake them while a request from before the last such wake is still queued.
+
+## What remained after that
+
+Eight statement shapes on one hot row, with 15 and 4,095 clients, showed three more costs.
+
+| cost | fix | evidence |
+|---|---|---|
+| Coordinators took waiters for load, and told all loops on the path to collect batches. That delayed each message of the holder by up to 2 ms. | Behind four others, a waiter reports at once. A reported call counts neither for the batch interval, nor for the send interval, nor against busy polling. | With 400 waiters in the simulator, the suggested interval was 822 us, and is now 0. |
+| `UPDATE ... WHERE id IN (...)` over several shards, in a block, reads a snapshot. Each waiter found its row changed, ran on a private view, restarted, and went to the end of the queue, up to 8 times. | A write that has queued takes its locks before it restarts, and keeps them. Only plans with one step on fixed keys of several shards do that: with a `LIMIT`, two statements could each keep the row that the other needs next. | 40 waiters in the simulator restarted 244 and 255 times, and now at most 80. With 4,095 clients on a loaded machine: 2 transactions/s before, in two runs, and 97 after, in one. |
+| With 12,000 waiters, the profile showed periodic checks, reports and keep-alives. | A queue of over 1,250 skips a check for up to 2 s while its lock changes holders. Keep-alives leave at common instants. Transactions are in a B-tree. | Not measured apart from the noise. |
+
+A wrong guess: that the rest of the gap was the server's. Each pgbench polled 273 sockets for each answer, so the benchmark now uses 63 processes.

@@ -11,6 +11,7 @@ namespace {
 const ShrinkableLimit<int64_t> kWeightPerSecond("lock_wait_queue.weight_per_second", 5000, 50);
 // A coordinator keeps an rpc::BlockerReport for 400 ms.
 constexpr int64_t kMaxCheckIntervalUs = 250 * kMicrosecondsPerMillisecond;
+constexpr int64_t kMaxPostponementUs = 2 * kMicrosecondsPerSecond;
 // About 3 ms of work.
 constexpr int64_t kMaxWeightPerTick = 1000;
 
@@ -34,13 +35,42 @@ void LockWaitQueue::AddWaiter(RequestPointer request, int64_t now_us) {
   total_weight_ += wait.weight;
   const int64_t interval_us =
       std::min(total_weight_ * kMicrosecondsPerSecond / kWeightPerSecond, kMaxCheckIntervalUs);
-  const int64_t check_time_us = std::min(now_us + interval_us, wait.deadline_us);
+  Waiter waiter = {.wait = wait, .check_time_us = std::min(now_us + interval_us, wait.deadline_us)};
+  if (interval_us == kMaxCheckIntervalUs) {
+    waiter.max_check_time_us = std::min(now_us + kMaxPostponementUs, wait.deadline_us);
+    waiter.blocker_number = FindSoleBlocker(wait.lock);
+  }
   by_lock_.emplace(wait.lock.tag, wait.lock.modes, number);
-  by_check_time_.emplace(check_time_us, number);
+  by_check_time_.emplace(waiter.check_time_us, number);
   if (request->request.has_transaction())
     by_transaction_.emplace(GetTransactionKey(*request), number);
   by_sequence_.emplace(request->connection_id, request->request.sequence(), number);
-  KINTSUGI_CHECK(waiters_.emplace(number, Waiter{std::move(request), wait, check_time_us}).second);
+  waiter.request = std::move(request);
+  KINTSUGI_CHECK(waiters_.emplace(number, std::move(waiter)).second);
+}
+
+uint64_t LockWaitQueue::FindSoleBlocker(ShardLock lock) const {
+  uint64_t number = 0;
+  transactions_.lock_table()->VisitBlockers(lock, [&number](const Transaction* blocker) {
+    number = number == 0 ? blocker->number : 0;
+    return number != 0;
+  });
+  return number;
+}
+
+void LockWaitQueue::SetCheckTime(Number number, Waiter& waiter, int64_t time_us) {
+  by_check_time_.erase({std::exchange(waiter.check_time_us, time_us), number});
+  by_check_time_.emplace(time_us, number);
+}
+
+bool LockWaitQueue::PostponeCheck(Number number, Waiter& waiter) {
+  if (waiter.blocker_number == 0 || waiter.max_check_time_us <= checks_start_time_us_) return false;
+  const uint64_t blocker_number = FindSoleBlocker(waiter.wait.lock);
+  if (blocker_number == 0 || blocker_number == waiter.blocker_number) return false;
+  waiter.blocker_number = blocker_number;
+  SetCheckTime(number, waiter,
+               std::min(checks_start_time_us_ + kMaxCheckIntervalUs, waiter.max_check_time_us));
+  return true;
 }
 
 LockWaitQueue::Number LockWaitQueue::FindNumber(TransactionKey key) const {
@@ -61,8 +91,9 @@ void LockWaitQueue::HandleRelease(const Transaction& transaction) {
   }
   // The request of an aborted transaction fails at the next tick.
   if (const Number number = FindNumber(transaction.key()); number != 0) {
-    by_check_time_.erase({std::exchange(waiters_.at(number).check_time_us, 0), number});
-    by_check_time_.emplace(0, number);
+    Waiter& waiter = waiters_.at(number);
+    waiter.max_check_time_us = 0;
+    SetCheckTime(number, waiter, 0);
   }
 }
 
@@ -100,11 +131,15 @@ RequestPointer LockWaitQueue::TakeNextWaiter(uint64_t max_number) {
     released_tags_.erase(released_tags_.begin());
     if (number != 0) released_tags_.emplace(number, tag);
   }
-  if (by_check_time_.empty() || check_budget_ <= 0) return nullptr;
-  const auto [check_time_us, number] = *by_check_time_.begin();
-  if (check_time_us > checks_start_time_us_) return nullptr;
-  check_budget_ -= waiters_.at(number).wait.weight;
-  return RemoveWaiter(number);
+  while (!by_check_time_.empty() && check_budget_ > 0) {
+    const auto [check_time_us, number] = *by_check_time_.begin();
+    if (check_time_us > checks_start_time_us_) break;
+    Waiter& waiter = waiters_.at(number);
+    if (PostponeCheck(number, waiter)) continue;
+    check_budget_ -= waiter.wait.weight;
+    return RemoveWaiter(number);
+  }
+  return nullptr;
 }
 
 RequestPointer LockWaitQueue::TakeWaiter(ConnectionId connection_id, uint64_t sequence) {
@@ -128,14 +163,15 @@ std::vector<RequestPointer> LockWaitQueue::TakeWaitersByDeadline(int64_t time_us
 
 RequestPointer LockWaitQueue::RemoveWaiter(Number number) {
   const auto entry = waiters_.find(number);
-  auto [request, wait, check_time_us] = std::move(entry->second);
+  Waiter waiter = std::move(entry->second);
   waiters_.erase(entry);
-  by_lock_.erase({wait.lock.tag, wait.lock.modes, number});
-  by_check_time_.erase({check_time_us, number});
-  by_transaction_.erase({GetTransactionKey(*request), number});
-  by_sequence_.erase({request->connection_id, request->request.sequence(), number});
-  total_weight_ -= wait.weight;
-  return std::move(request);
+  const PendingRequest& request = *waiter.request;
+  by_lock_.erase({waiter.wait.lock.tag, waiter.wait.lock.modes, number});
+  by_check_time_.erase({waiter.check_time_us, number});
+  by_transaction_.erase({GetTransactionKey(request), number});
+  by_sequence_.erase({request.connection_id, request.request.sequence(), number});
+  total_weight_ -= waiter.wait.weight;
+  return std::move(waiter.request);
 }
 
 }  // namespace kintsugi::shard

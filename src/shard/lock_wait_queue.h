@@ -20,7 +20,8 @@ namespace kintsugi::shard {
 //
 // Each waiter is also checked periodically, for everything else that can end or concern its wait:
 // timeouts, idle blockers, reservations, reports, probes and stale metadata. Those checks become
-// rarer as the queue grows, and each tick limits their work.
+// rarer as the queue grows, and each tick limits their work. A long queue skips most of them while
+// its lock keeps changing holders, since such a wait is part of no deadlock.
 class LockWaitQueue {
  public:
   explicit LockWaitQueue(TransactionTable& transactions);
@@ -54,7 +55,17 @@ class LockWaitQueue {
     RequestPointer request;
     LockWait wait;
     int64_t check_time_us = 0;
+    // Until then, a check is skipped if its lock has passed from `blocker_number` to another
+    // holder.
+    int64_t max_check_time_us = 0;
+    uint64_t blocker_number = 0;
   };
+
+  // Returns the Transaction::number of the only blocker of `lock`, or zero.
+  uint64_t FindSoleBlocker(ShardLock lock) const;
+  void SetCheckTime(Number number, Waiter& waiter, int64_t time_us);
+  // Returns whether it has done so.
+  bool PostponeCheck(Number number, Waiter& waiter);
 
   void HandleRelease(const Transaction& transaction);
   // Returns zero if there is none.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "shard/table_scope.h"
 
 namespace kintsugi::shard {
@@ -22,6 +23,9 @@ constexpr int64_t kProbeIntervalUs = 20 * kMicrosecondsPerMillisecond;
 // A request that nobody is known to wait for is rarely part of a cycle. In a long queue it repeats
 // its probes at this interval for each unit of the queue's weight, up to kLongProbeIntervalUs.
 constexpr int64_t kProbeIntervalPerWeightUs = 200;
+// Behind this many others, a request reports its wait at once, so that its coordinator does not
+// take it for load.
+const ShrinkableLimit<size_t> kMinReportedQueueLength("lock_waits.min_reported_queue_length", 4, 0);
 // Checking this many blockers or locks costs one unit of LockWait::weight.
 constexpr int64_t kBlockersPerWeight = 8;
 constexpr int64_t kLocksPerWeight = 32;
@@ -79,8 +83,11 @@ std::optional<LockWait> MakeLockWait(PendingRequest& request, const Transaction*
                 std::ssize(request.GetLocks()) / kLocksPerWeight};
 }
 
-bool IsReportDue(const PendingRequest& request, int64_t now_us) {
-  return request.IsReportDue(now_us) && request.request.write().process_id() != 0;
+bool IsReportDue(const PendingRequest& request, int64_t now_us, size_t queue_length) {
+  const rpc::Write& write = request.request.write();
+  const bool starts_long_wait = request.last_report_time_us == 0 && !write.is_lock_attempt() &&
+                                queue_length >= kMinReportedQueueLength;
+  return (starts_long_wait || request.IsReportDue(now_us)) && write.process_id() != 0;
 }
 
 rpc::BlockerReport MakeReport(const std::vector<Transaction*>& blockers) {
@@ -123,7 +130,8 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
 
   const int64_t waited_us = request.MeasureWaitUs(now_us);
   if (blockers.empty() && is_reserved) {
-    if (IsReportDue(request, now_us)) SendReport(request, reservation->report, now_us);
+    if (IsReportDue(request, now_us, queue_.size()))
+      SendReport(request, reservation->report, now_us);
     if (!HasTimedOut(request, waited_us)) return Verdict::kWait;
     // Only a lock that another transaction holds may fail a client's statement.
     return request.request.write().is_lock_attempt() ? Verdict::kTimedOut : Verdict::kGranted;
@@ -144,7 +152,8 @@ LockWaits::Verdict LockWaits::Check(PendingRequest& request, const Transaction* 
   if (is_exclusive || request.locks_several_rows) {
     UpdateReservation(request, transaction, blockers, now_us);
   }
-  if (IsReportDue(request, now_us)) SendReport(request, MakeReport(blockers), now_us);
+  if (IsReportDue(request, now_us, queue_.size()))
+    SendReport(request, MakeReport(blockers), now_us);
   if (transaction != nullptr && CanDeadlock(request))
     StartProbes(request, *transaction, blockers, now_us);
   if (!request.IsFence()) {

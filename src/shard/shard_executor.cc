@@ -108,6 +108,13 @@ std::optional<Step> ShardExecutor::AdmitWrite(PendingRequest& request, Transacti
   }
   if (message.statement().sql().empty()) return FinishStatement(request, transaction, {});
   if (!message.has_snapshot()) return std::nullopt;
+  // If it returned to the end of a long queue, its rows would have changed again by its turn.
+  if (needs_row_locks && transaction != nullptr && message.snapshot().prefers_restart() &&
+      request.last_report_time_us != 0 && request.has_collected_locks &&
+      !message.write().is_lock_attempt() && snapshot_resolver_.MayScanLaterWrites(request)) {
+    if (const auto step = participant_.AcquireLocks(request, transaction)) return step;
+    return snapshot_resolver_.RefuseSnapshot(request);
+  }
   if (!needs_row_locks && message.write().refuses_later_writes() &&
       (message.write().lock_rules().empty()
            ? history_.MayHaveLaterWrites(request.GetSnapshotTimestamp(), request.key_hashes())

@@ -129,7 +129,7 @@ std::optional<Step> ShardReader::RunUnlessLatest(const RequestPointer& request,
   view.image = commit->image;
   view.file_lsn = commit->file_lsn;
   if (view.last_lsn - view.file_lsn > kCheapReplayEntryCount && !request->is_long &&
-      request->request.snapshot().prefers_restart()) {
+      request->request.has_read() && request->request.snapshot().prefers_restart()) {
     return snapshot_resolver_.RefuseSnapshot(*request);
   }
   if (transaction != nullptr && write_count != 0 &&

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <atomic>
-#include <map>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -101,7 +102,7 @@ std::vector<ShardLock> SelectDeferredReferences(std::vector<ShardLock> locks);
 // one outside a transaction needs no lock, only the absence of blockers.
 class TransactionTable {
  public:
-  using Map = std::map<TransactionKey, std::shared_ptr<Transaction>>;
+  using Map = absl::btree_map<TransactionKey, std::shared_ptr<Transaction>>;
 
   const Map& transactions() const { return transactions_; }
   std::shared_ptr<Transaction> Find(const rpc::TransactionId& id) const;

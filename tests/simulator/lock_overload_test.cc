@@ -138,6 +138,36 @@ TEST_P(LockOverloadTest, TicksCheckOnlySomeOfManyWaiters) {
   EXPECT_LT(checks.GetCount(), 20 * kClientCount);
 }
 
+TEST_P(LockOverloadTest, WaitersDoNotMakeTheirHoldersMessagesWaitForABatch) {
+  QueueWaiters({FormatUpdate(0), "COMMIT"});
+  for (Machine* worker : cluster_.workers()) worker->process().loop().TakeMaxBatchIntervalUs();
+  Execute("COMMIT");
+  scheduler_.RunFor(10 * kMillisecondUs);
+  for (Machine* worker : cluster_.workers())
+    EXPECT_EQ(worker->process().loop().TakeMaxBatchIntervalUs(), 0);
+}
+
+TEST_P(LockOverloadTest, AWriteOfSeveralShardsKeepsItsTurnWhenItRestarts) {
+  constexpr int kWaiterCount = 40;
+  Execute("SELECT create_distributed_table('counters', 'id', shard_count => 8)");
+  Execute("CREATE TABLE events (id int PRIMARY KEY)");
+  for (int id = 1; id <= kWaiterCount; ++id)
+    ConnectClient(fmt::format("BEGIN; INSERT INTO events VALUES ({})", id));
+  Execute("BEGIN");
+  Execute(FormatUpdate(0));
+  for (Client& client : clients_) {
+    StartStatements(
+        client, {"UPDATE counters SET value = value + 1 WHERE id IN (0, 101, 102, 103)", "COMMIT"});
+    scheduler_.RunFor(50 * kMillisecondUs);
+  }
+  scheduler_.RunFor(kSecondUs);
+  const ProbeCounter restarts("coordinator.statement_restarted");
+  Execute("COMMIT");
+  EXPECT_EQ(CountResults(), kWaiterCount);
+  EXPECT_LE(restarts.GetCount(), 2 * kWaiterCount);
+  EXPECT_EQ(FetchValue("SELECT sum(value) FROM counters"), std::to_string(4 * kWaiterCount + 1));
+}
+
 TEST_P(LockOverloadTest, WaitersGetTheRowInTheirOrderOfArrival) {
   constexpr int kWaiterCount = 150;
   for (int index = 0; index < kWaiterCount; ++index) ConnectClient();

@@ -30,6 +30,18 @@ constexpr int kLockEscalationRestartCount = 2;
 constexpr int kMaxCheapRestartCount = 2;
 constexpr int64_t kMaxCheapRestartElapsedUs = 100 * kMicrosecondsPerMillisecond;
 constexpr size_t kMaxCheapRestartShardCount = 256;
+// A write that has queued for a row keeps its locks for a restart, up to this many.
+constexpr int kMaxLockKeepingRestartCount = 4;
+
+// Whether only one step runs on shards, and every attempt of it asks for the same keys.
+bool LocksFixedKeys(const sql::Plan& plan) {
+  if (std::ranges::count_if(plan.steps, &sql::Step::RunsOnShards) != 1) return false;
+  const sql::Step& step = *std::ranges::find_if(plan.steps, &sql::Step::RunsOnShards);
+  return step.route == sql::Route::kKeys && !step.skips_locked_rows && step.inputs.empty() &&
+         std::ranges::none_of(step.keys, [](const sql::KeySource& key) {
+           return key.value.kind == sql::ValueSource::Kind::kStepResult;
+         });
+}
 
 bool ReadsTables(const sql::Step& step) {
   return step.scans_shard_tables || !step.reference_table_ids.empty();
@@ -179,8 +191,12 @@ bool PlanRun::CanRestart() const {
 }
 
 bool PlanRun::IsRestartCheap() const {
+  if (std::ranges::any_of(plan_.steps, &sql::Step::TakesLocks)) {
+    // Without earlier locks, the second restart already locks whole keys.
+    return restart_count_ < (had_locks_ ? kMaxLockKeepingRestartCount : 1) && CanRestart() &&
+           session_.is_in_transaction && !precedes_commit_ && LocksFixedKeys(plan_);
+  }
   return restart_count_ < kMaxCheapRestartCount && CanRestart() &&
-         std::ranges::none_of(plan_.steps, &sql::Step::TakesLocks) &&
          session_.statement.GetElapsedUs() < kMaxCheapRestartElapsedUs;
 }
 
@@ -324,8 +340,10 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
     CO_RETURN_IF_ERROR(result.status());
   }
   options.holds_shard_locks = session_.shard_transaction != nullptr;
-  options.prefers_restart =
-      options.shard_ids.size() <= kMaxCheapRestartShardCount && IsRestartCheap();
+  // On a single shard, a LIMIT could make each attempt lock other rows.
+  options.prefers_restart = options.shard_ids.size() <= kMaxCheapRestartShardCount &&
+                            (options.shard_ids.size() > 1 || !first_step.TakesLocks()) &&
+                            IsRestartCheap();
   statement_snapshot_ = std::make_unique<ClusterSnapshot>(session_.context);
   CO_RETURN_IF_ERROR(co_await statement_snapshot_->Open(options));
   snapshot_ = statement_snapshot_.get();

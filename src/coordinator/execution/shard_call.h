@@ -128,6 +128,8 @@ class ShardCall final : private Cancellation::Observer {
   bool may_be_applied() const { return may_be_applied_; }
   // After a failure: whether a split has retired the shard, which then has no open transaction.
   bool has_met_split() const { return has_met_split_; }
+  // Whether the last attempt has had an rpc::BlockerReport.
+  bool was_blocked() const { return was_blocked_; }
 
  private:
   friend class ShardClient;
@@ -190,6 +192,7 @@ class ShardCall final : private Cancellation::Observer {
   // An earlier attempt may have been applied. Its schema version must then be kept.
   bool may_be_applied_ = false;
   bool has_met_split_ = false;
+  bool was_blocked_ = false;
   uint64_t min_schema_version_ = 0;
   // The start and the latest observation of the shard's current unavailability, or zeros.
   int64_t unavailable_since_us_ = 0;

@@ -241,6 +241,7 @@ void ShardClient::DispatchCall(ShardCall& call) {
   call.leader_epoch_ = location->leader_epoch;
   ++connection->request_count;
   calls_in_flight_.emplace(request.sequence(), &call);
+  call.was_blocked_ = false;
   if (call.listener_ == nullptr) ++ungrouped_call_count_;
   if (call.IsTransactionalWrite()) {
     transactional_writes_.emplace(request.transaction().sequence(), request.sequence());
@@ -448,7 +449,7 @@ void ShardClient::HandleRows(ShardCall& call, rpc::Response& response) {
   }
   call.response_.Swap(&response);
   if (!call.response_.is_partial()) {
-    if (call.listener_ == nullptr) {
+    if (call.listener_ == nullptr && !call.was_blocked_) {
       send_interval_policy_.RecordFinishedCall(loop_.GetMonotonicTimeUs() - call.start_time_us_);
     }
     return FinishCall(call, Status());
@@ -494,7 +495,11 @@ void ShardClient::WithdrawCall(ShardCall& call) {
   const uint64_t sequence = call.request_.sequence();
   if (call.state_ == ShardCall::State::kInFlight) {
     calls_in_flight_.erase(sequence);
-    if (call.listener_ == nullptr) --ungrouped_call_count_;
+    if (call.was_blocked_) {
+      --blocked_call_count_;
+    } else if (call.listener_ == nullptr) {
+      --ungrouped_call_count_;
+    }
     --std::exchange(call.connection_, nullptr)->request_count;
     if (call.IsTransactionalWrite()) {
       transactional_writes_.erase({call.request_.transaction().sequence(), sequence});

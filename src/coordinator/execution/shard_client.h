@@ -155,7 +155,7 @@ class ShardClient {
   void HandleBatch(WorkerConnection& connection, std::string_view message);
   void HandleDeadlockMessages(const rpc::ResponseBatch& batch);
   // Cancels a call that waits for the decision of an unavailable shard.
-  void CheckDecidingShards(const rpc::BlockerReport& report);
+  void HandleBlockerReport(const rpc::BlockerReport& report);
   void ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& calls);
   void CheckSilence(WorkerConnection& connection);
   void ExpireStalledCalls();
@@ -190,7 +190,9 @@ class ShardClient {
   BatchIntervalPolicy batch_interval_policy_;
   SendIntervalPolicy send_interval_policy_;
   PollingPolicy polling_policy_;
-  size_t ungrouped_call_count_ = 0;    // The calls in flight that have no listener.
+  size_t ungrouped_call_count_ =
+      0;  // The calls in flight that have no listener, and are not blocked.
+  size_t blocked_call_count_ = 0;      // The calls in flight with ShardCall::was_blocked().
   rpc::ResponseBatch response_batch_;  // Reused, to keep its buffers.
 
   // The keys of these two are Request.sequence.

@@ -219,7 +219,10 @@ void ShardClient::ScheduleDeferredWork() {
 
 void ShardClient::SendBatch(WorkerConnection& connection) {
   const int64_t now_us = loop_.GetMonotonicTimeUs();
-  loop_.SuggestBusyPolling(polling_policy_.AreSessionsBusy(now_us, outages_.session_count()));
+  const int64_t session_count = std::max<int64_t>(
+      static_cast<int64_t>(outages_.session_count()) - static_cast<int64_t>(blocked_call_count_),
+      1);
+  loop_.SuggestBusyPolling(polling_policy_.AreSessionsBusy(now_us, session_count));
   const uint32_t interval_us =
       batch_interval_policy_.ComputeIntervalUs(now_us, ungrouped_call_count_);
   loop_.SuggestBatchInterval(interval_us);
@@ -287,10 +290,7 @@ void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
     }
     return calls;
   };
-  for (const rpc::BlockerReport& report : batch.blocker_reports()) {
-    blocker_reports_[report.sequence()] = {report, loop_.GetMonotonicTimeUs()};
-    CheckDecidingShards(report);
-  }
+  for (const rpc::BlockerReport& report : batch.blocker_reports()) HandleBlockerReport(report);
   for (const rpc::DeadlockProbe& probe : batch.deadlock_probes()) {
     const ProbeKey key(probe.initiator().origin(), probe.initiator().sequence(),
                        probe.target().sequence());
@@ -313,11 +313,17 @@ void ShardClient::HandleDeadlockMessages(const rpc::ResponseBatch& batch) {
   }
 }
 
-void ShardClient::CheckDecidingShards(const rpc::BlockerReport& report) {
+void ShardClient::HandleBlockerReport(const rpc::BlockerReport& report) {
   const auto entry = calls_in_flight_.find(report.sequence());
-  if (entry == calls_in_flight_.end() || report.is_yielding()) return;
+  if (entry == calls_in_flight_.end()) return;
+  blocker_reports_[report.sequence()] = {report, loop_.GetMonotonicTimeUs()};
   ShardCall& call = *entry->second;
-  if (!call.cancellation_reason_.ok()) return;
+  // A waiter is no load. Counting it would delay the messages of the holder, and so all waiters.
+  if (!std::exchange(call.was_blocked_, true)) {
+    ++blocked_call_count_;
+    if (call.listener_ == nullptr) --ungrouped_call_count_;
+  }
+  if (report.is_yielding() || !call.cancellation_reason_.ok()) return;
   for (const ShardId shard_id : report.deciding_shard_ids()) {
     const auto outage = FindOutage(call, shard_id);
     if (outage && outage->is_leader_unresponsive &&
@@ -411,8 +417,8 @@ void ShardClient::Tick() {
   if (++tick_count_ % kSuspicionIntervalTickCount == 0) ExpireStalledCalls();
   std::erase_if(suppressed_probes_,
                 [this](const auto& entry) { return entry.second <= tick_count_; });
-  std::erase_if(blocker_reports_, [this](const auto& entry) {
-    return loop_.GetMonotonicTimeUs() - entry.second.second > kBlockerReportLifetimeUs;
+  std::erase_if(blocker_reports_, [now_us = loop_.GetMonotonicTimeUs()](const auto& entry) {
+    return now_us - entry.second.second > kBlockerReportLifetimeUs;
   });
   ExpireConfirmations();
   DispatchParkedCalls();

@@ -19,6 +19,7 @@ namespace {
 using Reference = rpc::TransactionReference;
 
 constexpr int64_t kKeepAliveIntervalUs = kMicrosecondsPerSecond;
+constexpr int64_t kAlignmentUs = 100 * kMicrosecondsPerMillisecond;
 
 // Table locks end with the coordinator's session, after which a TRUNCATE may commit. Shards apply
 // it lazily, so a commit under a later schema version would survive on some shards and not on
@@ -78,11 +79,11 @@ Task<> NotifyParticipants(ShardClient& client, rpc::Request request,
       co_await SendToParticipants(client, std::move(request), std::move(write_counts), options);
 }
 
-// No client waits for the requests that follow a commit's acknowledgment. Those of all transactions
-// are sent at the same instants, so that they share packets and syncs.
-int64_t GetCleanupDelayUs(EventLoop& loop) {
-  constexpr int64_t kCleanupIntervalUs = 100 * kMicrosecondsPerMillisecond;
-  return kCleanupIntervalUs - loop.GetMonotonicTimeUs() % kCleanupIntervalUs;
+// No client waits for keep-alives, or for the requests that follow a commit's acknowledgment. Those
+// of all transactions are sent at the same instants, so that they share packets and syncs. Returns
+// the longest delay of at most `max_delay_us` that ends at one.
+int64_t GetAlignedDelayUs(EventLoop& loop, int64_t max_delay_us = kAlignmentUs) {
+  return max_delay_us - loop.GetMonotonicTimeUs() % kAlignmentUs;
 }
 
 Status MakeUnknownOutcomeError(const Status& cause) {
@@ -142,7 +143,8 @@ void ShardTransaction::SendKeepAlives() {
     client_.SendKeepAlive(entry.first, id_, is_idle ? activity_ : Reference::BUSY);
   if (committing_shard_id_ != 0) client_.SendKeepAlive(committing_shard_id_, id_, Reference::BUSY);
   if (is_idle && !participants_.empty()) KINTSUGI_PROBE("coordinator.idle_lock_holder");
-  keep_alive_timer_.Start(kKeepAliveIntervalUs, [this] { SendKeepAlives(); });
+  keep_alive_timer_.Start(GetAlignedDelayUs(client_.loop(), kKeepAliveIntervalUs),
+                          [this] { SendKeepAlives(); });
 }
 
 uint32_t ShardTransaction::CountWritesBeforeStatement(const Participant& participant) const {
@@ -155,7 +157,9 @@ Task<Status> ShardTransaction::RollBackStatement(Cancellation* cancellation) {
   for (const auto& entry : participants_) {
     savepoint.emplace_hint(savepoint.end(), entry.first, CountWritesBeforeStatement(entry.second));
   }
-  co_return co_await RollBackTo(savepoint, cancellation);
+  const bool keeps_locks = std::exchange(keeps_statement_locks_, false);
+  if (keeps_locks) KINTSUGI_PROBE("coordinator.restart_keeps_locks");
+  co_return co_await RollBackTo(savepoint, cancellation, keeps_locks);
 }
 
 void ShardTransaction::AttachRead(rpc::Request& request) const {
@@ -218,6 +222,9 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
       pending_checks_.push_back(
           {call.request().shard_id(), participant.write_count, std::move(check)});
     }
+  } else if (call.status().HasCode(kSnapshotLost) && !call.may_be_applied()) {
+    keeps_statement_locks_ = call.was_blocked() && call.request().snapshot().prefers_restart() &&
+                             !call.request().write().is_lock_attempt();
   } else if (call.may_be_applied() && failure_.ok()) {
     failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
                          call.status().error().message);
@@ -296,7 +303,8 @@ ShardTransaction::Savepoint ShardTransaction::CreateSavepoint() const {
   return savepoint;
 }
 
-Task<Status> ShardTransaction::RollBackTo(const Savepoint& savepoint, Cancellation* cancellation) {
+Task<Status> ShardTransaction::RollBackTo(const Savepoint& savepoint, Cancellation* cancellation,
+                                          bool keeps_locks) {
   while (!spawned_writes_.empty()) {
     CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
     co_await Sleep(client_.loop(), kMicrosecondsPerMillisecond);
@@ -306,7 +314,7 @@ Task<Status> ShardTransaction::RollBackTo(const Savepoint& savepoint, Cancellati
   Savepoint shortened;
   for (const auto& entry : participants_) {
     const auto saved = savepoint.find(entry.first);
-    if (saved == savepoint.end() || saved->second == 0) {
+    if (saved == savepoint.end() || (saved->second == 0 && !keeps_locks)) {
       aborted_shard_ids.push_back(entry.first);
     } else if (saved->second < entry.second.write_count) {
       shortened.insert(*saved);
@@ -434,7 +442,7 @@ Task<> ShardTransaction::RunCommit(std::unique_ptr<ShardTransaction> transaction
   // of the deciding shard's disks could abort them.
   if (!status.ok()) co_return state->Finish(MakeUnknownOutcomeError(status));
   state->Finish(Status());
-  co_await Sleep(client.loop(), GetCleanupDelayUs(client.loop()));
+  co_await Sleep(client.loop(), GetAlignedDelayUs(client.loop()));
   transaction->background_tasks_.Spawn(NotifyParticipants(
       client, transaction->MakeRequest(rpc::Request::kForget), {{deciding_shard_id, 0}}));
 }

@@ -48,7 +48,10 @@ class ShardTransaction {
   void BeginStatement() {
     ++statement_number_;
     key_events_.clear();
+    keeps_statement_locks_ = false;
   }
+  // If a shard has granted the statement's locks for a restart, all its shards keep theirs: see
+  // rpc::Snapshot::prefers_restart.
   Task<Status> RollBackStatement(Cancellation* cancellation);
 
   // Makes the READ see this transaction's writes to its shard: with a snapshot, only those before
@@ -95,7 +98,9 @@ class ShardTransaction {
   void SpawnWrite(Task<> write) { spawned_writes_.Spawn(std::move(write)); }
 
   Savepoint CreateSavepoint() const;
-  Task<Status> RollBackTo(const Savepoint& savepoint, Cancellation* cancellation);
+  // Unless it `keeps_locks`, it releases the shards that had no write at `savepoint`.
+  Task<Status> RollBackTo(const Savepoint& savepoint, Cancellation* cancellation,
+                          bool keeps_locks = false);
 
   // Makes Commit() validate `read_set`, unless that is null or the transaction has only locked
   // rows.
@@ -172,6 +177,7 @@ class ShardTransaction {
   // Its COMMIT is unanswered. It has left `participants_`, but still needs keep-alives.
   ShardId committing_shard_id_ = 0;
   std::optional<Promise<>> abort_promise_;  // Set by Abort().
+  bool keeps_statement_locks_ = false;
   Timer keep_alive_timer_;
   TaskScope spawned_writes_;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -47,6 +48,12 @@ class SimulatedEventLoop : public EventLoop {
   TimerId AddTimer(int64_t delay_us, Callback callback) override;
   void CancelTimer(TimerId id) override;
   bool IsTimerPending(TimerId id) const override { return timers_.contains(id); }
+  // It only records the suggestion.
+  void SuggestBatchInterval(int64_t interval_us) override {
+    max_batch_interval_us_ = std::max(max_batch_interval_us_, interval_us);
+  }
+  // Returns the longest suggestion since the last call.
+  int64_t TakeMaxBatchIntervalUs() { return std::exchange(max_batch_interval_us_, 0); }
 
  private:
   friend class Process;
@@ -73,6 +80,7 @@ class SimulatedEventLoop : public EventLoop {
   absl::flat_hash_map<TimerId, Callback> timers_;
   absl::flat_hash_map<uint64_t, BackgroundJob> jobs_;
   uint64_t last_id_ = 0;
+  int64_t max_batch_interval_us_ = 0;
   bool is_iteration_requested_ = false;
   bool is_in_iteration_ = false;
 };
