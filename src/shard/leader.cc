@@ -247,9 +247,9 @@ NextPoll Leader::Poll() {
                 split_.has_work() || IsFrozen();
   if (needs_tick) return NextPoll::kOnTick;
   const bool has_deferred_work = is_resolving || may_have_pending_drop ||
-                                 !context_.transactions.transactions().empty() ||
-                                 UsesConnection() || store_.file_lsn() != store_.last_lsn();
-  return has_deferred_work ? NextPoll::kOnHeartbeat : next_poll;
+                                 !context_.transactions.transactions().empty() || UsesConnection();
+  if (has_deferred_work) return NextPoll::kOnHeartbeat;
+  return store_.file_lsn() != store_.last_lsn() ? NextPoll::kAfterDeferral : next_poll;
 }
 
 void Leader::HandleTick() {
