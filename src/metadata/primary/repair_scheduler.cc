@@ -25,6 +25,8 @@ const ShrinkableLimit<int> kMoveQuota("repair.move_quota", 16, 1);
 // The expiry of a dead coordinator's session releases thousands of cutovers.
 const ShrinkableLimit<int> kGrantQuota("repair.grant_quota", 192, 1);
 const ShrinkableLimit<size_t> kMinBatchedTaskCount("repair.min_batched_task_count", 64, 1);
+// A batch would lengthen the rejoin of one worker by up to a tick for each step.
+constexpr size_t kMaxUnbatchedRejoinCount = 512;
 // The repair of a small shard holds one unit, and any other task a whole slot.
 constexpr uint64_t kUnitsPerSlot = 4;
 const ShrinkableLimit<uint64_t> kSmallShardLimitBytes("repair.small_shard_limit_bytes", 1 << 20, 0);
@@ -323,7 +325,8 @@ void RepairScheduler::StartTask(RepairId id, NodeId target_id) {
 void RepairScheduler::OnApplied(const Snapshot& previous, const Changes& changes) {
   for (RepairId id : changes.repair_ids) UpdateTask(id);
   context_.batches_repair_commands =
-      tasks_.size() >= context_.rejoining_shard_ids.size() + kMinBatchedTaskCount;
+      tasks_.size() >= std::min(context_.rejoining_shard_ids.size(), kMaxUnbatchedRejoinCount) +
+                           kMinBatchedTaskCount;
   const RepairSettings& settings = context_.state().repair_settings;
   if (settings.is_paused() != previous.repair_settings.is_paused() ||
       settings.concurrency() != previous.repair_settings.concurrency()) {
