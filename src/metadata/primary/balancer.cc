@@ -178,17 +178,21 @@ void Balancer::RequestMove(const Shard& shard, NodeId follower_id, NodeId target
   ticket_ = context_.Propose(std::move(command));
 }
 
+bool Balancer::HasPromotionsLeft(NodeId id) {
+  return promotion_counts_[id] <= loads_[id].placement_count / kPlacementsPerPromotion;
+}
+
 void Balancer::RequestSwap(const Shard& shard, bool is_optional) {
   decided_shard_ids_.insert(shard.id);
   const NodeId follower_id = ChooseSuccessor(shard);
   if (context_.suspects.contains(follower_id) ||
       !(is_optional ? context_.CheckRecentlyReachable(follower_id)
                     : context_.CheckReachable(follower_id)) ||
-      promotion_counts_[follower_id]++ >
-          loads_[follower_id].placement_count / kPlacementsPerPromotion) {
+      !HasPromotionsLeft(follower_id)) {
     has_postponed_swap_ = true;
     return;
   }
+  ++promotion_counts_[follower_id];
   // Counting a postponed swap would cause others that undo it, in every round.
   --loads_[shard.leader().node_id].leader_count;
   ++loads_[follower_id].leader_count;
@@ -427,7 +431,7 @@ void Balancer::BalanceLeaders() {
     const auto is_worth_swap = [&](const Shard& shard) {
       const NodeId successor_id = ChooseSuccessor(shard);
       return leader_count >= loads_[successor_id].leader_count + min_difference &&
-             IsSettled(shard) && MayLead(successor_id) &&
+             IsSettled(shard) && MayLead(successor_id) && HasPromotionsLeft(successor_id) &&
              state.FindNode(successor_id)->membership == MEMBER &&
              !load_model_.IsLoaded(successor_id, context_.GetTimeUs());
     };

@@ -66,8 +66,10 @@ class Balancer {
   std::optional<Move> ChooseMove(MoveCandidates& candidates, NodeId leaving_id,
                                  int64_t min_difference);
   void RequestMove(const Shard& shard, NodeId follower_id, NodeId target_id);
-  // Leaves the swap to a later round unless every coordinator reaches the follower, or if that has
-  // received its share of leaderships in this round. With `is_optional`, a recent check suffices.
+  // Whether the worker has yet to receive its share of leaderships in this round.
+  bool HasPromotionsLeft(NodeId id);
+  // Leaves the swap to a later round unless every coordinator reaches the follower, and that has
+  // promotions left. With `is_optional`, a recent check suffices.
   void RequestSwap(const Shard& shard, bool is_optional = false);
   // For a leader that must leave: replaces a follower that a coordinator has not reached for too
   // long, and which therefore cannot lead. Returns whether it requested that move.
