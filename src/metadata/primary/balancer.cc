@@ -28,6 +28,8 @@ constexpr int64_t kPlacementsPerPromotion = 48;
 // A smaller shortfall than this fraction of the mean is not worth copies.
 constexpr int64_t kShortfallDivisor = 16;
 constexpr uint64_t kMaxSeparatingMoves = 1024;
+// After a scan that found nothing. Swaps keep a loaded cluster's rounds 100 ms apart.
+constexpr int64_t kSeparationIntervalUsPerShard = 50;
 constexpr int kMaxEvictionsPerWorker = 16;
 // The workers of a zone or rack return one by one. The first must not get copies of the shards that
 // the others can catch up from the log.
@@ -358,9 +360,10 @@ bool Balancer::ReturnDisplacedPlacements() {
                              [](const auto& entry) { return entry.second.count != 0; });
 }
 
-// Runs in every round, because free space and suspicions change without a change of the state.
+// Runs repeatedly, because free space and suspicions change without a change of the state.
 bool Balancer::SeparatePlacements() {
   const State& state = context_.state();
+  if (context_.GetTimeUs() < next_separation_time_us_ && !state.is_rebalancing) return false;
   const PlacementPolicy& policy = context_.GetPolicy();
   const std::vector<NodeId> rack_worker_ids = policy.ListReceivingRacks(state);
   const bool are_workers_returning = context_.GetTimeUs() < returning_until_us_;
@@ -390,7 +393,10 @@ bool Balancer::SeparatePlacements() {
       return;
     }
   });
-  return pending_count > 0;
+  if (pending_count > 0) return true;
+  next_separation_time_us_ =
+      context_.GetTimeUs() + kSeparationIntervalUsPerShard * std::ssize(state.shards);
+  return false;
 }
 
 bool Balancer::BalancePlacements(bool are_moves_pending) {

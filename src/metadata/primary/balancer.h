@@ -96,6 +96,7 @@ class Balancer {
   bool may_have_returned_workers_ = true;
   bool may_have_surplus_placements_ = true;
   int64_t returning_until_us_ = 0;  // Until then, more absent workers are expected back.
+  int64_t next_separation_time_us_ = 0;
   int64_t ran_at_us_ = 0;
   int64_t repairing_at_us_ = 0;
 };

@@ -20,6 +20,9 @@ const ShrinkableLimit<int> kMinStartQuota("repair.min_start_quota", 16, 2);
 // If all nodes share a machine, whose cores are saturated or not.
 constexpr int kSaturatedStartQuota = 8;
 constexpr int kUnsaturatedStartQuota = 32;
+// The rate of starts falls once the commit latency exceeds this many ticks. On noisy machines a
+// commit takes 100 ms without any repair.
+constexpr size_t kMaxUnappliedTickCount = 8;
 // Nothing waits for most moves.
 const ShrinkableLimit<int> kMoveQuota("repair.move_quota", 16, 1);
 // The expiry of a dead coordinator's session releases thousands of cutovers.
@@ -479,13 +482,15 @@ void RepairScheduler::Tick() {
   startable_source_ids_.merge(std::exchange(deferred_source_ids_, {}));
   grant_quota_ = kGrantQuota;
   GrantCutovers();
+  while (!start_tickets_.empty() && context_.IsApplied(start_tickets_.front()))
+    start_tickets_.pop_front();
   if (tasks_.empty()) {
     start_quota_ = kMinStartQuota;
     failed_target_ids_.clear();
-  } else if (context_.IsApplied(start_ticket_)) {
+  } else if (start_tickets_.size() < kMaxUnappliedTickCount) {
     start_quota_ = ComputeStartQuota();
     StartQueuedTasks();
-    start_ticket_ = std::exchange(next_start_ticket_, context_.proposed_count);
+    start_tickets_.push_back(context_.proposed_count);
   }
   const int64_t now_us = context_.GetTimeUs();
   if (now_us - checked_at_us_ < kCheckIntervalUs) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -114,10 +115,8 @@ class RepairScheduler {
   int start_quota_ = 0;
   int move_quota_ = 0;
   int grant_quota_ = 0;
-  // Of the last two renewals of `start_quota_`. The next waits until the older is applied, so the
-  // rate of starts falls once the commit latency exceeds two ticks.
-  PrimaryContext::Ticket start_ticket_ = 0;
-  PrimaryContext::Ticket next_start_ticket_ = 0;
+  // One for each renewal of `start_quota_` whose starts are not applied yet.
+  std::deque<PrimaryContext::Ticket> start_tickets_;
   int64_t checked_at_us_ = 0;
 };
 
