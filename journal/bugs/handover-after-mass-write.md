@@ -25,6 +25,15 @@ It is not merged. The window is as long as before and only precedes the answer, 
 mass write would hold its shard's other writes twice as long. Serving during the replay needs the write's keys, which the follower knows only
 after it; that was not tried.
 
+Two more designs were compared on paper, and neither was built:
+
+| design | obstacle |
+|---|---|
+| Serve reads of unchanged keys from the last commit | The mass write would carry a filter of its keys, and each later entry its own keys. Such a read would also precede the epoch's mark, the prepared transactions and the inherited commit time, all of which need the replayed state. Writes would still wait, and fill the clients' pools. |
+| Replay a promoted shard before the worker's followers | A mass write is one job, which is already queued or running at the promotion. The gain is at most half, and nothing for one shard. |
+
+The replay no longer shares its threads [with reports](reports-take-the-threads-of-writes.md).
+
 **Test.** The unit test `HandoverTest.UrgentHandoverAwaitsTheReplayForMostOfTheShutdownTimeout`. It sets a new input, so it cannot
 run on 0.4.0.
 

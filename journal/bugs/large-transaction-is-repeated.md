@@ -42,6 +42,9 @@ The first version missed reads of several shards: a write of another client afte
 
 **Cost.** A large transaction that meets other writers runs three times on its leader: at first, on its view and at its commit. A statement on a view takes a thread hand-off,
 and small statements share the shard evenly with the other client, which the time slices starved. So they can take longer than before.
+Each view also replays the others' commits. With 32 `pgbench` clients on one shard, whose transactions each update 10 rows 100 times, a statement took the workers 239 to 288 us instead of 149 to 178,
+at about the same rate (3,200 to 4,500 a second, against 3,800 to 4,600). With 100 different rows, one run gave 14,300 a second against 5,000; but if the key is an expression, whose rows the coordinator
+cannot list, two runs gave 3,100 and 3,300 against 4,700 and 3,300.
 
 **What remains.** All writes run again after a schema change, a cancelled statement, or a `ROLLBACK TO` beyond the savepoint. So they do for a statement that needs an older
 state than the view has: a `REPEATABLE READ` scan of rows that others have changed, between writes, or a write without a key whose keys others have changed since its snapshot.
