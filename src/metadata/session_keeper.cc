@@ -43,7 +43,8 @@ SessionKeeper::SessionKeeper(EventLoop& loop, const NodeConfig& config, const St
 void SessionKeeper::Submit(Command command, ResultHandler on_result) {
   size_t size_bytes = sizeof(PendingCommand) + command.ByteSizeLong();
   Status refusal;
-  if (session_id_ == 0 || command.session_id() != session_id_) {
+  if (session_id_ == 0 || command.session_id() != session_id_ ||
+      (is_closed_ && command.has_session_renewal())) {
     refusal = MakeSessionEndedError();
   } else if (size_bytes > kMaxCommandBytes) {
     refusal = MakeError(sqlstate::kProgramLimitExceeded,
@@ -56,6 +57,10 @@ void SessionKeeper::Submit(Command command, ResultHandler on_result) {
   if (!refusal.ok()) {
     if (on_result) on_result(refusal);
     return;
+  }
+  if (command.has_session_renewal()) {
+    SendRenewal();
+    return renewal_waiters_.push_back({renewal_sent_at_us_, std::move(on_result)});
   }
   if (pending_commands_.empty()) progress_at_us_ = loop_.GetMonotonicTimeUs();
   fragment_window_.ResetIfIdle(loop_.GetMonotonicTimeUs());
@@ -120,7 +125,8 @@ void SessionKeeper::SendRenewal() {
   renewal.set_node_id(node_id_);
   renewal.set_session_id(session_id_);
   renewal.set_nonce(nonce_);
-  renewal.set_sent_at_us(now_us);
+  renewal_sent_at_us_ = std::max(now_us, renewal_sent_at_us_ + 1);
+  renewal.set_sent_at_us(renewal_sent_at_us_);
   if (session_id_ == 0) {
     renewal.set_lease_ms(config_.session_lease_ms);
     renewal.set_node_name(config_.name);
@@ -210,6 +216,14 @@ void SessionKeeper::FinishOldestCommand(Result<CommandResult> result) {
   if (pending.on_result) pending.on_result(std::move(result));
 }
 
+void SessionKeeper::FinishRenewalWaiters(int64_t sent_at_us, const Result<CommandResult>& result) {
+  while (!renewal_waiters_.empty() && renewal_waiters_.front().sent_at_us <= sent_at_us) {
+    ResultHandler on_result = std::move(renewal_waiters_.front().on_result);
+    renewal_waiters_.pop_front();
+    if (on_result) on_result(result);
+  }
+}
+
 void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
   auto skip_through = [&](uint64_t sequence) {
     while (!pending_commands_.empty() && pending_commands_.front().command.sequence() <= sequence) {
@@ -235,6 +249,7 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
     if (session_id_ == 0) LOG_INFO("session opened", "session_id", session.id);
     session_id_ = session.id;
     skip_through(session.last_sequence);
+    FinishRenewalWaiters(session.renewal_sent_at_us, CommandResult());
     SendCommands();
     if (!is_closed_ && (lease_expiry_us_ != 0 || awaited_report_index_ == 0)) {
       lease_expiry_us_ =
@@ -247,6 +262,7 @@ void SessionKeeper::OnApplied(const Changes& changes, bool was_restored) {
     while (!pending_commands_.empty()) {
       FinishOldestCommand(was_restored ? MakeUnknownOutcomeError() : MakeSessionEndedError());
     }
+    FinishRenewalWaiters(renewal_sent_at_us_, MakeSessionEndedError());
     applied_fragments_.clear();
     session_id_ = 0;
     lease_expiry_us_ = 0;

@@ -39,6 +39,8 @@ class SessionKeeper {
   int64_t lease_expiry_us() const { return lease_expiry_us_; }
 
   // `command.session_id()` is the session that the caller relies on. `on_result` may be null.
+  // An empty `session_renewal` acts as a barrier that does not wait for the earlier commands, which
+  // may be the fragments of a large one.
   void Submit(Command command, ResultHandler on_result);
   void Tick();
   // Call it when the primary has changed or messages to it may have been lost.
@@ -65,7 +67,14 @@ class SessionKeeper {
     int64_t sent_at_us = 0;
   };
 
+  struct RenewalWaiter {
+    int64_t sent_at_us = 0;
+    ResultHandler on_result;
+  };
+
   void SendRenewal();
+  // Answers those whose renewal was sent up to `sent_at_us`.
+  void FinishRenewalWaiters(int64_t sent_at_us, const Result<CommandResult>& result);
   void SendPositionReport();
   const std::string& GetOwnAddress() const;
   void AddAdminPassword(const Node& node, SessionRenewal& renewal);
@@ -86,6 +95,8 @@ class SessionKeeper {
   std::optional<Incarnation> replaced_session_id_;  // In the last request to open a session.
   int64_t lease_expiry_us_ = 0;
   int64_t next_renewal_at_us_ = 0;
+  int64_t renewal_sent_at_us_ = 0;  // Differs for each renewal.
+  std::deque<RenewalWaiter> renewal_waiters_;
   bool is_closed_ = false;
   LogIndex awaited_report_index_ = 0;  // See FindAwaitedReportIndex.
   LogIndex sent_report_index_ = 0;     // The last such index that has caused a report.

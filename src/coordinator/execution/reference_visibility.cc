@@ -76,7 +76,9 @@ Task<> ReferenceVisibility::PassBarriers() {
     if (waiters_.empty()) break;
     const uint64_t last_number = waiter_count_;
     KINTSUGI_PROBE("coordinator.announcement_barrier_proposed");
-    const Result<metadata::CommandResult> result = co_await metadata_.ProposeBarrier();
+    metadata::Command barrier;
+    barrier.mutable_session_renewal();  // See SessionKeeper::Submit.
+    const Result<metadata::CommandResult> result = co_await metadata_.Propose(std::move(barrier));
     if (!result.ok()) {
       first_barrier_time_us_ = metadata_.loop().GetMonotonicTimeUs() + kBarrierDelayUs;
       continue;

@@ -1,4 +1,4 @@
-// The loss of the primary, on six simulated workers in three racks.
+// Reference writes beside a silent coordinator, on six simulated workers in three racks.
 
 #include <gtest/gtest.h>
 
@@ -14,15 +14,16 @@ namespace {
 constexpr int64_t kMillisecondUs = kMicrosecondsPerMillisecond;
 constexpr int64_t kSecondUs = kMicrosecondsPerSecond;
 
-class PrimaryFailoverTest : public testing::Test {
+class SilentCoordinatorTest : public testing::Test {
  protected:
-  PrimaryFailoverTest() {
+  SilentCoordinatorTest() {
     for (const auto& [name, limit] : GetShrinkableLimits()) limit->set_shrunk(false);
     scheduler_.RunFor(5 * kSecondUs);
     session_.set_timeout_us(60 * kSecondUs);
     primary_ =
         cluster_.FindMachine(FetchValue("SELECT node_name FROM kintsugi.nodes WHERE is_primary"));
     survivor_ = cluster_.coordinators()[cluster_.coordinators()[0] == primary_ ? 1 : 0];
+    third_ = cluster_.coordinators()[cluster_.coordinators()[2] == primary_ ? 1 : 2];
     session_.Disconnect();
     session_.PinCoordinator(survivor_);
   }
@@ -52,15 +53,54 @@ class PrimaryFailoverTest : public testing::Test {
     machine.AdjustCondition(&Machine::Conditions::pause_count, 1);
   }
 
+  // Returns false unless the write's announcement reaches every coordinator.
+  bool AnnounceWrite(const Machine& coordinator, const std::string& sql) {
+    writer_.PinCoordinator(&coordinator);
+    writer_.QueryBlocking("SELECT 1");  // Connects.
+    const uint64_t count = GetHitCount("metadata.reference_write_announced");
+    tasks_.Spawn(RunQuery(writer_, sql));
+    return scheduler_.RunUntil(
+        [count] { return GetHitCount("metadata.reference_write_announced") > count; }, kSecondUs);
+  }
+  static Task<> RunQuery(Session& session, std::string sql) {
+    Task<QueryResult> query = session.QueryAllowingErrors(std::move(sql), {});
+    static_cast<void>(co_await query);
+  }
+  void ExpectPromptReads() {
+    const int64_t start_time_us = scheduler_.now_us();
+    EXPECT_EQ(FetchValue("SELECT name FROM depots WHERE id = 1"), "north");
+    EXPECT_EQ(FetchValue("SELECT name FROM items, depots WHERE items.id = 1 AND depots.id = 1"),
+              "north");
+    EXPECT_LT(scheduler_.now_us() - start_time_us, 200 * kMillisecondUs);
+  }
+
   Scheduler scheduler_{4};
   Verdict verdict_;
   Cluster cluster_{&scheduler_, &verdict_, "detect_rack"};
   Session session_{&cluster_, &verdict_, "client"};
   Machine* primary_ = nullptr;
   Machine* survivor_ = nullptr;  // Another coordinator.
+  Machine* third_ = nullptr;
+  Session writer_{&cluster_, &verdict_, "writer"};
+  TaskScope tasks_;
 };
 
-TEST_F(PrimaryFailoverTest, WorkersGetOnlyTheReferenceWritesThatTheyMissed) {
+TEST_F(SilentCoordinatorTest, ReadsOfAnAnnouncedRowDoNotWaitForTheSilentWriter) {
+  CreateTables(6);
+  ASSERT_TRUE(AnnounceWrite(*third_, "UPDATE depots SET name = 'east'"));
+  Pause(*third_);
+  ExpectPromptReads();
+}
+
+TEST_F(SilentCoordinatorTest, ReadsDoNotQueueBehindTheFragmentsOfTheirCoordinatorsWrite) {
+  CreateTables(6);
+  ASSERT_TRUE(AnnounceWrite(
+      *survivor_, "INSERT INTO depots SELECT generate_series(2, 1000), repeat('x', 1000)"));
+  Pause(*third_);
+  ExpectPromptReads();
+}
+
+TEST_F(SilentCoordinatorTest, WorkersGetOnlyTheReferenceWritesThatTheyMissed) {
   CreateTables(6);
   for (const Machine* worker : cluster_.workers())
     cluster_.network().CutLink(primary_->name(), worker->name());
