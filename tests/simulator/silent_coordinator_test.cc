@@ -100,6 +100,40 @@ TEST_F(SilentCoordinatorTest, ReadsDoNotQueueBehindTheFragmentsOfTheirCoordinato
   ExpectPromptReads();
 }
 
+// A write is acknowledged while a coordinator with a lease has only its announcement.
+class AcknowledgedWriteTest : public SilentCoordinatorTest {
+ protected:
+  // Returns the result of `sql` on that coordinator, which hears of the write 300 ms later.
+  QueryResult QueryBehindWrite(const std::string& write_sql, const std::string& sql) {
+    EXPECT_TRUE(AnnounceWrite(*primary_, write_sql));
+    Network& network = cluster_.network();
+    std::vector<Machine*> receivers = cluster_.workers();
+    receivers.push_back(survivor_);
+    for (const Machine* machine : receivers) network.CutLink(primary_->name(), machine->name());
+    EXPECT_TRUE(scheduler_.RunUntil([this] { return tasks_.empty(); }, 25 * kMillisecondUs));
+    scheduler_.Schedule(300 * kMillisecondUs, [this, &network, receivers] {
+      for (const Machine* machine : receivers) network.HealLink(primary_->name(), machine->name());
+    });
+    return session_.QueryBlocking(sql);
+  }
+};
+
+TEST_F(AcknowledgedWriteTest, FailsASerializableCommit) {
+  CreateTables(6);
+  Execute("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE depots; DELETE FROM items WHERE id = 1");
+  EXPECT_EQ(QueryBehindWrite("UPDATE depots SET name = 'east'", "COMMIT").sqlstate,
+            sqlstate::kSerializationFailure);
+}
+
+TEST_F(AcknowledgedWriteTest, PrecedesTheValidationOfAConstraint) {
+  CreateTables(6);
+  Execute("BEGIN");
+  EXPECT_EQ(QueryBehindWrite("UPDATE depots SET name = 'east'",
+                             "ALTER TABLE depots ADD CHECK (name = 'east'); SELECT 1")
+                .message,
+            "");
+}
+
 TEST_F(SilentCoordinatorTest, WorkersGetOnlyTheReferenceWritesThatTheyMissed) {
   CreateTables(6);
   for (const Machine* worker : cluster_.workers())

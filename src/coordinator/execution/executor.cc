@@ -354,6 +354,10 @@ Task<Result<DdlResult>> Executor::ExecuteDdl(sql::ParsedStatement statement,
   const TransactionControl::StatementScope scope(self.control);
   CO_RETURN_IF_ERROR(
       co_await self.session.context.WaitUntilServing(&self.session.statement.cancellation()));
+  // A transaction's new constraints are validated before it takes any lock.
+  if (const Status status = co_await WaitForAllAnnouncedWrites(self.session); !status.ok()) {
+    co_return self.control.FailStatement(status);
+  }
   CO_ASSIGN_OR_RETURN(DdlContext context, self.MakeDdlContext(role_id, session_role_id));
   Result<DdlResult> result =
       co_await self.session.schema_transaction.ExecuteDdl(statement, std::move(context));

@@ -8,6 +8,7 @@
 #include "common/probe.h"
 #include "coordinator/execution/advisory_lock_guard.h"
 #include "coordinator/execution/deferred_constraints.h"
+#include "coordinator/execution/key_check_visibility.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/read_set.h"
 #include "coordinator/schema/schema_service.h"
@@ -141,6 +142,8 @@ Task<Status> TransactionControl::CommitTransaction() {
       CO_RETURN_IF_ERROR(
           co_await session_.context.WaitUntilServing(&session_.statement.cancellation()));
     }
+    if (session_.read_set != nullptr)
+      CO_RETURN_IF_ERROR(co_await WaitForAllAnnouncedWrites(session_));
     CO_RETURN_IF_ERROR(CheckTableLocks());
     CO_RETURN_IF_ERROR(session_.snapshot_expiry);
     session_.shard_transaction->RequireValidation(session_.read_set);
