@@ -66,6 +66,7 @@ void Arbiter::SetRing(ObserverRing ring) {
     return worker == nullptr || worker->incarnation != ring_.FindWorker(entry.first)->incarnation;
   });
   std::erase_if(suspects_, [this](const auto& entry) { return !histories_.contains(entry.first); });
+  std::erase_if(silent_ids_, [&](NodeId id) { return ring.FindWorker(id) == nullptr; });
   ring_ = std::move(ring);
 }
 
@@ -144,6 +145,15 @@ bool Arbiter::MayBeTentative(const History& history) const {
 
 bool Arbiter::IsRecent(const Episode& episode) const {
   return now_us_ - episode.started_at_us < kMaxTransientEpisode * failure_timeout_us_;
+}
+
+bool Arbiter::IsAnyRackPartlySilent() const {
+  std::map<std::string_view, std::string_view> hosts_by_rack;
+  return std::ranges::any_of(silent_ids_, [&](NodeId id) {
+    const ObserverRing::Worker& worker = *ring_.FindWorker(id);
+    return worker.is_up &&
+           hosts_by_rack.try_emplace(worker.rack, worker.host).first->second != worker.host;
+  });
 }
 
 bool Arbiter::IsClusterNoisy(std::string_view excluded_rack) const {

@@ -52,6 +52,8 @@ class Arbiter {
   // Whether its observers agree on a silence, also one that is too short or too general for a
   // suspicion.
   bool IsSilent(NodeId node_id) const { return silent_ids_.contains(node_id); }
+  // Whether workers on several machines of one rack are silent, which usually precedes its loss.
+  bool IsAnyRackPartlySilent() const;
   // Whether several racks other than `excluded_rack` have had symptoms recently.
   bool IsClusterNoisy(std::string_view excluded_rack = {}) const;
 

@@ -56,6 +56,11 @@ void Observer::SetPeers(const std::vector<Endpoint>& peers) {
 void Observer::AdvanceClock(int64_t now_us) {
   now_us_ = now_us;
   if (now_us - next_check_time_us_ > interval_us_ && KINTSUGI_SAFETY_RULE("discount_own_pause")) {
+    // The time before the pause still counts, or a node that keeps pausing would find no silence.
+    const int64_t pause_us = now_us - std::max(next_check_time_us_, resumed_at_us_);
+    for (auto& [node_id, link] : links_) {
+      link.silent_since_us = std::min(link.silent_since_us + pause_us, now_us);
+    }
     resumed_at_us_ = now_us;
   }
 }
@@ -73,9 +78,9 @@ void Observer::CheckSilence() {
   checked_at_us_ = now_us_;
   next_check_time_us_ = now_us_ + interval_us_;
   for (auto& [node_id, link] : links_) {
-    const int64_t lateness_us = GetLatenessUs(link, now_us_);
+    const int64_t lateness_us = GetLatenessUs(link);
     link.is_silent |= lateness_us > GetShortSilenceTimeoutUs(link);
-    link.is_silence_long |= lateness_us > GetNetworkTimeoutUs(link);
+    link.is_silence_long |= lateness_us > GetSilenceTimeoutUs(link);
   }
 }
 
@@ -83,10 +88,10 @@ int64_t Observer::ScheduleCheck(int64_t max_time_us) {
   next_check_time_us_ = max_time_us;
   for (const auto& [node_id, link] : links_) {
     if (!link.IsEstablished() || link.is_silence_long) continue;
-    int64_t timeout_us = GetNetworkTimeoutUs(link);
-    if (!link.is_silent) timeout_us = std::min(timeout_us, GetShortSilenceTimeoutUs(link));
+    const int64_t timeout_us =
+        link.is_silent ? GetSilenceTimeoutUs(link) : GetShortSilenceTimeoutUs(link);
     next_check_time_us_ =
-        std::min(next_check_time_us_, now_us_ + timeout_us - GetLatenessUs(link, now_us_) + 1);
+        std::min(next_check_time_us_, now_us_ + timeout_us - GetLatenessUs(link) + 1);
   }
   return next_check_time_us_;
 }
@@ -112,6 +117,7 @@ void Observer::HandleHeartbeat(const Datagram& datagram, int64_t received_at_us)
   link.is_silent = link.is_silence_long = false;
   link.sent_at_us = datagram.sent_at_us();
   link.received_at_us = received_at_us;
+  link.silent_since_us = std::max(received_at_us, resumed_at_us_);
   link.tick_count = heartbeat.tick_count();
   link.outbound_loss_count = heartbeat.loss_count();
 }
@@ -158,7 +164,8 @@ void Observer::RecordNetworkDelay(Link& link, const Heartbeat& heartbeat, int64_
   const int64_t outbound_lateness_us =
       std::min(heartbeat.hold_us(), received_at_us - resumed_at_us_ - reference_us) -
       GetPeriodUs(link);
-  int64_t lateness_us = GetLatenessUs(link, received_at_us);
+  int64_t lateness_us =
+      received_at_us - std::max(link.received_at_us, resumed_at_us_) - GetPeriodUs(link);
   // A single loss counts as one interval, so that it does not raise the timeout by a whole period.
   if (heartbeat.tick_count() == link.tick_count + 2) {
     lateness_us -= GetPeriodUs(link) - GetPeriodUs(link) / intervals_per_tick_;
@@ -219,7 +226,7 @@ Symptom Observer::GetSymptom(NodeId node_id) const {
 
 int64_t Observer::EstimateDelayUs(NodeId node_id) const {
   const Link& link = links_.at(node_id);
-  const int64_t lateness_us = GetLatenessUs(link, now_us_);
+  const int64_t lateness_us = GetLatenessUs(link);
   if (link.is_silence_long || GetSymptom(node_id) == SHORT_SILENCE) {
     return std::max<int64_t>(lateness_us + GetPeriodUs(link) / 2, 0);
   }
@@ -237,7 +244,7 @@ int64_t Observer::GetMaxSilenceTimeoutUs() const {
   int64_t timeout_us = 0;
   for (const auto& [node_id, link] : links_) {
     if (!link.IsEstablished()) continue;
-    timeout_us = std::max(timeout_us, GetPeriodUs(link) + GetNetworkTimeoutUs(link));
+    timeout_us = std::max(timeout_us, GetPeriodUs(link) + GetSilenceTimeoutUs(link));
   }
   return timeout_us;
 }
@@ -251,14 +258,22 @@ int64_t Observer::ScaleToUs(const Link& link, int64_t duration_ms) const {
          duration_ms / kDefaultFailureTimeoutMs;
 }
 
-int64_t Observer::GetLatenessUs(const Link& link, int64_t time_us) const {
-  return time_us - std::max(link.received_at_us, resumed_at_us_) - GetPeriodUs(link);
+int64_t Observer::GetLatenessUs(const Link& link) const {
+  return now_us_ - link.silent_since_us - GetPeriodUs(link);
 }
 
 int64_t Observer::GetShortSilenceTimeoutUs(const Link& link) const {
   return std::max(ScaleToUs(link, kShortSilenceMs) - GetPeriodUs(link) / intervals_per_tick_ +
                       kRoundTripsPerShortSilence * link.reference_round_trip_us,
                   GetJitterUs(link) * 3 / 2);
+}
+
+// Queues lengthen the reference round trip under load. The short timeout allows for those already.
+int64_t Observer::GetSilenceTimeoutUs(const Link& link) const {
+  return std::max(
+      ScaleToUs(link, kMinNetworkTimeoutMs) +
+          kRoundTripsPerTimeout * std::min(link.min_round_trip_us, link.reference_round_trip_us),
+      GetShortSilenceTimeoutUs(link) + ScaleToUs(link, kMaxShortSilenceJitterMs));
 }
 
 int64_t Observer::GetNetworkTimeoutUs(const Link& link) const {

@@ -64,6 +64,7 @@ class Observer {
     int64_t peer_interval_us = 0;  // Between its heartbeats.
     // The intervals of the consecutive heartbeats that echoed one of this node's.
     uint64_t echo_count = 0;
+    int64_t silent_since_us = 0;  // The latest heartbeat's arrival, plus this node's pauses since.
     bool is_silent = false;
     bool is_silence_long = false;
     // Of the latest heartbeat.
@@ -96,9 +97,10 @@ class Observer {
   int64_t GetPeriodUs(const Link& link) const;
   // Converts a duration that suits the default failure timeout to the longer one of both nodes.
   int64_t ScaleToUs(const Link& link, int64_t duration_ms) const;
-  // Returns by how much the next heartbeat is overdue at `time_us`.
-  int64_t GetLatenessUs(const Link& link, int64_t time_us) const;
+  // Returns by how much the next heartbeat is overdue.
+  int64_t GetLatenessUs(const Link& link) const;
   int64_t GetShortSilenceTimeoutUs(const Link& link) const;
+  int64_t GetSilenceTimeoutUs(const Link& link) const;
   int64_t GetNetworkTimeoutUs(const Link& link) const;
   // Returns the jitter of `link`, or the highest one that two links have reached.
   int64_t GetJitterUs(const Link& link) const;

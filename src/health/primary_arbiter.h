@@ -24,7 +24,7 @@ class PrimaryArbiter {
     Condition condition;
     int64_t timeout_us = 0;  // See Arbiter::ComputePrimaryTimeoutUs().
     bool is_cluster_noisy = false;
-    // The failover of a silent worker waits for the primary.
+    // The failover of a silent worker waits for the primary, or that of a rack is about to.
     bool is_failover_waiting = false;
     // Another failover, or the writes of a sole placement, wait for it or may be about to.
     bool may_be_awaited = false;

@@ -11,6 +11,8 @@ namespace {
 
 using Role = consensus::Raft::Role;
 
+// The arbiter reads all reports, of which hundreds change each second in a large, noisy cluster.
+constexpr int64_t kReportIntervalUsPerWorker = 10;
 // Bounds the rate of elections if every coordinator is slow as the primary.
 constexpr int64_t kMinTransferIntervalUs = 5 * kMicrosecondsPerSecond;
 
@@ -31,7 +33,8 @@ CoordinatorHealth::CoordinatorHealth(const NodeConfig& config, EventLoop& loop,
           {.on_reports = [this](health::Reports reports) { HandleReports(std::move(reports)); },
            .on_client_load = [this](health::ClientLoad load) { arbiter_.set_client_load(load); }}),
       arbiter_(config.failure_timeout_ms * kMicrosecondsPerMillisecond),
-      primary_arbiter_(config.failure_timeout_ms * kMicrosecondsPerMillisecond) {
+      primary_arbiter_(config.failure_timeout_ms * kMicrosecondsPerMillisecond),
+      report_timer_(loop) {
   UpdateRing();
   monitor_.Start();
 }
@@ -72,7 +75,16 @@ void CoordinatorHealth::UpdateShardCounts(std::span<const ShardChange> changes) 
 
 void CoordinatorHealth::HandleReports(health::Reports reports) {
   reports_ = std::move(reports);
-  arbiter_.Update(reports_, loop_.GetMonotonicTimeUs());
+  if (report_timer_.is_pending()) return;
+  const int64_t delay_us = next_report_time_us_ - loop_.GetMonotonicTimeUs();
+  if (delay_us <= 0) return JudgeReports();
+  report_timer_.Start(delay_us, [this] { JudgeReports(); });
+}
+
+void CoordinatorHealth::JudgeReports() {
+  const int64_t now_us = loop_.GetMonotonicTimeUs();
+  next_report_time_us_ = now_us + kReportIntervalUsPerWorker * std::ssize(arbiter_.ring());
+  arbiter_.Update(reports_, now_us);
   SupervisePrimary();
   on_reports_();
 }
@@ -146,6 +158,7 @@ health::Condition CoordinatorHealth::FindAgreedCondition(const Node& subject) co
 void CoordinatorHealth::DescribeCluster(health::PrimaryArbiter::Input& input) const {
   input.timeout_us = arbiter_.ComputePrimaryTimeoutUs();
   input.is_cluster_noisy = arbiter_.IsClusterNoisy();
+  input.is_failover_waiting = arbiter_.IsAnyRackPartlySilent();
   input.may_be_awaited = sole_placement_count_ != 0;
   for (const auto& [id, verdict] : arbiter_.suspects()) {
     // A worker that is down, or chronically slow, has lost its placements already.

@@ -30,6 +30,7 @@ class CoordinatorHealth {
 
  private:
   void HandleReports(health::Reports reports);
+  void JudgeReports();
   void CountShard(const Shard* shard, int delta);
   void UpdateTopology();
   void SupervisePrimary();
@@ -49,6 +50,8 @@ class CoordinatorHealth {
   int64_t degraded_shard_count_ = 0;
   int64_t sole_placement_count_ = 0;
   int64_t next_transfer_time_us_ = 0;
+  int64_t next_report_time_us_ = 0;
+  Timer report_timer_;
 };
 
 }  // namespace kintsugi::metadata

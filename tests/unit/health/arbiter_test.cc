@@ -404,8 +404,11 @@ TEST_F(ArbiterTest, DeactivatesASilentRackOrMachineOfANoisyClusterWithoutFurther
 TEST_F(ArbiterTest, TakesAPausedMachineAndOneOtherWorkerForNoSilentRack) {
   CreateWorkers(400, 20, 40);
   ReportMachine(10, SILENCE, 100);
+  RunFor(1);
+  EXPECT_FALSE(arbiter_.IsAnyRackPartlySilent());
   ReportWorker(30, SHORT_SILENCE, 40);
   EXPECT_FALSE(RunFor(200).at(10).is_deactivated);
+  EXPECT_TRUE(arbiter_.IsAnyRackPartlySilent());
 }
 
 TEST_F(ArbiterTest, NeedsALongSilenceOfARackWithAMachineThatKeepsPausing) {

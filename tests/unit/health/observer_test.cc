@@ -51,7 +51,8 @@ class ObserverTest : public testing::Test {
     datagram.set_recipient_id(to);
     datagram.set_sent_at_us(now_us_);
     *datagram.mutable_heartbeat() = nodes_.at(from).MakeHeartbeat(to);
-    in_flight_.emplace(now_us_ + 100 + (from == kSubjectId ? delay_us_ : 0), datagram);
+    in_flight_.emplace(now_us_ + general_delay_us_ + (from == kSubjectId ? delay_us_ : 0),
+                       datagram);
   }
 
   // Returns the symptom at the end of the silence.
@@ -69,6 +70,7 @@ class ObserverTest : public testing::Test {
   std::multimap<int64_t, Datagram> in_flight_;
   int64_t now_us_ = 1'000'000;
   int64_t delay_us_ = 0;
+  int64_t general_delay_us_ = 100;
   int64_t output_loss_period_ = 0;
   int64_t input_loss_period_ = 0;
   uint32_t general_loss_percent_ = 0;
@@ -90,6 +92,23 @@ TEST_F(ObserverTest, LearnsFromShortSilencesButNotFromOutages) {
   EXPECT_EQ(RunSilence(100), SILENCE);
   RunFor(600'000);
   EXPECT_EQ(RunSilence(40), SHORT_SILENCE);
+}
+
+TEST_F(ObserverTest, FindsSilenceAlthoughItKeepsPausing) {
+  RunFor(2000);
+  output_loss_period_ = 1;
+  for (int pause_count = 0; pause_count < 5; ++pause_count) {
+    now_us_ += 5 * kIntervalUs;
+    RunFor(20);
+  }
+  EXPECT_EQ(GetSymptom(), SILENCE);
+  EXPECT_EQ(nodes_.at(kObserverId).GetSymptom(kBystanderId), HEALTHY);
+}
+
+TEST_F(ObserverTest, FindsALongSilenceSoonAfterAShortOneIfQueuesDelayAllLinks) {
+  RunFor(2000);
+  general_delay_us_ = 8000;
+  EXPECT_EQ(RunSilence(140), SILENCE);
 }
 
 TEST_F(ObserverTest, SumsShortPauses) {
