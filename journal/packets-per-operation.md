@@ -83,6 +83,12 @@ The balancer and repairs kept most workers probed, and each of a coordinator's t
 retransmission backoff. An idle connection that has answered has nothing to retransmit, so only the first thread keeps pinging. That one is always active, and its traffic replaces nearly all of its pings.
 By calculation this saves a coordinator of 400 workers up to 4,000 pings a second, or 12,000 packets, less what the primary has since stopped requesting. It was not measured, because nothing keeps workers probed on one quiet machine.
 
+### Later pings under load
+
+A coordinator pinged a worker after 70 ms without an answer, and after 100 ms had its followers probe it. On noisy machines 1 to 8% of the requests took over 100 ms at saturation, and the packets go to the workers that have the
+least CPU time. The suspicion only starts a timeout of up to 1.5 s there. So under load both now come 40 ms later for each further 100 nodes, up to 400. Heartbeats find a silent rack long before either.
+The gain was not measured: one machine does not reach that load with 200 nodes.
+
 ### Together
 
 a078d397 against the delayed ACKs, confirmations and heartbeats, alternating, with nine coordinators and at load averages of 46 to 207. Both request confirmations in parallel here, because few calls are in flight.
@@ -109,13 +115,26 @@ at 300 operations/s each, alternating within one run. I expected 13% from 2 ms. 
 
 That is 5% and 13% of the CPU time, for more of the packets that limit the real machines. The sleep would also count as the loop's delay, by which leaders are balanced.
 
+**Later probes of a slow follower.** A leader probes after 20 ms without an acknowledgment. With half of 40 workers stopped for 45 of each 60 ms, waiting for a fifteenth of the peer timeout took
+the data packets between workers from 86 and 80 to 78 and 78 per worker and second, under 1% of all.
+
+## On 400 workers
+
+5ab1f2a0 has other changes too, and lacks the later pings. The hosts withheld 17 to 25% of the CPU time, and up to 72% of one machine's, which hid any difference in saturation.
+
+| at saturation | 1,000 operations/s | CPU time for an operation, us | 1,000 packets/s of all nodes |
+|---|---|---|---|
+| a078d397 | 90, 109 | 510 to 630 | 990 |
+| 5ab1f2a0 | 86, 105, 101 | 460 to 545 | 730 |
+| with `read_proof = "confirmation"` | 119, 95 | 440 to 510 | 740 to 840 |
+
 ## What stands in the way of 250 us
 
 At 300 operations/s an operation still takes 450 us here. It needs 4.9 packets between nodes and five wake-ups, and each wake-up costs 27 us or more before any work.
 
 | remaining item | size | why it stays |
 |---|---|---|
-| Read confirmations | A build that skips them sent 1,130 packets instead of 1,546, and took 136 ms instead of 145 (one run each). | A lease rests on clocks. One round trip to a majority of the voters could prove all of a thread's reads at once, without them. But it needs Raft's rules for forgetful and replaced voters, and either a wait for every pending entry or a list of the shards that those change. It was not built. |
+| Read confirmations | A build that skips them sent 1,130 packets instead of about 1,460, and took 136 ms instead of 145 (one run each). | A lease rests on clocks. One round trip to a majority of the voters could prove all of a thread's reads at once, without them. But it needs Raft's rules for forgetful and replaced voters, and either a wait for every pending entry or a list of the shards that those change. It was not built. |
 | Log syncs | 15% of the CPU time, and five wake-ups each. | An interval of 8 ms would save about a third of them, by calculation, and delay each write by 3 to 4 ms. |
 | Load samples, ticks and the test of the loop | 5% at 170 operations/s. | They measure the loop's delay, which needs a wake-up at a known time. |
 | Requests, responses and entries | Over half of the rest. | Nothing shares a packet without a delay of several milliseconds. |

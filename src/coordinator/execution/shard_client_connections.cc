@@ -17,6 +17,10 @@ constexpr int kSuspicionIntervalTickCount = 10;
 constexpr int kProbeTickCount = 50;
 constexpr int64_t kSendIntervalPerGraceTickUs = 1000;
 constexpr int64_t kMaxGraceTickCount = 4;
+// A suspicion only starts the peers' timeout, which is over a second among hundreds of workers. It
+// and the ping add to the load of a worker that is merely slow.
+constexpr int64_t kNodesPerGraceFactor = 100;
+constexpr int64_t kMaxGraceFactor = 4;
 // Bounds the pings of a statement that waits long for hundreds of workers.
 constexpr size_t kRepeatedPingsPerTick = 16;
 // A new connection replaces one whose retransmissions are backing off after a partition.
@@ -356,8 +360,10 @@ void ShardClient::ReportSuspect(NodeId node_id, const std::vector<ShardCall*>& c
 void ShardClient::CheckSilence(WorkerConnection& connection) {
   // The send interval rises with the calls' mean latency. Where that is near the thresholds, most
   // requests to one of hundreds of workers would otherwise cause a ping.
-  const int64_t grace_tick_count = std::min(
-      send_interval_policy_.interval_us() / kSendIntervalPerGraceTickUs, kMaxGraceTickCount);
+  const int64_t grace_tick_count =
+      std::min(send_interval_policy_.interval_us() / kSendIntervalPerGraceTickUs,
+               kMaxGraceTickCount) *
+      std::clamp<int64_t>(GetNodeCount() / kNodesPerGraceFactor, 1, kMaxGraceFactor);
   const int tick_count = connection.CountSilentTick(static_cast<int>(grace_tick_count));
   if (tick_count == kPingTickCount) {
     connection.RequestPing(static_cast<int>(GetNodeCount() / kRepeatedPingsPerTick));

@@ -18,6 +18,18 @@ rpc::Response MakeRows(const std::string& one_byte_rows, bool is_partial) {
 
 class ShardClientTest : public ScriptedClusterTest {
  protected:
+  // Gives the client 400 nodes, open connections, and the send interval of a high mean latency.
+  void SimulateLoadedLargeCluster() {
+    node_count_ = 400;
+    for (const NodeId id : worker_ids_) client_.SendPing(id);
+    RunForMs(50);
+    SendIntervalPolicy& policy = client_.send_interval_policy();
+    policy.set_max_interval_us(4000);
+    for (int index = 0; index < 1000; ++index) policy.RecordFinishedCall(30'000);
+    policy.RecordIteration(process_.loop().GetMonotonicTimeUs());
+    worker1_.batch_count = worker2_.batch_count = 0;
+  }
+
   void TearDown() override { tasks_.CancelAll(); }
 
   Task<Status> Call(rpc::Operation operation, ShardId shard_id) {
@@ -150,6 +162,16 @@ TEST_F(ShardClientTest, PingsBackOffInALargeClusterUntilTheNextRequest) {
   EXPECT_THAT(worker2_.control_fields.suspected_node_ids(), testing::ElementsAre(1));
 }
 
+TEST_F(ShardClientTest, PingsLaterInALoadedLargeCluster) {
+  SimulateLoadedLargeCluster();
+  StartTask(Call(rpc::Request::kWrite, 1));
+  RunForMs(170);
+  EXPECT_EQ(worker1_.batch_count, 1);
+  worker1_.process().SetPaused(true);
+  RunForMs(80);
+  EXPECT_THAT(worker2_.control_fields.suspected_node_ids(), testing::ElementsAre(1));
+}
+
 TEST_F(ShardClientTest, AWriteThatWasNeverSentFailsDefinitely) {
   worker1_.process().Kill(/*is_silent=*/false);
   StartTask(Call(rpc::Request::kWrite, 1));
@@ -269,6 +291,16 @@ TEST_F(ParallelConfirmationTest, DiscardsTheRowsIfTheFollowerRefuses) {
 TEST_F(ParallelConfirmationTest, DiscardsTheRowsIfTheFollowerIsSilent) {
   StartUnprovenRead();
   ExpectReadWithTheLeadersProof();
+}
+
+TEST_F(ParallelConfirmationTest, WaitsLongerForTheFollowerUnderLoad) {
+  SimulateLoadedLargeCluster();
+  rpc::ResponseBatch batch;
+  batch.add_confirmed_sequences(StartUnprovenRead());
+  RunForMs(150);
+  worker2_.Send(batch);
+  EXPECT_EQ(WaitForResult(), "OK");
+  EXPECT_EQ(rows_, "old");
 }
 
 TEST_F(ParallelConfirmationTest, LeavesProofsToTheLeaderUntilASilentFollowerAnswers) {
