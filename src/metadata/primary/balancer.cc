@@ -21,7 +21,7 @@ constexpr int kMaxSwapsPerWorker = 16;
 constexpr int kMaxBalancingSwapsPerRound = 48;
 // A smaller difference than this fraction of a worker's leaderships is not worth a swap. Exact
 // counts would pass each surplus along the whole ring.
-constexpr int64_t kLeaderToleranceDivisor = 32;
+constexpr int64_t kLeaderToleranceDivisor = 8;
 // A new leader has cached only the pages that writes touch, so a worker gets leaderships for only
 // this fraction of its placements in one round.
 constexpr int64_t kPlacementsPerPromotion = 48;
@@ -483,7 +483,10 @@ void Balancer::ShedLoad() {
                         return context_.index.loads()[follower.node_id].pressure;
                       })->node_id;
     // Workers on one machine wait for the same cores.
-    if (GetHost(*state.FindNode(id)) == GetHost(*state.FindNode(leader_id))) return {};
+    if (health::GetMachineName(state.FindNode(id)->address) ==
+        health::GetMachineName(state.FindNode(leader_id)->address)) {
+      return {};
+    }
     return context_.GetPolicy().CanReceive(state, id, 0) && MayLead(id) ? id : NodeId();
   };
   const auto is_reachable = [this](NodeId id) { return context_.CheckRecentlyReachable(id); };

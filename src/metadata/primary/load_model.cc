@@ -22,6 +22,8 @@ constexpr double kMinPressureDifference = 0.5;
 constexpr int64_t kMinSwapIntervalUs = 10'000'000;  // Of one shard.
 // A new leader has cached only the pages that writes touch.
 constexpr int kMaxSwapsPerReport = 2;
+// A slow worker looks fast once it has shed its leaderships.
+constexpr int64_t kMinReliefTimeUs = 120'000'000;
 constexpr int64_t kMaxReportAgeUs = 1'500'000;
 
 }  // namespace
@@ -33,7 +35,8 @@ void LoadModel::RecordReport(NodeId id, const rpc::LoadReport& report, int64_t n
   const double weight = report.loop_delay_us() == 0 ? 1 : kReportWeight;
   worker.pressure += (pressure - worker.pressure) * weight;
   worker.requests_per_second = report.requests_per_second();
-  worker.has_shed &= worker.pressure >= kMinLoadedPressure;
+  worker.has_shed &= worker.pressure >= kMinLoadedPressure ||
+                     (report.loop_delay_us() != 0 && now_us - worker.shed_at_us < kMinReliefTimeUs);
   worker.report_time_us = now_us;
   worker.swap_count = 0;
   worker.shard_rates.clear();
@@ -106,6 +109,7 @@ ShardId LoadModel::ChooseSwap(NodeId leader_id, int64_t now_us, FollowerFinder f
     ++worker->swap_count;
   }
   leader.has_shed = true;
+  leader.shed_at_us = now_us;
   return best.shard_id;
 }
 

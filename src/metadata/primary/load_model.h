@@ -27,7 +27,8 @@ class LoadModel {
   // the follower of a leader's best swap is tested.
   std::vector<ShardId> ChooseSwaps(int64_t now_us, FollowerFinder find_follower,
                                    ReachabilityTest is_reachable);
-  // Whether the worker has shed leaderships and is still delayed, so that they must not return.
+  // Whether the worker has shed leaderships recently or is still delayed, so that they must not
+  // return.
   bool IsLoaded(NodeId id, int64_t now_us) const;
   // Requires a report of the worker. 0 for a negligible delay, and about 2 near saturation.
   double GetPressure(NodeId id) const { return workers_.at(id).pressure; }
@@ -39,6 +40,7 @@ class LoadModel {
     std::map<ShardId, double> shard_rates;  // Requests per second.
     int64_t report_time_us = 0;
     bool has_shed = false;
+    int64_t shed_at_us = 0;
     int swap_count = 0;  // In either direction, since the last report.
   };
 

@@ -125,6 +125,18 @@ TEST_F(LoadModelTest, SilentWorkersGetNoLeadership) {
   EXPECT_EQ(RunRounds(40), 0);
 }
 
+TEST_F(LoadModelTest, WorkerThatHasShedStaysLoadedForTwoMinutesWithoutADelay) {
+  RunRounds(40);
+  capacities_[1] = 1800;
+  RunRounds(4);
+  rpc::LoadReport report;
+  report.set_loop_delay_us(100);
+  for (const bool expected : {true, false}) {
+    for (int count = 0; count < 200; ++count) model_.RecordReport(1, report, now_us_ += 450'000);
+    EXPECT_EQ(model_.IsLoaded(1, now_us_), expected);
+  }
+}
+
 TEST_F(LoadModelTest, WorkerThatHasShedIsLoadedUntilItsTrafficEnds) {
   RunRounds(40);
   EXPECT_FALSE(model_.IsLoaded(1, now_us_));
