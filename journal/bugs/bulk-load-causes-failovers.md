@@ -1,0 +1,24 @@
+# L11: A bulk load that saturated the disks caused failovers
+
+**Found by** the project's benchmarks, and reproduced by a model: six workers, each on a loop device with a write quota of 8 MB/s, load 200,000 parcels. A lack of cores alone did not show it.
+
+**Cause.** Each worker's checkpoints stall its log syncs, at another time than its observers'. They reported `STALL`, and 3 s later the primary confirmed it, however mild it had become. That aborts the open transactions.
+A suspect syncs 200 times a second, which kept its symptom alive. Leaders also removed a follower that acknowledged nothing for 1.5 s.
+
+**Fix.** A worker that has logged 64 KiB in one iteration of its loop reports no stall for 10 s, and waits 4 s for its followers. A `STALL` is confirmed only if it stays severe.
+
+| | placements deactivated | load, s |
+|---|---|---|
+| a078d397 | 100 / 32 | 65 / 51 |
+| with the rules for [noisy clusters](../noisy-clusters.md) and the confirmation | 17 / 8 | 46 / 46 |
+| a bulk write is 512 KiB of unsynced log | 0 / 4 | 45 / 47 |
+| it is 64 KiB at once | 0 / 0 / 0 | 46 / 46 / 44 |
+
+None of these loads failed. The third row probably missed a worker whose batches were small while its syncs were still fast.
+
+**The same mistake on a shared disk.** An idle observer syncs nothing, so it took a stall of the disk that it shares for the peer's. Six stalls of 0.3 to 4 s deactivated a worker in both of two runs.
+An observer now syncs its own log while a peer reports a stall, and both runs had no suspicion.
+
+**Cost.** During a bulk load, a disk that really is slow is waited for until the stall timeout or those 4 s. A follower that stalls for longer is still removed, which aborts nothing.
+
+**Tests.** `SuspectedLeaderTest.SlowDiskRemovesNoPlacementUntilTenSecondsAfterABulkWrite`, `SuspectedLeaderTest.StallOfEveryDiskDeactivatesNoWorker` and `ArbiterTest.ConfirmsAStallOnlyIfItStaysSevere`.
