@@ -4,6 +4,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "common/sorting.h"
+#include "metadata/entry_codec.h"
 #include "metadata/generation.h"
 #include "metadata/history.h"
 #include "metadata/image.pb.h"
@@ -29,7 +30,7 @@ uint64_t FindClusterId(const consensus::PersistentState& state) {
   uint64_t cluster_id = 0;
   for (const consensus::Entry& entry : state.entries) {
     CommandBatch batch;
-    if (!batch.ParseFromString(entry.data())) break;
+    if (!ParseEntry(entry.data(), &batch)) break;
     for (const Command& command : batch.commands()) {
       if (cluster_id == 0) cluster_id = command.bootstrap().cluster_id();
       if (command.has_session_renewal()) return cluster_id;
@@ -40,7 +41,7 @@ uint64_t FindClusterId(const consensus::PersistentState& state) {
 
 CommandBatch ParseBatch(const consensus::Entry& entry) {
   CommandBatch batch;
-  KINTSUGI_CHECK(batch.ParseFromString(entry.data()));
+  KINTSUGI_CHECK(ParseEntry(entry.data(), &batch));
   return batch;
 }
 
@@ -286,10 +287,15 @@ void ReplicatedLog::ProposeBatches() {
     }
     waiting_bytes_ -=
         waiting_commands_.empty() ? waiting_bytes_ : std::min(waiting_bytes_, size_bytes);
-    raft_.Propose(batch.SerializeAsString());
-    if (static_cast<size_t>(batch.GetCachedSize()) >= kMinLargeEntryBytes) {
-      large_entry_indexes_.push_back(raft_.last_index());
+    std::string data = batch.SerializeAsString();
+    const bool is_large = data.size() >= kMinLargeEntryBytes;
+    // A failover's entries go to every coordinator just before its configurations go to the
+    // workers. The fragments of large commands are paced instead.
+    if (is_large && std::ranges::none_of(batch.commands(), &Command::has_fragment)) {
+      data = CompressEntry(std::move(data));
     }
+    raft_.Propose(std::move(data));
+    if (is_large) large_entry_indexes_.push_back(raft_.last_index());
   }
 }
 
@@ -339,7 +345,7 @@ bool ReplicatedLog::ApplyCommittedEntries() {
     }
     state_machine_.Apply(entry->index(), batch);
     served_history_.RecordBatch(batch, state());
-    applied_bytes_ += sizeof(consensus::Entry) + entry->data().size();
+    applied_bytes_ += sizeof(consensus::Entry) + GetUncompressedEntrySize(entry->data());
   }
   loop_.Post(lifetime_.Guard([this] { ScheduleWork(); }));
   return image.has_value();

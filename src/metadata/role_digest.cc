@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "metadata/entry_codec.h"
 #include "storage/base/checksum.h"
 
 namespace kintsugi::metadata {
@@ -23,7 +24,7 @@ RoleDigest FindStoredRoleDigest(const consensus::PersistentState& state) {
   std::map<std::pair<uint32_t, uint64_t>, std::string> fragments;
   for (const consensus::Entry& entry : state.entries) {
     CommandBatch batch;
-    if (!batch.ParseFromString(entry.data())) break;
+    if (!ParseEntry(entry.data(), &batch)) break;
     for (Command& command : *batch.mutable_commands()) {
       if (command.has_fragment()) {
         fragments[{command.session_id(), command.sequence()}] = command.fragment().data();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/probe.h"
+#include "metadata/entry_codec.h"
 
 namespace kintsugi::metadata {
 namespace {
@@ -17,7 +18,7 @@ bool RenewsSession(const CommandBatch& batch) {
 void ServedHistory::RecordStoredLog(const consensus::PersistentState& log) {
   for (const consensus::Entry& entry : log.entries) {
     CommandBatch batch;
-    if (entry.index() > log.commit_index || !batch.ParseFromString(entry.data())) return;
+    if (entry.index() > log.commit_index || !ParseEntry(entry.data(), &batch)) return;
     if (batch.segment_id() == 0) continue;
     if (RenewsSession(batch)) stored_position_.set_segment_id(batch.segment_id());
     if (stored_position_.segment_id() == batch.segment_id())
