@@ -113,7 +113,7 @@ two seconds. The primary now starts a quota per tick, which halves while its mac
 | no quota (bf09baf) | 4.0 s | 0.022 s | 77 ms | 717 ms |
 | quota, and 2 background threads per worker (c7fde2a) | 5.9 s | 0 | 12 ms | 25 ms |
 
-The minimum, 320 starts per second, bounds the delay at 20 s for a rack, and the quota grows where the primary has its own machine.
+The minimum, 320 starts per second, bounds the delay at 20 s for a rack. On separate machines the quota [was later replaced](small-shard-restore.md).
 
 ## Schema history
 
