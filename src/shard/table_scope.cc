@@ -171,10 +171,7 @@ bool PassOtherTables(PendingRequest& request, const Transaction* transaction,
 
 void IgnoreWritersOfOtherTables(const PendingRequest& request, const TransactionTable& transactions,
                                 std::vector<Transaction*>& holders) {
-  const auto is_candidate = [](const Transaction* holder) {
-    return holder->covers_shard && AreWritesKnown(*holder);
-  };
-  if (std::ranges::none_of(holders, is_candidate)) return;
+  if (holders.empty()) return;
   std::vector<TableId> table_ids = rpc::ListNamedTables(request.request.statement().sql());
   rpc::LockRules rules;
   if (table_ids.empty() || !rules.ParseFromString(request.request.write().lock_rules())) return;
@@ -185,7 +182,7 @@ void IgnoreWritersOfOtherTables(const PendingRequest& request, const Transaction
   }
   const auto writers = FindWriters(table_ids, transactions, /*is_prepared_only=*/true);
   std::erase_if(holders, [&](const Transaction* holder) {
-    return is_candidate(holder) && !writers.contains(holder);
+    return AreWritesKnown(*holder) && !writers.contains(holder);
   });
 }
 

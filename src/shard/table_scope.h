@@ -27,8 +27,7 @@ bool PassOtherTables(PendingRequest& request, const Transaction* transaction,
                      const TransactionTable& transactions, int64_t now_us,
                      std::vector<Transaction*>& blockers, const Transaction* running = nullptr);
 
-// Removes the prepared transactions that lock whole shards, and have changed no table that
-// `request` may read.
+// Removes the prepared transactions that have changed no table that `request` may read.
 void IgnoreWritersOfOtherTables(const PendingRequest& request, const TransactionTable& transactions,
                                 std::vector<Transaction*>& holders);
 
