@@ -10,6 +10,7 @@
 #include "sql/generator/sql_generator.h"
 #include "sql/planner/normalize.h"
 #include "sql/stored_names.h"
+#include "sql/syntax_tree.h"
 #include "sql/tree/table_layout.h"
 #include "types/index_functions.h"
 #include "types/io.h"
@@ -139,6 +140,26 @@ ExpressionPtr ExpandFunctions(const ExpressionPtr& expression, const catalog::Na
   return MakeNull(expression->type);
 }
 
+// Returns whether `expression` may use each of `columns`. A name of none of them may stand for the
+// whole row, or get a hint at a similar one.
+std::vector<bool> FindUsedColumns(const pg_query::Node& expression,
+                                  std::span<const ExpressionColumn> columns) {
+  std::vector<bool> is_used(columns.size());
+  const auto visit = [&](const pg_query::Node& node) {
+    if (!node.has_column_ref()) return true;
+    const std::string& name = node.column_ref().fields().rbegin()->string().sval();
+    const auto column = std::ranges::find(columns, name, &ExpressionColumn::name);
+    if (column == columns.end()) {
+      is_used.assign(columns.size(), true);
+    } else {
+      is_used[column - columns.begin()] = true;
+    }
+    return false;
+  };
+  if (visit(expression)) VisitNodes(expression, visit);
+  return is_used;
+}
+
 }  // namespace
 
 ExpressionPtr SimplifyTableExpression(const ExpressionPtr& expression, StatementContext* context) {
@@ -153,6 +174,7 @@ TableExpressionOptions MakeTableExpressionOptions(const catalog::Table& table,
                                                   TableExpressionKind kind,
                                                   const catalog::NameResolver& names) {
   TableExpressionOptions options{.kind = kind, .table_name = table.name(), .names = names};
+  options.columns.reserve(table.columns_size());
   for (const catalog::Column& column : table.columns())
     options.columns.push_back({column.id(), column.name(), GetColumnType(column)});
   return options;
@@ -198,9 +220,13 @@ Result<TableExpression> CompileTableExpression(const pg_query::Node& expression,
   ScopeItem& table = scope.items.emplace_back(ScopeItem{.name = options.table_name});
   std::map<VariableId, std::string> physical_names;
   std::map<VariableId, std::string> names;
-  for (const ExpressionColumn& column : options.columns) {
+  // With all columns in scope, a table's definition would take time quadratic in its width.
+  const std::vector<bool> is_used = FindUsedColumns(expression, options.columns);
+  for (size_t index = 0; index < options.columns.size(); ++index) {
     if (options.kind == TableExpressionKind::kDefault) break;
+    const ExpressionColumn& column = options.columns[index];
     const VariableId variable = context.AddVariable(Variable{column.type, 0, column.id});
+    if (!is_used[index]) continue;
     table.columns.push_back({column.name, context.MakeReference(variable)});
     physical_names[variable] = options.column_qualifier +
                                (options.column_qualifier.empty() ? "" : ".") +

@@ -162,3 +162,17 @@ def test_a_large_parameter_can_have_many_object_names(module_cluster):
         names = "{" + ",".join(["pg_class"] * 10_000) + "}"
         assert connection.execute("SELECT cardinality(%s::regclass[])", [names]).fetchone() == (
             10_000,)
+
+
+def test_large_variables_of_a_function_keep_their_values(module_cluster):
+    module_cluster.query("""
+        CREATE FUNCTION join_values(prefix text) RETURNS text LANGUAGE plpgsql AS $$
+        DECLARE pair record; item_count int := 1;
+        BEGIN
+            SELECT prefix || 'y' AS label, decode(prefix, 'escape') AS content INTO pair;
+            item_count := item_count + 1;
+            RETURN md5(pair.label) || md5(pair.content) || length($1) || item_count;
+        END $$""")
+    assert module_cluster.query_value(
+        "SELECT join_values(prefix) = md5(prefix || 'y') || md5(prefix) || '50000002' "
+        "FROM repeat('x', 5000000) prefix")

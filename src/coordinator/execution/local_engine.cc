@@ -91,7 +91,7 @@ LocalEngine::~LocalEngine() = default;
 
 Task<Status> LocalEngine::Run(LocalStatement statement, RowSink* sink, Cancellation* cancellation) {
   CO_RETURN_IF_ERROR(GetCancellationStatus(cancellation));
-  uint64_t input_size_bytes = 0;
+  uint64_t input_size_bytes = statement.statement.parameters().size();
   for (const rpc::RowSet& input : statement.statement.inputs()) {
     input_size_bytes += input.rows().size();
   }

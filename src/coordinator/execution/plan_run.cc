@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/shrinkable_limit.h"
+#include "coordinator/execution/large_buffer.h"
 #include "coordinator/execution/local_engine.h"
 #include "coordinator/execution/reference_visibility.h"
 #include "coordinator/execution/subscribed_keys.h"
@@ -153,6 +154,15 @@ Task<Status> PlanRun::RunLocalStep(const sql::Step& step, RowSink* sink) {
     CO_RETURN_IF_ERROR(co_await OpenStatementSnapshot(step, no_targets));
   }
   LocalStatement local{.host_functions = session_.host.GetHostFunctions()};
+  size_t parameter_bytes = 0;
+  for (const sql::ValueSource& source : step.parameters) {
+    constexpr size_t kMaxHeaderBytes = 16;
+    parameter_bytes += kMaxHeaderBytes + GetValue(source).bytes().size();
+  }
+  if (parameter_bytes >= kMinLargeBufferBytes) {
+    *local.statement.mutable_parameters() =
+        co_await AllocateLargeBuffer(session_.context.loop(), parameter_bytes);
+  }
   FillStatement(step, local.statement);
   for (size_t index = 0; index < step.inputs.size(); ++index) {
     const sql::RowSource& source = step.inputs[index];

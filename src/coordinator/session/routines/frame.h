@@ -28,7 +28,7 @@ struct Datum {
 // The outcome of a statement of a function.
 class QueryResult {
  public:
-  explicit QueryResult(LoopContext& context) : rows(context) {}
+  explicit QueryResult(LoopContext& context) : rows(context), loop_(context.loop()) {}
 
   // Returns a NULL record after the last row.
   Task<Result<Datum>> ReadRow();
@@ -38,6 +38,7 @@ class QueryResult {
   std::optional<uint64_t> row_count;  // That of the command tag.
 
  private:
+  EventLoop& loop_;
   size_t next_batch_index_ = 0;
   RowBatch batch_;
   size_t offset_ = 0;
@@ -82,6 +83,8 @@ class Frame {
   struct Arguments {
     std::vector<types::Oid> types;  // Of $1 and so on.
     std::vector<types::Value> values;
+    // Large values of variables, by index. Run() copies them, and no direct expression reads one.
+    std::vector<std::pair<size_t, types::ValueView>> uncopied_values;
   };
 
   Arguments ListArguments(const SqlText& text) const;
@@ -89,7 +92,7 @@ class Frame {
                                              TypeList result_types);
   Task<Result<sql::FieldList>> DescribeQuery(const SqlText& text);
   // `statement` is null, or the result of Compile() for the same arguments.
-  Task<Status> Run(const SqlText& text, const Arguments& arguments, TypeList result_types,
+  Task<Status> Run(const SqlText& text, Arguments& arguments, TypeList result_types,
                    QueryResult* result, CompiledStatementPtr statement = nullptr);
   Task<Status> RunUtility(const CompiledStatement& statement);
   Result<size_t> FindField(const Target& target) const;

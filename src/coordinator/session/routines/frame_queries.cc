@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 
+#include "coordinator/execution/large_buffer.h"
 #include "coordinator/execution/transaction_control.h"
 #include "coordinator/session/compilation.h"
 #include "coordinator/session/routines/frame.h"
@@ -77,20 +78,31 @@ Task<Result<Datum>> QueryResult::ReadRow() {
   if (!reader.ReadRow(values) || values.size() < fields->size()) co_return MakeMalformedRowError();
   offset_ = batch_.rows.size() - reader.remaining().size();
   --batch_.row_count;
-  for (size_t i = 0; i < row.values.size(); ++i) row.values[i] = Value(values[i]);
+  for (size_t i = 0; i < row.values.size(); ++i) {
+    if (values[i].bytes().size() < kMinLargeBufferBytes) {
+      row.values[i] = Value(values[i]);
+    } else {
+      row.values[i] = co_await CopyLargeValue(loop_, values[i]);
+    }
+  }
   row.is_null_record = false;
   co_return row;
 }
 
 Frame::Arguments Frame::ListArguments(const SqlText& text) const {
   Arguments arguments;
+  const auto add_value = [&arguments](const Value& value) {
+    const bool is_large = value.bytes().size() >= kMinLargeBufferBytes;
+    if (is_large) arguments.uncopied_values.emplace_back(arguments.values.size(), value);
+    arguments.values.push_back(is_large ? Value() : value);
+  };
   for (size_t slot = 0; text.has_parameters && slot < program_.parameter_count; ++slot) {
     arguments.types.push_back(Get(slot).GetType().oid);
-    arguments.values.push_back(Get(slot).values[0]);
+    add_value(Get(slot).values[0]);
   }
   for (const sql::plpgsql::VariableName& name : text.variables) {
     const Datum& datum = Get(name.slot);
-    arguments.values.insert(arguments.values.end(), datum.values.begin(), datum.values.end());
+    std::ranges::for_each(datum.values, add_value);
     if (datum.is_record) arguments.values.push_back(Value::Boolean(!datum.is_null_record));
   }
   return arguments;
@@ -157,8 +169,10 @@ Task<Status> Frame::RunUtility(const CompiledStatement& statement) {
   co_return (co_await RunStatement(session_, statement, no_parameters, unused_writer)).status();
 }
 
-Task<Status> Frame::Run(const SqlText& text, const Arguments& arguments, TypeList result_types,
+Task<Status> Frame::Run(const SqlText& text, Arguments& arguments, TypeList result_types,
                         QueryResult* result, CompiledStatementPtr statement) {
+  for (const auto& entry : arguments.uncopied_values)
+    arguments.values[entry.first] = co_await CopyLargeValue(session_.context.loop(), entry.second);
   for (int attempt = 1;; ++attempt) {
     if (statement == nullptr || attempt > 1) {
       CO_ASSIGN_OR_RETURN(statement, co_await Compile(text, arguments, result_types));
@@ -186,7 +200,7 @@ Task<Status> Frame::Run(const SqlText& text, const Arguments& arguments, TypeLis
 Task<Status> Frame::RunQuery(const sql::plpgsql::Query& query, QueryResult* result,
                              TypeList result_types) {
   if (!query.is_dynamic) {
-    const Arguments arguments = ListArguments(query.text);
+    Arguments arguments = ListArguments(query.text);
     co_return co_await Run(query.text, arguments, result_types, result);
   }
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> sql, co_await EvaluateText(query.text));
@@ -223,7 +237,7 @@ Task<Result<Datum>> Frame::Evaluate(const SqlText& text, TypeList result_types) 
       co_return datum;
     }
   }
-  const Arguments arguments = ListArguments(text);
+  Arguments arguments = ListArguments(text);
   CO_ASSIGN_OR_RETURN(auto statement, co_await Compile(text, arguments, result_types));
   if (statement->direct_expression != nullptr) {
     CO_RETURN_IF_ERROR(AuthorizePlan(session_, *statement));
