@@ -30,4 +30,18 @@ Eight statement shapes on one hot row, with 15 and 4,095 clients, showed three m
 | `UPDATE ... WHERE id IN (...)` over several shards, in a block, reads a snapshot. Each waiter found its row changed, ran on a private view, restarted, and went to the end of the queue, up to 8 times. | A write that has queued takes its locks before it restarts, and keeps them. Only plans with one step on fixed keys of several shards do that: with a `LIMIT`, two statements could each keep the row that the other needs next. | 40 waiters in the simulator restarted 244 and 255 times, and now at most 80. With 4,095 clients on a loaded machine: 2 transactions/s before, in two runs, and 97 after, in one. |
 | With 12,000 waiters, the profile showed periodic checks, reports and keep-alives. | A queue of over 1,250 skips a check for up to 2 s while its lock changes holders. Keep-alives leave at common instants. Transactions are in a B-tree. | Not measured apart from the noise. |
 
-A wrong guess: that the rest of the gap was the server's. Each pgbench polled 273 sockets for each answer, so the benchmark now uses 63 processes.
+With `SELECT ... FOR UPDATE` and an `UPDATE`, 4,095 clients then still had 41 to 64% of the rate of 15, in four pairs of runs. Each of 15 pgbench processes polled 273 sockets for each answer.
+With 63 processes the ratios were 79, 56 and 148%, so the noise hides how much of that gap is the server's.
+
+## Claims on several shards
+
+Consumers of a `SKIP LOCKED` queue on several shards all race for its first row, and the losers restarted within 20 ms. A loser now also waits for a random part of its statement's age, up to 2 s.
+That needs no shared state, and adapts to the number of consumers. It favours new statements, so one can still lose until `request_timeout_ms`. A queue of claims on each coordinator would be fair, and was not built.
+
+| claims/s on 4 shards, at a load average of 180 to 290 on 32 cores | 8 consumers | 63 | 1,008 |
+|---|---|---|---|
+| before | 228, 276 | 151, 196 | 32, 20 |
+| after | 295, 288 | 313, 287 | 175, 174 |
+
+That is 60% of the peak, short of the goal of 70%. `ClaimsOnSeveralShardsBackOff` counts the restarts of 400 simultaneous claims: 42,000 and 46,000 before, and 3,300 to 4,300 after.
+A single consumer still pays [the round trip of a snapshot](bugs/skip-locked-locks-whole-queue.md), which proves that the row that it locks is the one that it selected. Comparing the columns instead was not tried.

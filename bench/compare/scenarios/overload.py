@@ -21,6 +21,7 @@ ROLE_NAME = "overload_client"
 PASSWORD = os.urandom(12).hex()
 MAX_CLIENT_COUNT = 4095  # With the session that injects the fault, this is `max_connections`.
 SMALL_CLIENT_COUNTS = [6, 189]
+CONSUMER_COUNTS = [1, 8, 63, 1008]
 # A pgbench polls all its sockets for each answer, which must stay cheap beside a hot row's commit.
 MAX_PROCESS_COUNT = 63
 LOGIN_TIMEOUT_SECONDS = 10
@@ -149,4 +150,23 @@ def measure_overload(run: Run) -> Figures:
     return figures
 
 
-SCENARIOS: Scenarios = {"overload": measure_overload}
+def measure_claims(run: Run) -> Figures:
+    if not isinstance(run.system, Kintsugi):
+        return {}
+    url = run.system.urls[0]
+    run_sql(url, "CREATE TABLE jobs (id int PRIMARY KEY)")
+    run_sql(url, "SELECT create_distributed_table('jobs', 'id', shard_count => 4)")
+    run_sql(url, "INSERT INTO jobs SELECT generate_series(1, 100000)")
+    create_client_role(url)
+    figures = {}
+    for client_count in CONSUMER_COUNTS:
+        with Clients(run, WORKLOAD / "claim.sql", client_count) as clients:
+            clients.wait_for_reports(time.time() + 1)
+            figures[f"claims on 4 shards, {client_count:,} consumers, /s"] = clients.measure_rate(
+                time.time(), STEP_SECONDS + 1)
+    run_sql(url, "DROP TABLE jobs")
+    run_sql(url, f"DROP ROLE {ROLE_NAME}")
+    return figures
+
+
+SCENARIOS: Scenarios = {"overload": measure_overload, "queue-claims": measure_claims}

@@ -24,6 +24,8 @@ static_assert(sql::kRestartCode == kSnapshotLost);
 // A statement fails once it has restarted this often and has also run for request_timeout_ms.
 constexpr int kMaxRestartCount = 10;
 constexpr int64_t kRestartDelayUs = 2 * kMicrosecondsPerMillisecond;
+// With SKIP LOCKED, a restart also waits for a random part of the statement's age, or of this.
+constexpr int64_t kMaxClaimBackoffUs = 2 * kMicrosecondsPerSecond;
 // A statement whose keys differ in each attempt locks all shards after this many restarts.
 constexpr int kLockEscalationRestartCount = 2;
 // Within these limits, a read restarts rather than make workers replay their logs.
@@ -211,8 +213,18 @@ Task<Status> PlanRun::PrepareRestart() {
     CO_RETURN_IF_ERROR(
         co_await session_.shard_transaction->RollBackStatement(&session_.statement.cancellation()));
   }
-  co_await Sleep(session_.context.loop(),
-                 kRestartDelayUs * std::min(restart_count_++, kMaxRestartCount));
+  EventLoop& loop = session_.context.loop();
+  int64_t delay_us = kRestartDelayUs * std::min(restart_count_++, kMaxRestartCount);
+  // All consumers of a queue on several shards race for its first row, and only one wins.
+  if (restart_count_ > 1 && std::ranges::any_of(plan_.steps, &sql::Step::skips_locked_rows)) {
+    const int64_t max_backoff_us = std::min(session_.statement.GetElapsedUs(), kMaxClaimBackoffUs);
+    delay_us += static_cast<int64_t>(loop.GetRandom() % (max_backoff_us + 1));
+    Promise<> unused_signal(loop);
+    std::ignore =
+        co_await WaitForSignal(unused_signal, &session_.statement.cancellation(), delay_us);
+  } else {
+    co_await Sleep(loop, delay_us);
+  }
   co_return session_.statement.cancellation().reason();
 }
 
