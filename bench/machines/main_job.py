@@ -23,6 +23,8 @@ from traffic import END_LINE, FAULT_LINE, FIRST_SECOND_LINE
 LOST_RACK = "rack-1"
 SAMPLE_INTERVAL_SECONDS = 0.1
 FAILOVER_SECONDS = 5
+# The final check of the writes needs every shard, so the load may continue while the rack returns.
+RETURN_SECONDS = 15
 TRAFFIC_OPTIONS = {"reference_writes": "4", "connections": "384", "threads": "2", "warmup": "2",
                    "request_timeout": "5", "no_verify_placements": "true", "fault_command": "true"}
 METRIC_PATTERN = re.compile(r"^kintsugi_(\w+) (\d+)$", re.MULTILINE)
@@ -93,7 +95,7 @@ def list_non_voter_hosts(machine: Machine) -> list[str]:
     return list(machine.barrier.gather_values(hosts)[machine.client_host])
 
 
-def summarize_traffic(report: Report) -> Report:
+def summarize_traffic(report: Report, cut_seconds: int) -> Report:
     fault_second = int(report["fault_time_seconds"])
     seconds = [second["all"] for second in report["seconds"]]
 
@@ -102,12 +104,14 @@ def summarize_traffic(report: Report) -> Report:
         return float(count / report["offered_rate"])
 
     healthy_share = compute_disruption(seconds[:fault_second]) / fault_second
-    incident = seconds[fault_second:]
+    incident = seconds[fault_second:fault_second + cut_seconds]
+    restore_seconds = report["restore_seconds"] or cut_seconds
     return {
         "stall_seconds": max(second["p99_ms"] for second in incident[:FAILOVER_SECONDS]) / 1000,
         "excess_disruption_seconds": compute_disruption(incident) - healthy_share * len(incident),
-        "restore_seconds": report["restore_seconds"],
-        "degraded_shards_at_end": report["seconds"][-1]["degraded_shard_count"],
+        "restore_seconds": restore_seconds if restore_seconds < cut_seconds else None,
+        "degraded_shards_at_end":
+            report["seconds"][fault_second + len(incident) - 1]["degraded_shard_count"],
         "healthy_slow_percent": 100 * healthy_share,
         "healthy_p50_ms": report["windows"]["before_fault"]["all"]["p50_ms"],
         "healthy_p99_ms": report["windows"]["before_fault"]["all"]["p99_ms"],
@@ -134,7 +138,8 @@ def run_main_job(machine: Machine, rate: str, healthy_seconds: str = "30",
     is_in_lost_rack = bool(find_nodes(machine.directory, [LOST_RACK]))
     report_file = machine.output_directory / time.strftime("main-job-%Y%m%d-%H%M%S.json")
     options = TRAFFIC_OPTIONS | options | {
-        "rate": rate, "fault_at": healthy_seconds, "restore_timeout": restore_timeout,
+        "rate": rate, "fault_at": healthy_seconds,
+        "restore_timeout": str(int(restore_timeout) + RETURN_SECONDS),
         "duration": str(int(healthy_seconds) + FAILOVER_SECONDS + 1)}
     packet_filter = PacketFilter(machine)
     times = {}
@@ -152,6 +157,9 @@ def run_main_job(machine: Machine, rate: str, healthy_seconds: str = "30",
                 is_primary = bool(samples and samples[-1]["is_primary"])
                 if is_primary or is_in_lost_rack:
                     packet_filter.drop_packets()
+                    timer = threading.Timer(int(restore_timeout), packet_filter.accept_packets)
+                    timer.start()
+                    conditions.callback(timer.cancel)
                 if machine.is_client:
                     time.sleep(FAILOVER_SECONDS)
                     unavailable_count = int(client.query_rows(UNAVAILABLE_SHARD_COUNT)[0][0])
@@ -170,7 +178,7 @@ def run_main_job(machine: Machine, rate: str, healthy_seconds: str = "30",
         "unavailable_shards": unavailable_count,
         "single_copy_percent": 100 * totals.pop("single_copy_seconds") / shard_seconds,
         "healthy_primary_changes": sum(each < fault_time for each in election_times),
-        **summarize_traffic(json.loads(report_file.read_text())),
+        **summarize_traffic(json.loads(report_file.read_text()), int(restore_timeout)),
         "degraded_percent": 100 * totals.pop("degraded_seconds") / shard_seconds,
         "later_primary_changes": sum(each >= fault_time for each in election_times), **totals}
     return {name: round(value, 4) if value else value for name, value in figures.items()}
