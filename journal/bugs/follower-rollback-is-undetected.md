@@ -7,7 +7,7 @@ Cause: a response carried only the leader's durable position. The follower's rea
 
 Fix: a follower sends its position with its acknowledgments, and the leader passes it on in the batch that has the write's response.
 
-Cost: about 15 bytes in a response batch for each peer that has acknowledged since the last. Not measured.
+Cost: about 15 bytes in a response batch for each replica of the shards that answer in it. Not measured.
 
 Test: `test_a_followers_old_disk_is_detected_right_after_a_write`.
 
