@@ -45,3 +45,31 @@ That needs no shared state, and adapts to the number of consumers. It favours ne
 
 That is 60% of the peak, short of the goal of 70%. `ClaimsOnSeveralShardsBackOff` counts the restarts of 400 simultaneous claims: 42,000 and 46,000 before, and 3,300 to 4,300 after.
 A single consumer still pays [the round trip of a snapshot](bugs/skip-locked-locks-whole-queue.md), which proves that the row that it locks is the one that it selected. Comparing the columns instead was not tried.
+
+## Measurements
+
+`compare.py --parcels 1000 overload` with `busy_poll_us=0`, three alternating runs, on 32 shared cores at a load average of about 150. That load slows each hop, so the rates are low and noisy. The clients are closed-loop.
+All sums were right, and no client failed. The two binaries also differ in all other changes since e8f966f.
+
+| transactions/s | e8f966f | fa98d5e8 |
+|---|---|---|
+| uneven keys, 6 clients | 462, 599, 551 | 579, 631, 480 |
+| 189 clients | 2,305, 2,504, 2,191 | 2,605, 2,440, 2,633 |
+| 4,095 clients, the peak | 7,101, 6,206, 5,646 | 6,433, 7,697, 7,190 |
+| 5 s after a failover | 71, 374, 141: 1 to 6% | 5,010, 6,416, 6,064: 78 to 84% |
+| hot row, 6 clients, the peak | 138, 145, 134 | 186, 186, 180 |
+| 189 clients | 128, 141, 124 | 139, 181, 133 |
+| 4,095 clients | 64, 47, 59: 32 to 47% | 119, 140, 149: 64 to 83% |
+| 5 s after a failover | 36, 33, 50: 23 to 37% | 125, 142, 134: 68 to 76% |
+
+So the hot row missed the goal of 70% in one run of three. A clear cause was not found: the profile is flat, and mostly wake-ups.
+
+The first version of the transfers gave the busiest key 5.6% of them. The rate then fell for many seconds while clients gathered behind that key, which a short step cannot measure, so it now has 2.2%.
+
+The parcel mix on four cores, in one run: 59,400 operations/s closed-loop with 4,095 connections, and 52,800 when twice that was offered open-loop, with no failed request. CPU time for each operation rose from 62 to 67 us.
+
+## Open
+
+- Only writes of fixed keys keep their turn when they restart. Other statements with a snapshot still restart up to 8 times behind a hot row, and then lock its key.
+- A waiter with thousands of blockers, as behind `FOR KEY SHARE`, probes each of them.
+- At 12,000 clients, three times `max_connections`, a hot row kept 29% of its rate in one run, before the three later fixes. That was not measured again.
