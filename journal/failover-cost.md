@@ -82,3 +82,21 @@ The tail belongs to slow machines. One registered 100 to 170 ms after the others
 - Serving reads before the epoch mark's position is stored. That would save a Raft commit, but changes a safety rule.
 - The arbiter takes 13 to 31 ms of the primary's loop in the profiles above, and the planner's bookkeeping 6 ms before the updates are flushed.
 - No attempt was made to reproduce the [failover during a bulk load](deactivation-by-cost.md), so its cause is still a guess.
+
+## Later changes
+
+With [reference writes](reference-announcements.md) out of the way, the shards of a rack served again 290 to 500 ms after its loss on 400 workers, and later on hosts that withheld more CPU time.
+After the verdict the path has ten one-way trips and three syncs, and a trip takes 10 to 50 ms on loaded machines. A profile of the primary, for 6,400 removals on 200 workers, is flat:
+sends take 30% of its loop, applying and publishing 27%, and receiving 17%.
+
+| change | gain by itself |
+|---|---|
+| A registering worker gets only the reference writes that it has missed, out of the last MiB. | It got all reference rows, and the verdict waited behind them. That happened to every worker if the primary died just after a write. A simulated test shows it; not timed. |
+| Raft entries of 16 KiB or more are compressed, other than the fragments of large commands. | A proposal takes 6.5 bytes instead of 46, for 0.1 to 1.7 ms of each entry. For 6,400 removals and 17 peers that is 0.7 MB instead of 5 MB, which the primary sends before the workers' configurations. At 65 MB/s it would save 66 ms; not timed. |
+
+| tried or considered | result |
+|---|---|
+| Up to 16 rounds of stored positions at once during a large failover, instead of one | In the simulator, at a round trip of 8 ms, the requests of a failover took 112.7 ms instead of 115.2 (20 seeds). Each round is an entry for every coordinator, so it was dropped. |
+| Serving reads before the epoch mark's position is stored | It would save four trips and two syncs, 77 ms on 400 workers, for the reads of half of the shards. But a leader that then lost its mark with an old disk would go unnoticed, and a later takeover could revive a denied write. |
+
+So 0.3 s is met only on quiet hosts. The obstacle is the number of trips, each of which waits for a starved machine.

@@ -9,11 +9,11 @@ coordinator had the write or had lost its lease ([W14](reference-read-goes-backw
 
 **Fix.** The write waits for the coordinators before it commits, and no statement waits for them afterwards: see [announcements](../reference-announcements.md).
 
-**Cost.** A reference write takes one more Raft commit and one more round trip to the slowest coordinator, and holds its table's `schema` lock meanwhile.
+**Cost.** A reference write takes one more Raft commit. It holds its table's `schema` lock while it waits for the slowest coordinator, so concurrent writers of one table no longer overlap that wait.
 One that times out beside a silent coordinator is no longer applied. The log and the image have a new lock mode and a new field.
 
 **Tests.** `test_only_a_reference_write_waits_for_a_silent_coordinator` in `tests/cluster/test_reference_visibility.py` fails without the fix.
-The simulator catches the removal of each of the seven new rules, in `reference_scenarios.cc`.
+`tests/simulator/silent_coordinator_test.cc` has a silent writer and a large write. The simulator catches the removal of each of the seven new rules, in `reference_scenarios.cc`.
 
 Three scenarios had relied on a write that commits beside a silent coordinator. They now cut that coordinator off after the announcement, or hide a new table
 instead of a row, and still catch their rules. `reference_reads_confirmed` is gone with its mechanism, and `new_tables_confirmed` guards what remains of it.
