@@ -15,3 +15,30 @@ Options without a figure were rejected by reasoning.
 | A cascade's locks | Rows. It travels with its lock requests, and after a conflict waits in shard order, so it deadlocks with no single statement. | Its tables: a cascade to 20 parcels would stop all writers of parcels on those shards. |
 
 We first let a write of a table under validation only reference the constraint's other tables. That is safe, because the validation follows the fence, but an existing test requires that it waits for their earlier writers. It now locks them.
+
+## What other tables' traffic waited for
+
+| cause | change |
+|---|---|
+| The exclusive lock of a large write | The above. An `INSERT` of up to 128 rows for each shard locks only its rows. |
+| Each read asked the deciding shard about any prepared write of its keys or shard | It asks only if that has changed a table that its SQL or its rules name. |
+| Each shard migrated before its next request, after any schema change but one of nullable columns | A change lists the tables that could notice it, in the field for added columns. Other statements run on the old schema, and a read never starts the migration. Those that free or add pages start within 2 s instead of at once. |
+
+`bench/scale/bulk_statements.py --shards 4000 --rate 2000`: 8 workers on one machine at a load average of 95 to 156, three alternating runs. The changes were measured only together.
+The figures are seconds of disruption, and the worst second's p99 in ms.
+
+| statement | before | after |
+|---|---|---|
+| `INSERT` of 3 rows for each shard, as on 400 workers | 0.25, 0.06, 0.05; 536, 271, 224 | 0.02, 0.00, 0.01; 114, 74, 96 |
+| `UPDATE` after it | 0.11, 0.06, 0.04; 422, 298, 235 | 0.00, 0.02, 0.02; 75, 117, 123 |
+| `INSERT` of 50 rows for each shard | 0.20, 0.10, 0.26; 426, 430, 535 | 0.16, 0.27, 0.24; 367, 370, 325 |
+| `UPDATE` after it | 0.26, 0.22, 0.13; 548, 506, 502 | 0.03, 0.01, 0.01; 132, 98, 102 |
+| cascade to 10,000 rows | 0.39, 0.74, 0.42; 626, 718, 585 | 0.10, 0.09, 0.07; 250, 228, 192 |
+| `TRUNCATE`: all server CPU seconds in the next 5 s, traffic included | 13.4, 12.7, 14.1 | 6.1, 6.9, 6.7 |
+| index build, at 3,000 operations/s and a load average of 28 to 107 | 0.08, 0.23, 0.13; 175, 281, 258 | 0.00, 0.00, 0.06; 40, 50, 137 |
+
+**Missed.** The larger `INSERT` disrupts as much as before, and takes 1.0 to 1.4 s instead of 0.7 to 0.8. It now collects row locks, and is repeated after evictions. We suspect the workers' event loops, which get 500 of its requests at once here and 32 on 400 workers.
+A window of 512 requests instead of 4,096 gave 0.12 s against 0.22 in one run each, and slowed all statements by a third, so it was not kept. The `UPDATE` takes up to twice as long as before.
+
+**The schema change of 2.2 s** did not reproduce: `ADD COLUMN` takes 9 ms with 64,000 shards and no traffic. Its lock retries short drains until the table's running statements end quickly, which may last on noisy machines.
+We guessed that the lock blocks its table while it waits for a silent coordinator, and added a wait before it. The new test also passed without that wait, because `Client::AcquireLocks` has one, so it was removed again.

@@ -65,9 +65,6 @@ class SchemaLocks {
 
   // Takes the missing schema locks, and resolves abandoned jobs on their tables.
   Task<Status> Acquire(std::set<TableId> table_ids);
-  // Waits until every coordinator has applied this one's metadata, or has lost its session. An
-  // exclusive lock blocks its tables at once, and is granted only after that.
-  Task<Status> WaitForCoordinators();
   // Replaces the exclusive lock.
   Task<Status> AcquireExclusive(std::set<TableId> table_ids,
                                 LockPurpose purpose = LockPurpose::kDefinitions);
@@ -89,7 +86,6 @@ class SchemaLocks {
 
  private:
   Task<Status> WaitForJobs(JobFilter filter);
-  Task<Status> RunWithTimeout(Task<Status> task);
 
   SchemaService& service_;
   SessionShards& shards_;

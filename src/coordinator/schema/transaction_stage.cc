@@ -171,7 +171,6 @@ bool TransactionStage::HasFenced(const std::set<TableId>& table_ids, LockPurpose
 }
 
 Task<Status> TransactionStage::DrainTables(std::set<TableId> table_ids, LockPurpose purpose) {
-  CO_RETURN_IF_ERROR(co_await interruption_.Run(locks_.WaitForCoordinators()));
   const Promise<Status> result(service_.loop());
   TaskScope scope;
   scope.Spawn(ForwardResult(locks_.AcquireExclusive(table_ids, purpose), result));
