@@ -46,7 +46,11 @@ Each view also replays the others' commits. With 32 `pgbench` clients on one sha
 at about the same rate (3,200 to 4,500 a second, against 3,800 to 4,600). With 100 different rows, one run gave 14,300 a second against 5,000; but if the key is an expression, whose rows the coordinator
 cannot list, two runs gave 3,100 and 3,300 against 4,700 and 3,300.
 
-**What remains.** All writes run again after a schema change, a cancelled statement, or a `ROLLBACK TO` beyond the savepoint. So they do for a statement that needs an older
+**Two regressions,** which a tester found within ten minutes. The number of views had no bound, so 200 transactions of 70 rows aborted a worker under `RLIMIT_DATA`, with 160 threads.
+And each view kept its own copy of a 30 MB load of another table, so 20 of them filled the leader's disk. Now a worker has at most eight views, one is built again instead of copying
+many pages, and its replay stops where temporary files do. Both of the tester's scripts pass. The figures for 32 clients above precede that limit.
+
+**What remains.** All writes run again while the worker's views are taken, and after a schema change, a cancelled statement, or a `ROLLBACK TO` beyond the savepoint. So they do for a statement that needs an older
 state than the view has: a `REPEATABLE READ` scan of rows that others have changed, between writes, or a write without a key whose keys others have changed since its snapshot.
 
 **Tests.** `tests/simulator/long_transaction_test.cc` counts SQLite's instructions, and compares random transactions with a model. The scenario `interleave_long_transaction` covers `view_applies_entries`.

@@ -162,6 +162,8 @@ class Host {
 
   BudgetOverruns& budget_overruns() { return budget_overruns_; }
   LockTotals& lock_totals() { return lock_totals_; }
+  // Each long transaction that may have a private connection holds a copy.
+  const std::shared_ptr<void>& transaction_view_token() const { return transaction_view_token_; }
   PageReadQueue& page_reads() { return page_reads_; }
   // Expires when the host is destroyed.
   std::weak_ptr<void> GetLifetimeToken() const { return host_lifetime_.GetToken(); }
@@ -169,6 +171,7 @@ class Host {
  private:
   BudgetOverruns budget_overruns_;
   LockTotals lock_totals_;
+  const std::shared_ptr<void> transaction_view_token_ = std::make_shared<char>();
   PageReadQueue page_reads_{*this};
   Lifetime host_lifetime_;
 };

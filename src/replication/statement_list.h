@@ -31,6 +31,8 @@ class StatementList {
   size_t size() const { return head_.size() + (tail_ ? tail_->extents.size() : 0); }
   // Whether the statements take too long for an event loop. Removals need not change that.
   bool is_long() const;
+  // Whether they are long for their size or work, and not only for their number.
+  bool is_large() const { return has_long_statement_ || tail_ != nullptr; }
 
   Status Add(rpc::LoggedStatement statement, const std::shared_ptr<storage::PagePool>& pool);
   Status AddWrite(storage::LoggedWrite write, const std::shared_ptr<storage::PagePool>& pool);

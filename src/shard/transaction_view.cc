@@ -35,6 +35,8 @@ Status TransactionView::ApplyEntries(std::span<const storage::LogRecord> records
   for (const storage::LogRecord& record : records) {
     if (record.lsn > last_lsn) break;
     KINTSUGI_CHECK(record.lsn == applied_lsn_ + 1);
+    // A cache must leave the disk's reserve to the shard's own writes.
+    RETURN_IF_ERROR(image_->pool()->disk_budget().CheckTemporaryWrite(0));
     RETURN_IF_ERROR(ApplyEntry(record));
     applied_lsn_ = record.lsn;
   }

@@ -19,6 +19,13 @@ const ShrinkableLimit<uint64_t> kMaxShortBacklog("transaction_view.max_short_bac
 // Unless the view has caught up this often, and others have kept adding more.
 constexpr int kMaxRoundCount = 4;
 constexpr int kMaxFailureCount = 2;
+// A view takes a connection and, at times, a thread. So few transactions of a worker get one, and
+// those that are cheaper to repeat leave half of the views to large ones.
+constexpr int kMaxViewCount = 8;
+// A view keeps a copy of each page that others change. Beyond these sizes it is built again.
+const ShrinkableLimit<uint64_t> kMaxSmallCopyBytes("transaction_view.max_small_copy_bytes", 4 << 20,
+                                                   8 << 10);
+constexpr uint64_t kLargeCopyFactor = 16;
 // A view expires once others' entries have cost a few times as much as building it again. That
 // bounds its memory, and the log that it pins.
 const ShrinkableLimit<uint64_t> kMinLifetimeEntryCount("transaction_view.min_lifetime_entry_count",
@@ -68,6 +75,7 @@ struct SnapshotRead {
 
 struct TransactionViews::Entry {
   std::shared_ptr<Transaction> transaction;
+  std::shared_ptr<void> token;
   int failure_count = 0;  // Since its last statement.
   bool has_overrun_budget = false;
 
@@ -106,8 +114,9 @@ bool TransactionViews::MayUseView(const Transaction& transaction) const {
       context_.scheduler.IsResident(transaction)) {
     return false;
   }
-  const Entry* entry = FindEntry(transaction);
-  return entry == nullptr || entry->failure_count < kMaxFailureCount;
+  if (const Entry* entry = FindEntry(transaction)) return entry->failure_count < kMaxFailureCount;
+  const int64_t view_count = host_.transaction_view_token().use_count() - 1;
+  return view_count < (transaction.writes.is_large() ? kMaxViewCount : kMaxViewCount / 2);
 }
 
 bool TransactionViews::ShouldUseView(const Transaction& transaction) const {
@@ -125,7 +134,10 @@ bool TransactionViews::HasOverrunBudget(const Transaction& transaction) const {
 const TransactionViews::EntryPointer& TransactionViews::AddWaiter(
     const RequestPointer& request, const std::shared_ptr<Transaction>& transaction) {
   EntryPointer& entry = entries_[transaction.get()];
-  if (!entry) entry = std::make_shared<Entry>(Entry{.transaction = transaction});
+  if (!entry) {
+    entry = std::make_shared<Entry>(
+        Entry{.transaction = transaction, .token = host_.transaction_view_token()});
+  }
   entry->waiter = request;
   if (entry->read && entry->read->request != request) entry->read = nullptr;
   return entry;
@@ -137,6 +149,18 @@ void TransactionViews::TruncateView(Entry& entry) {
     DiscardView(entry);
   }
   entry.valid_write_count = entry.transaction->writes.size();
+}
+
+void TransactionViews::DiscardOutdatedView(Entry& entry,
+                                           const replication::PinnedCommitPointer& commit) {
+  if (!entry.view || !commit || commit->file_lsn <= entry.view->applied_lsn()) return;
+  const storage::ShardSnapshot& image = *entry.commit->image;
+  const uint64_t added_bytes =
+      std::max(commit->image->GetSizeBytes(), image.GetSizeBytes()) - image.GetSizeBytes();
+  const uint64_t factor = entry.transaction->writes.is_large() ? kLargeCopyFactor : 1;
+  if (image.GetRetainedBytes() + added_bytes <= factor * kMaxSmallCopyBytes) return;
+  KINTSUGI_PROBE("transaction_view.outdated");
+  DiscardView(entry);
 }
 
 void TransactionViews::CreateView(Entry& entry, replication::PinnedCommitPointer commit) {
@@ -160,6 +184,7 @@ std::optional<Step> TransactionViews::ReadSnapshot(const RequestPointer& request
     return std::nullopt;
   }
   TruncateView(*entry);
+  if (!entry->read) DiscardOutdatedView(*entry, commit);
   if (!entry->view) CreateView(*entry, commit);
   const LogicalTime timestamp = request->GetSnapshotTimestamp();
   entry->read = std::make_shared<SnapshotRead>(
@@ -176,6 +201,11 @@ std::optional<Step> TransactionViews::PrepareView(const RequestPointer& request,
   if (entry->is_busy) return Step::kBlocked;
   entry->read = nullptr;
   TruncateView(*entry);
+  // Once per statement, so that others cannot keep it from running.
+  if (entry->view && entry->round_count == 0 && entry->round_end_lsn == 0 &&
+      NeedsLongCatchUp(*entry)) {
+    DiscardOutdatedView(*entry, store_.PinLastCommit());
+  }
   if (!entry->view) {
     replication::PinnedCommitPointer commit = store_.PinLastCommit();
     if (!commit) return Step::kStalled;

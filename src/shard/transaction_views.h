@@ -55,6 +55,8 @@ class TransactionViews {
                                 const std::shared_ptr<Transaction>& transaction);
   // Makes the view follow the transaction's rollbacks, or discards it.
   void TruncateView(Entry& entry);
+  // Discards the view if catching up to `commit`, which may be null, would copy too many pages.
+  void DiscardOutdatedView(Entry& entry, const replication::PinnedCommitPointer& commit);
   void CreateView(Entry& entry, replication::PinnedCommitPointer commit);
   // Discards the view if `result` has made it unusable, and resets `result` after a fault.
   void CheckResult(Entry& entry, std::optional<storage::ExecuteResult>& result);

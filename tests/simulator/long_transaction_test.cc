@@ -145,6 +145,36 @@ TEST_F(LongTransactionTest, UpdatesOfOneRowTakeLinearWork) {
   ExpectLinearWork("UPDATE prices SET amount = amount + {0} WHERE id = 0");
 }
 
+TEST_F(LongTransactionTest, AViewDoesNotRepeatAnotherClientsMassWrite) {
+  Execute(other_, "CREATE TABLE notes (id int PRIMARY KEY, content text)");
+  Execute(owner_, "BEGIN; INSERT INTO prices VALUES (0, 0)");
+  MeasureWork("UPDATE prices SET amount = {0} WHERE id = 0", 1, 80);
+  const int64_t earlier_work = GetThreadWork();
+  Execute(other_, "INSERT INTO notes SELECT i, repeat('x', 500) FROM generate_series(1, 20000) i");
+  scheduler_.RunFor(5 * kSecondUs);
+  const int64_t mass_work = GetThreadWork() - earlier_work;
+  EXPECT_LT(MeasureWork("UPDATE prices SET amount = {0} WHERE id = 0", 1, 1), mass_work / 20);
+  Execute(owner_, "COMMIT");
+}
+
+TEST_F(LongTransactionTest, FewTransactionsGetAView) {
+  const Probe& creations = *GetProbes().at("transaction_view.created");
+  const uint64_t earlier_count = creations.hit_count();
+  std::list<Session> sessions;
+  for (int id = 0; id < 12; ++id) {
+    Execute(sessions.emplace_back(&cluster_, &verdict_, "writer"),
+            fmt::format("BEGIN; INSERT INTO prices VALUES ({}, 0)", id));
+  }
+  for (int round = 0; round < 80; ++round) {
+    int id = 0;
+    for (Session& session : sessions)
+      Execute(session, fmt::format("UPDATE prices SET amount = amount + 1 WHERE id = {}", id++));
+  }
+  EXPECT_EQ(creations.hit_count() - earlier_count, 4);
+  for (Session& session : sessions) Execute(session, "COMMIT");
+  EXPECT_EQ(Execute(other_, "SELECT sum(amount) FROM prices").rows.at(0).at(0), "960");
+}
+
 TEST_F(LongTransactionTest, ThousandsOfWritesDoNotLockTheShard) {
   Execute(owner_, "BEGIN");
   for (int id = 0; id < 5100; ++id)
