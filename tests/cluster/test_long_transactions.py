@@ -22,6 +22,7 @@ def test_reads_are_answered_after_each_write_of_a_growing_transaction(cluster):
                 writer.rollback()
 
 
+@pytest.mark.sanitizers
 def test_a_large_transaction_stays_exact_beside_writers_conflicts_and_failures(start_cluster):
     row_count = 12_000  # Few enough for row locks.
     cluster = start_cluster(coordinators=1, workers=2, racks=2)
