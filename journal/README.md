@@ -13,6 +13,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [client_sessions.md](client_sessions.md) | Client sessions |
 | [cold-reads.md](cold-reads.md) | Data larger than memory |
 | [cold-request-cost.md](cold-request-cost.md) | The cost of a cold request |
+| [cold-shards.md](cold-shards.md) | Requests to cold shards |
 | [combined-feature-test.md](combined-feature-test.md) | An independent test of features in combination |
 | [conformance_with_postgres.md](conformance_with_postgres.md) | Conformance with PostgreSQL |
 | [global-indexes.md](global-indexes.md) | Unique keys and lookups without the distribution column |
@@ -45,6 +46,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [key-locks.md](key-locks.md) | Locks on distribution keys, which large writes still take |
 | [leader-balance.md](leader-balance.md) | Leaders by measured load |
 | [load_generator.md](load_generator.md) | Load generator |
+| [lock-queues.md](lock-queues.md) | Lock queues under overload |
 | [main-job.md](main-job.md) | Where the time of the main job goes on 400 workers |
 | [many-coordinators.md](many-coordinators.md) | 400 workers over direct connections |
 | [measurements-0.3.md](measurements-0.3.md) | Measurements of version 0.3 and earlier |
@@ -56,15 +58,18 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [multi-shard-writes.md](multi-shard-writes.md) | Multi-shard writes, COPY and commit on the coordinator |
 | [names-and-types.md](names-and-types.md) | Schemas, databases, enums, domains and extensions |
 | [narrow-snapshots.md](narrow-snapshots.md) | Opening a join's snapshot only on the shards that it reads |
+| [noisy-clusters.md](noisy-clusters.md) | Failure detection in a noisy cluster |
 | [operator-trial.md](operator-trial.md) | A trial as a new operator |
 | [order-of-evaluation.md](order-of-evaluation.md) | Steps against PostgreSQL's order of evaluation |
 | [paced-deletion.md](paced-deletion.md) | A removed file no longer stalls log syncs |
+| [packets-per-operation.md](packets-per-operation.md) | Packets and wake-ups at 400 workers |
 | [page-reads.md](page-reads.md) | Reading pages from the disk |
 | [parallel-execution.md](parallel-execution.md) | Executing a worker's statements on several threads |
 | [parallel-read-confirmation.md](parallel-read-confirmation.md) | Read proof that the coordinator requests in parallel |
 | [query-control.md](query-control.md) | Control of running statements |
 | [rack-loss.md](rack-loss.md) | Losing a rack of 190 MB shards |
 | [raft.md](raft.md) | Raft that survives old and empty disks |
+| [reference-announcements.md](reference-announcements.md) | Announcing reference writes |
 | [reference-writes.md](reference-writes.md) | Reference writes |
 | [rejoin.md](rejoin.md) | Resumed copies, rejoins and handovers |
 | [repair-targets.md](repair-targets.md) | Choosing a repair's target when it starts |
@@ -102,6 +107,7 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [status-page.md](status-page.md) | The status page |
 | [storage-engine.md](storage-engine.md) | Storage engine: SQLite over our own page store |
 | [subscriptions.md](subscriptions.md) | Subscriptions to PostgreSQL |
+| [table-scoped-locks.md](table-scoped-locks.md) | Key and shard locks that stop at their tables |
 | [test-time.md](test-time.md) | The time of `make test` |
 | [thread-priorities.md](thread-priorities.md) | Real-time priority for the request path |
 | [trade-offs.md](trade-offs.md) | Trade-offs that are built both ways |
@@ -115,3 +121,4 @@ Each file records one decision: the problem, the attempts and their numbers. The
 | [witnesses.md](witnesses.md) | Members, and a witness for a shard with one placement |
 | [worker-cpu.md](worker-cpu.md) | CPU per operation on the workers |
 | [test-run-resources.md](test-run-resources.md) | What a test run takes, and leaves behind |
+| [small-shard-restore.md](small-shard-restore.md) | Restoring thousands of small shards |

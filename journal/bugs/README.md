@@ -394,3 +394,22 @@ The testers were models. The ids are labels by which these files refer to each o
 - [Removed workers kept their seats among five voters](removed-workers-stay-among-five-voters.md)
 - [Address space that the allocator retained aborted nodes (one form is open)](retained-address-space-aborts-nodes.md)
 - [A leader aborted when its last follower was removed](witness-start-precedes-file.md)
+- [L11: A bulk load that saturated the disks caused failovers](bulk-load-causes-failovers.md)
+- [H62: a COMMIT and a reference delete waited 30 s for an unavailable shard](commit-waits-for-unavailable-shard.md)
+- [A full page pool ranks all shards for each commit](full-pool-ranks-all-shards.md)
+- [A wide CREATE TABLE, or a large PL/pgSQL value, blocked its SQL thread](large-statements-block-sql-thread.md)
+- [L6: A large open transaction is repeated for each further statement](large-transaction-is-repeated.md)
+- [L2: lock waiters starved the holder's commit](lock-waiters-starve-commit.md)
+- [L3: throughput stayed low after a failover with thousands of clients](open-transactions-slow-every-request.md)
+- [L10: The primary changed without a fault](primary-changes-without-fault.md)
+- [A rebalance waited for a quarantine to end](rebalance-waits-for-quarantine.md)
+- [H59: a type change of a reference table deadlocked with its writers](reference-type-change-deadlocks.md)
+- [L1: a reference write stops all traffic while a coordinator is silent](reference-write-stalls-all-traffic.md)
+- [A worker drops a shard that it has just been given](removal-overrides-later-assignment.md)
+- [The replay of a large row has no memory limit](replay-of-large-row-aborts-follower.md)
+- [L4: 150 reports block all writes of a shard](reports-take-the-threads-of-writes.md)
+- [A restarted coordinator failed statements on healthy shards](restarted-coordinator-fails-healthy-shards.md)
+- [L5: each `SKIP LOCKED` copied the shard's lock table](skip-locked-copies-lock-table.md)
+- [A rack's small shards took 47 s to restore](slow-restore-of-small-shards.md)
+- [A split's cutover stops its shard behind mass writes](split-cutover-behind-mass-writes.md)
+- [L8: statements and fences blocked, or aborted, transactions of other tables](statements-lock-other-tables.md)

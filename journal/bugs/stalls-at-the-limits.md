@@ -1,15 +1,13 @@
 # Stalls at the system's limits (open)
 
-Testers, which were models, found these on e8f966f, and their scripts still showed them on 0.7.0 before its fixes of row locks. No fix has been tried.
+Testers, which were models, found L1 to L11 on e8f966f. Each fixed one has a file of its own. These parts remain.
 
-| id | symptom | cause | next step |
+| of | symptom | cause | tried |
 |---|---|---|---|
-| L1 | While a coordinator is silent, one reference write stops every statement that uses the table for up to 3 s. | The write is applied at once, and each statement that may have seen it waits for every coordinator. | Let readers use the last confirmed version. |
-| L2 | A hot row with 3,800 waiting clients commits almost nothing. | Each tick and each release wakes every waiter, and a commit queues behind them. | Wake only the waiters of a released tag. |
-| L3 | With 4,500 clients, throughput stays below a tenth after a failover. | Each request scans every holder of the shard and table tags, and open transactions accumulate. | Count holders by mode. |
-| L4 | 150 reports block all writes of a shard. | They take the threads that writes need. | Reserve threads for writes. |
-| L5 | Many `SKIP LOCKED` statements beside many locks cause a failover. | Each copies the shard's lock table. | Share it. |
-| L6 | Each further statement of a large open transaction is slow. | The transaction is replayed for each. | |
-| L8 | A cascade waits for, and blocks, writers of other co-located tables. A constraint's validation aborts their idle transactions. | Both fence the whole group, and the cascade locks whole shards. | Fence and lock only the tables involved. |
+| L1 | Readers wait up to 3 s if a coordinator falls silent during a cascade, a schema change's last step, or a commit of reference rows and shards. A tester saw it in 11 of 40 pauses. | The job is half committed, or holds its exclusive lock, while it waits for every coordinator. | Nothing. Announcing before the decision should remove that wait. |
+| L2 | A thousand consumers of a multi-shard queue get half the rate of eight. | They race for its first row. | [A backoff](../lock-queues.md), which raised it from a tenth. |
+| L8 | A load of several batches holds the writers of co-located tables. Removing a reference key waits for all writers of the referencing tables. | The load keeps the shard's connection, and the fence names tables, not keys. | [Locks that stop at their tables](../table-scoped-locks.md). |
+| L9 | Repairs delay other shards on shared machines. | See [the main job](../main-job.md). | |
+| L11 | A new leader serves nothing while it replays a mass write. | | [Two designs, on paper](handover-after-mass-write.md). |
 
-`test_open_wait_issues.py` shows L1 and L8. L2 to L6 need thousands of clients or a measured rate, and have no test in the repository.
+`test_open_wait_issues.py` shows L1 and the fence of L8. The rates of L2 and L9 are measured by benchmarks, and the load of L8 has no test.

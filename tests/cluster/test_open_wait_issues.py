@@ -1,5 +1,7 @@
 """Open bugs in which statements wait for, or abort, work that does not concern them."""
 
+import threading
+
 from background_session import open_sessions
 from open_bugs import expect_fixed, mark_open_bug
 
@@ -36,3 +38,37 @@ def test_statement_timeout_includes_the_wait_for_a_migration(start_cluster):
         holder.execute("SELECT pg_sleep(6); COMMIT")
         outcome = update.result(20)
     expect_fixed(outcome == "57014", f"the update gave {outcome}")
+
+
+@mark_open_bug("stalls-at-the-limits", is_strict=True)
+def test_key_removal_ignores_writers_of_other_keys(start_cluster):
+    cluster = start_depot_cluster(start_cluster, coordinators=1)
+    with open_sessions(cluster, 2) as [holder, remover]:
+        holder.execute("BEGIN; INSERT INTO parcels VALUES (61, 1)")
+        remover.execute("SET lock_timeout = '500ms'")
+        outcome = remover.execute("DELETE FROM depots WHERE id = 3")
+    expect_fixed(outcome == "DELETE 1", f"the delete gave {outcome}")
+
+
+@mark_open_bug("stalls-at-the-limits")
+def test_readers_ignore_a_coordinator_that_falls_silent_during_a_cascade(start_cluster):
+    cluster = start_depot_cluster(start_cluster, session_lease_ms=25000, failure_timeout_ms=3000)
+    primary = cluster.get_primary_name()
+    paused, other = (name for name in cluster.get_node_names("coordinator") if name != primary)
+    with open_sessions(cluster, 1, primary) as [writer], \
+            open_sessions(cluster, 1, other) as [reader]:
+        reader.execute("SET statement_timeout = '2s'")
+        # Each attempt pauses the coordinator at a later step.
+        for key in range(100, 140):
+            writer.execute(f"INSERT INTO depots VALUES ({key})")
+            writer.execute(f"INSERT INTO parcels VALUES ({key}, {key})")
+            timer = threading.Timer((key - 100) / 1000, cluster.pause, [paused])
+            timer.start()
+            removal = writer.start_statement(f"DELETE FROM depots WHERE id = {key}")
+            timer.join()
+            try:
+                outcome = reader.execute("SELECT id FROM depots WHERE id = 1")
+            finally:
+                cluster.resume(paused)
+            removal.result(60)
+            expect_fixed(outcome == [(1,)], f"the read gave {outcome}")
