@@ -56,3 +56,8 @@ Its report was not fetched, so only those totals and the logs remain. `rebalance
 | the last repair ends | 8.3 s | 5.5 s |
 
 The stall was gone. But a reference write now took 330 to 550 ms, so four a second on one connection fell behind without limit, and the election was three times slower.
+
+## After all changes
+
+**Question.** On the same machines and in alternation, how do the old and the new code compare on each goal? And what breaks next: 1,000 workers, twice the saturating load, a rack that returns
+during its repair, a second slow rack, or a bulk load and schema changes during the loss?
