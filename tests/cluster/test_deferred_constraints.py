@@ -107,19 +107,17 @@ def test_a_deadlock_with_the_checks_of_a_commit_ends(module_cluster, statement):
             module_cluster.connect(1) as writer:
         run_script(migration, SCHEMA.format(distribution=REFERENCE_PARENTS) + """
             CREATE TABLE versions (version int PRIMARY KEY);
-            CREATE TABLE notes (id int);
-            DISTRIBUTE notes;
             INSERT INTO parents VALUES (1), (2);
             INSERT INTO children VALUES (1);
             INSERT INTO pets VALUES (1);
         """)
         writer.execute("SET statement_timeout = '30s'")
-        writer.execute("BEGIN; INSERT INTO notes VALUES (1)")
+        writer.execute("BEGIN; INSERT INTO pets VALUES (1)")
         migration.execute(f"BEGIN; INSERT INTO versions VALUES (1); {statement}")
-        # The commit waits for the writer's shard, and the writer for the migration's row.
+        # The commit waits for the writer's table, and the writer for the migration's row.
         commit = pool.submit(get_sqlstate, migration, "COMMIT")
         assert get_sqlstate(writer, "INSERT INTO versions VALUES (1)") == "40P01"
         writer.execute("ROLLBACK")
         assert commit.result() is None
         assert writer.execute("TABLE versions").fetchall() == [(1,)]
-        assert writer.execute("TABLE notes").fetchall() == []
+        assert writer.execute("TABLE pets").fetchall() == [(1,)]
