@@ -284,18 +284,16 @@ Task<Status> Client::CommitSchemaChange(SchemaChange change) {
       std::ranges::any_of(change.sequence_resets(), [this](const SequenceReset& reset) {
         return snapshot_->sequences.Find(reset.sequence_id()) != nullptr;
       });
-  // A coordinator that lacks these rows has their announcement.
-  const bool is_only_announced_rows =
-      announcement.id() != 0 && !change.has_catalog() && change.sequence_resets().empty();
   const auto released_lock_ids = change.released_lock_ids();
   Command command;
   *command.mutable_schema_change() = std::move(change);
   CO_ASSIGN_OR_RETURN(CommandResult result, co_await Propose(std::move(command)));
   for (const LockId id : released_lock_ids) held_lock_ids_.erase(id);
-  if (is_only_announced_rows) co_return Status();
   if (sets_existing_sequence) {
     CO_RETURN_IF_ERROR(co_await WaitUntilAssignmentStored(result.index()));
   }
+  // Announced rows need this too: a shard write is ordered after them only if its coordinator has
+  // applied them, and the client may send one through any connection.
   co_return co_await WaitUntilAppliedEverywhere(result.index());
 }
 

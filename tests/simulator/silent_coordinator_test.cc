@@ -1,5 +1,6 @@
 // Reference writes beside a silent coordinator, on six simulated workers in three racks.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -100,38 +101,141 @@ TEST_F(SilentCoordinatorTest, ReadsDoNotQueueBehindTheFragmentsOfTheirCoordinato
   ExpectPromptReads();
 }
 
-// A write is acknowledged while a coordinator with a lease has only its announcement.
-class AcknowledgedWriteTest : public SilentCoordinatorTest {
+// A write commits while a coordinator with a lease, and the workers, have only its announcement.
+class DelayedWriteTest : public SilentCoordinatorTest {
  protected:
-  // Returns the result of `sql` on that coordinator, which hears of the write 300 ms later.
-  QueryResult QueryBehindWrite(const std::string& write_sql, const std::string& sql) {
-    EXPECT_TRUE(AnnounceWrite(*primary_, write_sql));
+  // `survivor_` and the workers hear of the write 300 ms after its announcement.
+  void StartDelayedWrite(const std::string& sql) {
+    EXPECT_TRUE(AnnounceWrite(*primary_, sql));
     Network& network = cluster_.network();
     std::vector<Machine*> receivers = cluster_.workers();
     receivers.push_back(survivor_);
     for (const Machine* machine : receivers) network.CutLink(primary_->name(), machine->name());
-    EXPECT_TRUE(scheduler_.RunUntil([this] { return tasks_.empty(); }, 25 * kMillisecondUs));
     scheduler_.Schedule(300 * kMillisecondUs, [this, &network, receivers] {
       for (const Machine* machine : receivers) network.HealLink(primary_->name(), machine->name());
     });
+  }
+
+  void ExpectDepotOnPrimary(std::string_view name) {
+    Session reader(&cluster_, &verdict_, "reader");
+    reader.PinCoordinator(primary_);
+    scheduler_.RunFor(25 * kMillisecondUs);
+    const std::string sql = fmt::format("SELECT id FROM depots WHERE name = '{}'", name);
+    EXPECT_EQ(reader.QueryBlocking(sql).rows.size(), 1);
+  }
+
+  // Returns the result of `sql` on `survivor_`, after another client has read the write.
+  QueryResult QueryBehindWrite(const std::string& sql) {
+    StartDelayedWrite("UPDATE depots SET name = 'east'");
+    ExpectDepotOnPrimary("east");
     return session_.QueryBlocking(sql);
+  }
+
+  // The workers get `sql` only after a depot has been inserted, and another connection has then
+  // inserted an item of that depot. No foreign key orders the two inserts. The second follows the
+  // first's acknowledgement if `awaits_answer`, and else a read of the depot.
+  QueryResult QueryAcrossInserts(const Machine& coordinator, const std::string& sql,
+                                 bool awaits_answer = true) {
+    CreateTables(6);
+    Session reader(&cluster_, &verdict_, "reader");
+    reader.PinCoordinator(&coordinator);
+    EXPECT_TRUE(reader.QueryBlocking("TABLE items").ok());  // Opens all connections.
+    Network& network = cluster_.network();
+    for (const Machine* worker : cluster_.workers())
+      network.CutLink(coordinator.name(), worker->name());
+    QueryResult result;
+    TaskScope query;
+    query.Spawn(StoreResult(reader, sql, result));
+    scheduler_.RunFor(5 * kMillisecondUs);
+    StartDelayedWrite("INSERT INTO depots VALUES (2, 'south')");
+    if (awaits_answer) {
+      EXPECT_TRUE(scheduler_.RunUntil([this] { return tasks_.empty(); }, kSecondUs));
+    } else {
+      ExpectDepotOnPrimary("south");
+    }
+    tasks_.Spawn(RunQuery(session_, "INSERT INTO items VALUES (1, 2)"));
+    scheduler_.RunFor(25 * kMillisecondUs);
+    for (const Machine* worker : cluster_.workers())
+      network.HealLink(coordinator.name(), worker->name());
+    EXPECT_TRUE(
+        scheduler_.RunUntil([&] { return query.empty() && tasks_.empty(); }, 5 * kSecondUs));
+    EXPECT_EQ(
+        FetchValue("SELECT count(*) FROM items JOIN depots d ON d.id = depot_id AND d.id = 2"),
+        "1");
+    return result;
+  }
+  static Task<> StoreResult(Session& session, std::string sql, QueryResult& result) {
+    Task<QueryResult> query = session.QueryAllowingErrors(std::move(sql), {});
+    result = co_await query;
   }
 };
 
-TEST_F(AcknowledgedWriteTest, FailsASerializableCommit) {
+TEST_F(DelayedWriteTest, FailsASerializableCommit) {
   CreateTables(6);
   Execute("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE depots; DELETE FROM items WHERE id = 1");
-  EXPECT_EQ(QueryBehindWrite("UPDATE depots SET name = 'east'", "COMMIT").sqlstate,
-            sqlstate::kSerializationFailure);
+  EXPECT_EQ(QueryBehindWrite("COMMIT").sqlstate, sqlstate::kSerializationFailure);
 }
 
-TEST_F(AcknowledgedWriteTest, PrecedesTheValidationOfAConstraint) {
+TEST_F(DelayedWriteTest, PrecedesTheValidationOfAConstraint) {
   CreateTables(6);
   Execute("BEGIN");
-  EXPECT_EQ(QueryBehindWrite("UPDATE depots SET name = 'east'",
-                             "ALTER TABLE depots ADD CHECK (name = 'east'); SELECT 1")
-                .message,
-            "");
+  EXPECT_EQ(QueryBehindWrite("ALTER TABLE depots ADD CHECK (name = 'east'); SELECT 1").message, "");
+}
+
+constexpr const char* kSelectOrphans =
+    "SELECT depot_id FROM items WHERE depot_id NOT IN (SELECT id FROM depots)";
+
+void ExpectNoRows(const QueryResult& result) {
+  EXPECT_EQ(result.message, "");
+  EXPECT_EQ(result.rows.size(), 0);
+}
+
+TEST_F(DelayedWriteTest, PrecedesALaterShardWriteForAJoinOnOneShard) {
+  ExpectNoRows(QueryAcrossInserts(*third_, fmt::format("{} AND id = 1", kSelectOrphans)));
+}
+
+TEST_F(DelayedWriteTest, PrecedesALaterShardWriteForADelete) {
+  ExpectNoRows(QueryAcrossInserts(*third_,
+                                  "DELETE FROM items WHERE id = 1 AND depot_id NOT IN "
+                                  "(SELECT id FROM depots) RETURNING depot_id"));
+}
+
+TEST_F(DelayedWriteTest, PrecedesALaterShardWriteForAStatementSnapshot) {
+  ExpectNoRows(QueryAcrossInserts(*survivor_, kSelectOrphans));
+}
+
+TEST_F(DelayedWriteTest, PrecedesALaterShardWriteAtRepeatableRead) {
+  ExpectNoRows(QueryAcrossInserts(
+      *survivor_, fmt::format("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", kSelectOrphans)));
+}
+
+TEST_F(DelayedWriteTest, PrecedesALaterShardWriteAtSerializable) {
+  ExpectNoRows(QueryAcrossInserts(
+      *survivor_, fmt::format("BEGIN ISOLATION LEVEL SERIALIZABLE; {}", kSelectOrphans)));
+}
+
+// An expected failure: see journal/bugs/shard-write-overtakes-reference-write.md.
+TEST_F(DelayedWriteTest, AReadOfItPrecedesALaterShardWrite) {
+  const QueryResult result = QueryAcrossInserts(
+      *third_, fmt::format("{} AND id = 1", kSelectOrphans), /*awaits_answer=*/false);
+  EXPECT_NONFATAL_FAILURE(ExpectNoRows(result), "result.rows.size()");
+}
+
+TEST_F(SilentCoordinatorTest, AReferenceDeleteFailsPromptlyOnAnUnavailableShard) {
+  CreateTables(6);
+  Execute("ALTER TABLE items ADD FOREIGN KEY (depot_id) REFERENCES depots ON DELETE CASCADE");
+  Execute("INSERT INTO depots VALUES (2, 'south')");
+  const QueryResult placements = session_.QueryBlocking(
+      "SELECT node_name FROM kintsugi.placements "
+      "WHERE shard_id = " +
+      FetchValue("SELECT get_shard_id_for_distribution_column('items', '1')"));
+  ASSERT_EQ(placements.rows.size(), 2);
+  for (const auto& row : placements.rows) Pause(*cluster_.FindMachine(row.at(0)));
+  ASSERT_EQ(session_.QueryBlocking("TABLE items").sqlstate,
+            sqlstate::kObjectNotInPrerequisiteState);
+  Execute("SET statement_timeout = '8s'");
+  EXPECT_EQ(session_.QueryBlocking("DELETE FROM depots WHERE id = 2").sqlstate,
+            sqlstate::kObjectNotInPrerequisiteState);
 }
 
 TEST_F(SilentCoordinatorTest, WorkersGetOnlyTheReferenceWritesThatTheyMissed) {

@@ -143,7 +143,7 @@ Task<> SnapshotWorkload::IncrementNextCounter(Session&) {
   if (!has_seen_increments_) {
     // A new connection is another session, whose writes follow only what it has read.
     co_await counter_session_.EnsureConnected();
-    sql = "TABLE counters UNION ALL TABLE plain_counters UNION ALL TABLE reference_counters";
+    sql = "SELECT * FROM counters UNION ALL SELECT * FROM plain_counters";
   }
   auto query = counter_session_.Query(sql);
   const QueryResult result = co_await query;
