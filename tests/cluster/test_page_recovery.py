@@ -174,3 +174,35 @@ def test_a_sole_placement_with_a_damaged_table_gets_a_peer(start_cluster):
     assert cluster.query_value("SELECT sum(amount) FROM items WHERE id <= 100") == 101
     assert any(intact_page in file.read_bytes()
                for file in (former_path, former_path.with_suffix(".original")) if file.exists())
+
+
+def find_lost_row(connection):
+    for row_id in range(1, ROW_COUNT + 1):
+        try:
+            connection.execute("SELECT content FROM items WHERE id = %s", [row_id])
+        except psycopg.errors.DataCorrupted:
+            return row_id
+    pytest.fail("every row is readable")
+
+
+def test_a_write_of_a_lost_row_fails_without_a_failover(start_cluster):
+    cluster, shard_id, leader, follower = damage_table_of_sole_placement(start_cluster,
+                                                                         page_number=10)
+    path = get_shard_path(cluster, leader, shard_id)
+    cluster.query("SELECT kintsugi.remove_worker(%s)", [follower])
+    wait_until(lambda: path.with_suffix(".original").exists()
+               and len(list_active_nodes(cluster, shard_id)) == 2, timeout=60)
+    epoch_query = "SELECT max(epoch) FROM kintsugi.placements WHERE shard_id = %s"
+    with cluster.connect() as connection, cluster.connect() as other:
+        row_id = find_lost_row(connection)
+        epoch = cluster.query_value(epoch_query, [shard_id])
+        other.execute(f"BEGIN; UPDATE items SET amount = 2 WHERE id = {ROW_COUNT}")
+        for sql in [f"UPDATE items SET amount = 3 WHERE id = {row_id}",
+                    f"BEGIN; DELETE FROM items WHERE id = {row_id}"]:
+            connection.execute(f"UPDATE items SET amount = amount + 1 WHERE id = {ROW_COUNT - 1}")
+            with pytest.raises(psycopg.errors.DataCorrupted, match="page 10 of .* is lost"):
+                connection.execute(sql)
+        other.execute("COMMIT")
+    assert cluster.query(
+        f"SELECT amount FROM items WHERE id >= {ROW_COUNT - 1} ORDER BY id") == [(3,), (2,)]
+    assert cluster.query_value(epoch_query, [shard_id]) == epoch

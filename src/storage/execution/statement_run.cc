@@ -170,10 +170,6 @@ void StatementRun::Deactivate() {
     if (options_.records_reference_rows) row_sources_.CopyVisitedRows(&result_->reference_rows);
     return;
   }
-  // No other placement has a lost page, so a client's write fails alone, though with a revert.
-  if (IsLostPageError(result_->status) && statement_.has_context() && !options_.is_replay) {
-    result_->outcome = ExecuteOutcome::kUserError;
-  }
   *result_ = {.outcome = result_->outcome,
               .status = result_->status,
               .missing_page_number = missing_page_number_};
@@ -193,6 +189,11 @@ void StatementRun::Deactivate() {
   }
   // Closing is all that is left to do with such a connection, and that discards the transaction.
   if (!connection_.permanent_fault().ok()) result_->is_transaction_rolled_back = true;
+  // No other placement has a lost page, so a client's write fails alone, though with a revert.
+  // This must follow the control statements, which report the connection's fault again.
+  if (IsLostPageError(result_->status) && statement_.has_context() && !options_.is_replay) {
+    result_->outcome = ExecuteOutcome::kUserError;
+  }
 }
 
 // Without triggers, SQLite may update or delete several rows in another order.
