@@ -103,7 +103,12 @@ void Simulation::DetectSlowWorker(const Cast& cast) {
   const HitCounter deferrals("placement.defers_takeover");
   Machine& victim = random_.DrawPercent(50) ? cast.leader : cast.follower;
   SlowDownMachine(victim);
-  WriteThrough(cast.primary, kSecondUs);
+  // A slow disk shows only in a log sync. So this is no append, which may draw a long condition:
+  // the simulated disk slows that job too, for up to 40 s before the write is logged.
+  Session writer(&cluster_, &verdict_, "script");
+  writer.PinCoordinator(&cast.primary);
+  writer.set_timeout_us(kSecondUs);
+  writer.QueryBlocking("UPDATE lists SET touched_at = now() WHERE key = 0");
   RunFor(kSecondUs);
   // A leader with an open transaction stays until the suspicion is confirmed, after 3 s.
   const int deferred_check_count = deferrals.GetCount() == 0 ? 0 : 10;
@@ -117,6 +122,7 @@ void Simulation::DetectSlowWorker(const Cast& cast) {
                      "a slow worker has an active placement");
     RunFor(400 * kMillisecondUs);
   }
+  WriteThrough(cast.primary, kSecondUs);
 }
 
 void Simulation::DetectSlowPrimary(const Cast& cast) {
