@@ -10,6 +10,7 @@ from contextlib import ExitStack, contextmanager
 import psycopg
 import pytest
 
+from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
 
 SESSION_COUNT = 3
@@ -189,6 +190,48 @@ def test_pair_of_statements_conflicts_as_in_postgres(schedule, is_in_block):
         assert (schedule.compare_step(1, second) == b"55P03") == must_wait, (first, second)
         for index in range(2):
             schedule.compare_step(index, ROLLBACK)
+
+
+# Each fails in an index, on the row with id 5.
+FAILING_UPDATES = [
+    "UPDATE parents SET code = 6 WHERE tenant = 1 AND id = 5",
+    "UPDATE parents SET id = 6 WHERE tenant = 1 AND id = 5",
+    "UPDATE parents SET code = 6 WHERE id = 5",
+    "UPDATE parents p SET code = 6 FROM notes n WHERE n.tenant = p.tenant AND p.id = n.id * 5",
+    "UPDATE parents SET amount = -1 WHERE tenant = 1 AND id = 5",
+    "UPDATE notes SET id = 1 WHERE tenant = 1 AND id = 5",
+    "UPDATE notes SET id = (SELECT min(id) FROM notes WHERE tenant = 1) "
+    "WHERE tenant = 1 AND id = 5",
+    "UPDATE notes SET amount = 0 WHERE tenant = 1 AND id = 5"]
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+def test_update_waits_for_its_row_before_it_fails_in_an_index(schedule, is_in_block):
+    for index in range(SESSION_COUNT):
+        schedule.compare_step(index, "COMMIT")
+    for statement in ("SET lock_timeout = 0", "INSERT INTO notes VALUES (1, 5, 1, 1), (1, 6, 3, 1)",
+                      "CREATE INDEX ON parents ((1 / (amount + 1)))",
+                      "CREATE UNIQUE INDEX ON notes (tenant, id)",
+                      "CREATE UNIQUE INDEX ON notes (tenant, code) WHERE amount = 0"):
+        schedule.compare_step(0, statement)
+    for locked_id, mode in [(5, "UPDATE"), (5, "NO KEY UPDATE"), (5, "SHARE"), (6, "UPDATE")]:
+        schedule.compare_step(0, "BEGIN")
+        for table in ("parents", "notes"):
+            schedule.compare_step(
+                0, f"SELECT FROM {table} WHERE tenant = 1 AND id = {locked_id} FOR {mode}")
+        for update in FAILING_UPDATES:
+            schedule.compare_step(1, "ROLLBACK; BEGIN" if is_in_block else "ROLLBACK")
+            outcome = schedule.compare_step(1, update)
+            assert outcome in ([b"55P03"] if locked_id == 5 else [b"23505", b"22012"]), update
+        schedule.compare_step(0, ROLLBACK)
+
+
+@mark_open_bug("duplicate-error-skips-row-lock", is_strict=True)
+def test_update_of_a_key_waits_for_key_share_before_it_fails(schedule):
+    holder, writer = schedule.sides[0][:2]
+    holder.execute("SELECT FROM parents WHERE tenant = 1 AND id = 5 FOR KEY SHARE")
+    outcome = get_outcome(writer, FAILING_UPDATES[0])[0]
+    expect_fixed(outcome == b"55P03", f"the update gave {outcome}")
 
 
 def test_an_evicted_transaction_sees_its_own_writes(schedule):

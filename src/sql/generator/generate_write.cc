@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
+#include "common/shard_lock.h"
 #include "sql/generator/hoist_subqueries.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/tree/table_layout.h"
@@ -29,6 +31,38 @@ bool IsRepeatedInIndex(const catalog::Table& table, const std::string& physical_
   return std::ranges::any_of(table.indexes(), [&](const catalog::Index& index) {
     return std::ranges::count_if(index.keys(), is_column) > 1;
   });
+}
+
+// Whether an UPDATE's new entry in `index` may be a duplicate, or fail to be computed.
+bool MayFailInIndex(const WriteAction& update, const catalog::Index& index) {
+  const auto is_assigned = [&](catalog::ColumnId id) { return update.values.contains(id); };
+  const auto may_fail = [&](const catalog::IndexKey& key) {
+    return (index.is_unique() && is_assigned(key.column_id())) ||
+           std::ranges::any_of(key.expression().column_ids(), is_assigned);
+  };
+  return std::ranges::any_of(index.keys(), may_fail) ||
+         (index.is_unique() && std::ranges::any_of(index.predicate().column_ids(), is_assigned));
+}
+
+// Locks the row that an UPDATE is about to change. `prefix` qualifies the table's columns. See
+// storage::LockCollector::LockRow.
+std::string RenderUpdateLock(const catalog::Table& table, std::string_view prefix) {
+  const auto render_value = [&](catalog::ColumnId id) {
+    return id == 0 ? fmt::format("{}, {}rowid", types::oid::kInt8, prefix)
+                   : fmt::format("{}, {}{}", catalog::FindColumn(table, id)->type_oid(), prefix,
+                                 catalog::GetPhysicalColumnName(id));
+  };
+  std::set<catalog::ColumnId> ids = {0};
+  if (const catalog::Index* clustering_key = catalog::FindClusteringKey(table)) {
+    ids.clear();
+    for (const catalog::IndexKey& key : clustering_key->keys()) ids.insert(key.column_id());
+  }
+  std::string call = fmt::format(
+      "kintsugi_lock_row({}, {}, {}", table.id(), lock_mode::kNoKeyUpdate,
+      table.kind() == catalog::TABLE_DISTRIBUTED ? render_value(table.distribution_column_id())
+                                                 : fmt::format("{}, NULL", types::oid::kInt8));
+  for (const catalog::ColumnId id : ids) call += fmt::format(", {}, {}", id, render_value(id));
+  return call + ")";
 }
 
 }  // namespace
@@ -108,7 +142,15 @@ std::string SqlGenerator::RenderUpdateOrDelete(const Relation& write) {
   const std::string where = " WHERE " + JoinOperands(std::move(conditions), "AND");
   if (write_->command == Command::kDelete) return "DELETE FROM " + target + where;
   std::vector<std::string> assignments = GetValueColumnNames(*write_);
-  const std::vector<std::string> values = GetTexts(GetValueVariables(*write_));
+  std::vector<std::string> values = GetTexts(GetValueVariables(*write_));
+  // A row's locks derive from its change, which an error in an index prevents.
+  const auto may_fail = [&](const catalog::Index& index) { return MayFailInIndex(*write_, index); };
+  if (table.kind() != catalog::TABLE_REFERENCE && std::ranges::any_of(table.indexes(), may_fail)) {
+    // The shortest value is the least likely to be near the limit of SQLite's parser stack.
+    std::string& value = *std::ranges::min_element(values, {}, &std::string::size);
+    value = fmt::format("CASE WHEN {} THEN {} END",
+                        RenderUpdateLock(table, is_direct ? "" : target + "."), value);
+  }
   for (size_t i = 0; i < values.size(); ++i) assignments[i] += " = " + values[i];
   return fmt::format("UPDATE {} SET {}{}{}", target, fmt::join(assignments, ", "), from, where);
 }
