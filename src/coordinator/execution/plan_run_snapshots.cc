@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/probe.h"
+#include "coordinator/execution/executor.h"
 #include "coordinator/execution/key_check_visibility.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/reference_visibility.h"
@@ -136,6 +137,12 @@ Task<Status> PlanRun::RunWithRestarts(RowSink* sink) {
     }
     if (MayRevealRows(status) && MayShowUnconfirmedWrite()) {
       CO_RETURN_IF_ERROR(co_await ConfirmReferenceReads());
+    }
+    // A statement without effects can release its tables, be compiled again and wait for them.
+    if (status.HasCode(kCatalogChanged) && has_written_ && session_.is_in_transaction &&
+        IsPlanRestartable() && CanRestart()) {
+      CO_RETURN_IF_ERROR(co_await PrepareRestart());
+      has_written_ = false;
     }
     if (!status.HasCode(kSnapshotLost)) co_return status;
     if (!CanRestart()) {
