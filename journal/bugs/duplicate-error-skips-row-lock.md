@@ -15,7 +15,7 @@ The same held for errors of index expressions. Foreign keys are checked after th
 | After an error, wait for all row locks under the key. | It adds waits and deadlocks between unrelated rows. |
 | Pass the old row to the trigger. | Shards store their triggers, so each needs a migration. |
 
-**Cost.** One function call for each row of such an `UPDATE`, and about 70 bytes of SQL; neither was measured. If it violates `NOT NULL` or `CHECK`, it now first waits for the row, which PostgreSQL does not.
+**Cost.** One function call for each row of such an `UPDATE`, and about 70 bytes of SQL; neither was measured. Its shortest assigned value can nest less deeply before `54001`: 27 calls of `abs` instead of 29, and 16 of `CASE` instead of 17. If it violates `NOT NULL` or `CHECK`, it now first waits for the row, which PostgreSQL does not.
 
 **Open.** The duplicate is still reported at once if the row is only held `FOR KEY SHARE`: the stronger mode depends on whether the key's value changes, which the call does not know.
 By reading, so is a duplicate that a referential action causes in a locked referencing row, because the stored triggers have that `UPDATE`.
