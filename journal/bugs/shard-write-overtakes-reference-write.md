@@ -12,6 +12,12 @@ It needs a coordinator and a worker that lag behind the primary. No release has 
 **Fix.** The write waits for all coordinators again before it is acknowledged. It holds no lock meanwhile, and no other statement waits.
 
 **Cost.** One round trip to the slowest coordinator for each reference write, or the lease of one that falls silent after the announcement.
+`bench/scale/reference_writes.py --coordinators 9 --workers 4`, mean ms of three alternating runs at load averages of 15 to 91. The other statements' times did not change.
+
+| the reference write | before | after |
+|---|---|---|
+| at a round trip of 2 ms | 24 / 26 / 25 | 28 / 28 / 27 |
+| with one coordinator 30 ms further away | 81 / 84 / 83 | 143 / 143 / 144 |
 
 **Still open.** A client can read a reference row whose writer is still in that wait. If it then writes a shard through another coordinator, which lags, the same anomaly is possible. Two writes of different shards through
 different connections are not ordered either, but up to e8f966f this case was. These designs would close it, and none was built:
