@@ -42,3 +42,4 @@ A window of 512 requests instead of 4,096 gave 0.12 s against 0.22 in one run ea
 
 **The schema change of 2.2 s** did not reproduce: `ADD COLUMN` takes 9 ms with 64,000 shards and no traffic. Its lock retries short drains until the table's running statements end quickly, which may last on noisy machines.
 We guessed that the lock blocks its table while it waits for a silent coordinator, and added a wait before it. The new test also passed without that wait, because `Client::AcquireLocks` has one, so it was removed again.
+That was half wrong. A tester showed that a transaction which has already written the table blocks it once the lock takes 50 ms, here for the silent coordinator's lease. That path now waits first, and the test has such a case.

@@ -413,3 +413,6 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A rack's small shards took 47 s to restore](slow-restore-of-small-shards.md)
 - [A split's cutover stops its shard behind mass writes](split-cutover-behind-mass-writes.md)
 - [L8: statements and fences blocked, or aborted, transactions of other tables](statements-lock-other-tables.md)
+- [An UPDATE got `23505` instead of waiting for the lock on its row](duplicate-error-skips-row-lock.md)
+- [A migration's commit failed another session's waiting write](migration-commit-fails-waiting-write.md)
+- [A shard write overtook an acknowledged reference write](shard-write-overtakes-reference-write.md)

@@ -202,7 +202,8 @@ def test_large_insert_with_few_rows_for_each_shard_locks_only_its_rows(module_cl
 
 
 @pytest.mark.parametrize("change", [
-    "TRUNCATE rates", "BEGIN; ALTER TABLE rates ADD city text; UPDATE rates SET city = ''; COMMIT"])
+    "TRUNCATE rates", "BEGIN; ALTER TABLE rates ADD city text; UPDATE rates SET city = ''; COMMIT",
+    "BEGIN; INSERT INTO rates VALUES (5); ALTER TABLE rates ADD city text; COMMIT"])
 def test_schema_change_that_waits_for_a_silent_coordinator_blocks_no_statement(start_cluster,
                                                                                change):
     cluster = start_cluster(workers=2, racks=2, session_lease_ms=60_000, failure_timeout_ms=3000)

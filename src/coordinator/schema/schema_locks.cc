@@ -149,11 +149,21 @@ Task<Status> SchemaLocks::FenceGroup(ColocationId group_id, std::set<TableId> ta
                                      FenceScope fence_scope) {
   // On a participant, `shards_` would wait for unprepared transactions too.
   ShardRunner& runner = fence_scope == FenceScope::kPrepared ? loop_runner() : shards_;
-  Task<Status> fence = service_.FenceGroup(runner, group_id, table_ids, fence_scope);
-  if (timeout_us_ == 0) co_return co_await fence;
+  co_return co_await RunWithTimeout(service_.FenceGroup(runner, group_id, table_ids, fence_scope));
+}
+
+Task<Status> SchemaLocks::WaitForCoordinators() {
+  metadata::Client& metadata = service_.metadata();
+  Task<Status> wait =
+      RunWithTimeout(metadata.WaitUntilAppliedEverywhere(metadata.snapshot()->index));
+  co_return ConvertStageError(co_await wait);
+}
+
+Task<Status> SchemaLocks::RunWithTimeout(Task<Status> task) {
+  if (timeout_us_ == 0) co_return co_await task;
   const Promise<Status> result(service_.loop());
   TaskScope scope;
-  scope.Spawn(ForwardResult(std::move(fence), result));
+  scope.Spawn(ForwardResult(std::move(task), result));
   const Future<Status> future = result.GetFuture();
   const std::optional<Status> status = co_await future.WaitFor(timeout_us_);
   co_return status.value_or(MakeLockTimeoutError());

@@ -65,6 +65,8 @@ class SchemaLocks {
 
   // Takes the missing schema locks, and resolves abandoned jobs on their tables.
   Task<Status> Acquire(std::set<TableId> table_ids);
+  // Waits until every coordinator has applied this one's metadata, or has lost its session.
+  Task<Status> WaitForCoordinators();
   // Replaces the exclusive lock.
   Task<Status> AcquireExclusive(std::set<TableId> table_ids,
                                 LockPurpose purpose = LockPurpose::kDefinitions);
@@ -86,6 +88,7 @@ class SchemaLocks {
 
  private:
   Task<Status> WaitForJobs(JobFilter filter);
+  Task<Status> RunWithTimeout(Task<Status> task);
 
   SchemaService& service_;
   SessionShards& shards_;

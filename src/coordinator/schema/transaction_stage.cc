@@ -171,6 +171,8 @@ bool TransactionStage::HasFenced(const std::set<TableId>& table_ids, LockPurpose
 }
 
 Task<Status> TransactionStage::DrainTables(std::set<TableId> table_ids, LockPurpose purpose) {
+  // The lock would wait too, but the tables are blocked once it takes longer than kDrainDelayUs.
+  CO_RETURN_IF_ERROR(co_await interruption_.Run(locks_.WaitForCoordinators()));
   const Promise<Status> result(service_.loop());
   TaskScope scope;
   scope.Spawn(ForwardResult(locks_.AcquireExclusive(table_ids, purpose), result));
