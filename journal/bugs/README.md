@@ -416,3 +416,4 @@ The testers were models. The ids are labels by which these files refer to each o
 - [An UPDATE got `23505` instead of waiting for the lock on its row](duplicate-error-skips-row-lock.md)
 - [A migration's commit failed another session's waiting write](migration-commit-fails-waiting-write.md)
 - [A shard write overtook an acknowledged reference write](shard-write-overtakes-reference-write.md)
+- [A socket test timed out under ThreadSanitizer](socket-test-times-out-under-load.md)

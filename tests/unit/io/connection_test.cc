@@ -46,8 +46,15 @@ class ConnectionTest : public testing::TestWithParam<IoBackend> {
     ASSERT_TRUE(RunUntil([this] { return server_.connection != nullptr; }));
   }
 
+  // The timeout restarts while bytes arrive, since a sanitizer needs seconds of CPU time for many.
   bool RunUntil(Function<bool()> condition) {
-    return loop_->RunUntil(std::move(condition), kTimeoutUs);
+    const auto count_bytes = [this] { return client_.received.size() + server_.received.size(); };
+    while (!condition()) {
+      const size_t byte_count = count_bytes();
+      if (!loop_->RunUntil([&] { return condition() || count_bytes() != byte_count; }, kTimeoutUs))
+        return false;
+    }
+    return true;
   }
   void RunBriefly() {
     loop_->RunUntil([] { return false; }, kQuietPeriodUs);
