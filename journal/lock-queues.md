@@ -48,7 +48,7 @@ A single consumer still pays [the round trip of a snapshot](bugs/skip-locked-loc
 
 ## Measurements
 
-`compare.py --parcels 1000 overload` with `busy_poll_us=0`, three alternating runs, on 32 shared cores at a load average of about 150. That load slows each hop, so the rates are low and noisy. The clients are closed-loop.
+`compare.py --parcels 1000 many-clients` with `busy_poll_us=0`, three alternating runs, on 32 shared cores at a load average of about 150. That load slows each hop, so the rates are low and noisy. The clients are closed-loop.
 All sums were right, and no client failed. The two binaries also differ in all other changes since e8f966f.
 
 | transactions/s | e8f966f | fa98d5e8 |

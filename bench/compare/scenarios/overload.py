@@ -169,4 +169,4 @@ def measure_claims(run: Run) -> Figures:
     return figures
 
 
-SCENARIOS: Scenarios = {"overload": measure_overload, "queue-claims": measure_claims}
+SCENARIOS: Scenarios = {"many-clients": measure_overload, "queue-claims": measure_claims}
