@@ -417,3 +417,4 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A migration's commit failed another session's waiting write](migration-commit-fails-waiting-write.md)
 - [A shard write overtook an acknowledged reference write](shard-write-overtakes-reference-write.md)
 - [A socket test timed out under ThreadSanitizer](socket-test-times-out-under-load.md)
+- [A test failed when a returning zone had led an unwritten shard](returned-zone-test-copies-unwritten-shard.md)

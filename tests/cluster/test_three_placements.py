@@ -37,6 +37,8 @@ def test_a_raised_count_survives_two_racks_and_can_be_lowered(start_cluster):
 def test_a_returned_zone_catches_up_from_the_log(start_cluster):
     cluster = start_cluster(workers=6, racks=6, zones=3, default_placement_count=3)
     create_items(cluster)
+    # A placement that was never written has no log to continue, and may get a copy.
+    cluster.query("CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)")
     wait_for_tolerance(cluster, "2 failed racks")
     cluster.kill("zone-3")
     cluster.query("UPDATE items SET amount = 2")
