@@ -61,3 +61,67 @@ The stall was gone. But a reference write now took 330 to 550 ms, so four a seco
 
 **Question.** On the same machines and in alternation, how do the old and the new code compare on each goal? And what breaks next: 1,000 workers, twice the saturating load, a rack that returns
 during its repair, a second slow rack, or a bulk load and schema changes during the loss?
+
+**Result.** One set of machines ran d6eba9ed and a078d397 alternately, three times each, and then af687536 three times. That adds [a reference write's second wait](bugs/shard-write-overtakes-reference-write.md),
+and small fixes. Every run loaded a new cluster, and cut a rack and the primary off at 99,000 operations/s, 65% of a first saturation run. None lost a write or gave a wrong answer.
+
+| | a078d397 | d6eba9ed | af687536 | goal |
+|---|---|---|---|---|
+| CPU time that the hosts withheld from the workers | 16, 13, 16% | 9, 16, 14% | 15, 18, 15% | |
+| disruption, s | 10.8, 11.1, 25.0 | 0.19, 3.9, 0.30 | 3.4, 0.88, 0.87 | 0.1 above the next row |
+| in a healthy window of that length, or of 20 s | 1.6, 0.20, 4.8 | 0.01, 0.35, 0.01 | 0.40, 0.13, 0.14 | |
+| restore as the client polls it, s | 14.1, 35.8, 27.2 | 5.8, 7.3, 5.1 | 7.3, 4.9, 7.1 | 6 |
+| placements deactivated in the 100 to 150 s before the cut | 17,654, 11,347, 20,995 | 1,600, 18, 5,440 | 960, 4,187, 3,200 | |
+| and over 2 s after it | 4,067, 3,443, 2,523 | 0, 0, 0 | 0, 0, 0 | |
+| the shards' time on one placement at saturation | 2.4, 3.1, 3.4% | 0, 0, 0.42% | 0, 0, 0 | 0.01% |
+| changes of primary without a fault | 2, 0, 3 | 0, 0, 0 | 0, 0, 0 | |
+| requests over 100 ms before the cut | 8.5, 1.0, 24% | 0.33, 15, 0.93% | 4.5, 2.0, 2.7% | 0.5% |
+| saturation, 1,000/s | 109, 140, 98 | 175, 144, 134 | 159, 143, 136 | 185 |
+| the nodes' CPU time per operation there, us | 494, 408, 526 | 278, 339, 360 | 318, 338, 356 | 250 |
+| the workers' packets at 99,000/s, 1,000/s | 561, 539, 551 | 309, 342, 340 | 324, 348, 320 | |
+
+No run had an unavailable shard that failed a request. The time with a single durable copy was not measured here, only the larger time on one placement.
+The changes were measured together on these machines. Their own gains are from one machine or the simulator: see [announcements](reference-announcements.md), [restore](small-shard-restore.md),
+[the detector](noisy-clusters.md), [packets](packets-per-operation.md) and [cold shards](cold-shards.md).
+
+| af687536, s after the cut | limit | half | 90% | last |
+|---|---|---|---|---|
+| election | 0.07 | | | 0.23, 0.15, 0.17 |
+| failover, by shard | 0.1 | 0.66, 0.48, 0.42 | 0.71, 0.55, 0.49 | 0.93, 0.62, 0.56 |
+| restore, by placement | 2.3 | 3.9, 3.7, 3.6 | 4.6, 4.6, 4.3 | 5.1, 4.8, 4.7 |
+
+| af687536 | before the cut | until the restore |
+|---|---|---|
+| median, ms | 21, 27, 25 | 81, 37, 39 |
+| p99, ms | 408, 123, 130 | 1,392, 407, 222 |
+
+| share of the machines' time from the cut on, in the second run | nodes, user | nodes, kernel | virtual network and others | waiting for the disk | withheld by the host | idle |
+|---|---|---|---|---|---|---|
+| workers | 10% | 8% | 17% | 9% | 16% | 39% |
+| coordinators | 8% | 6% | 24% | 1% | 14% | 47% |
+
+The restore is now about twice its limit, and has no tail. The machines still mostly wait, for the slowest among them.
+
+### What stands in the way
+
+| missed goal | obstacle | measurement |
+|---|---|---|
+| Traffic flows again after 0.3 s; 0.1 s of disruption | After the verdict come [ten trips and three syncs](failover-cost.md), through coordinators that lose up to 67% of their CPU time. Meanwhile a tenth of the requests wait, and fill the 6,144 connections in about 0.5 s. | The median shard fails over 0.25 to 0.43 s after the election. On one machine the whole stall is 0.14 to 0.19 s. The two runs with over 3 s of disruption had the two slowest failovers. |
+| 0.5% of requests over 100 ms | Every request of a slow machine's shards, or through a slow coordinator, waits for it. Slow workers now keep their placements. | Runs of one build differ from 0.33 to 15%, as the most withheld from a coordinator rises from 26 to 54%. |
+| 250 us; 185,000/s | An operation takes about 6.5 packets and 8 context switches, each followed by cold caches. The pool is bound by latency. | SQLite is 5% of the CPU time. A worker that wakes only every 4 ms would save 10 to 18%, for 3 to 9 ms. With 12,288 connections the cluster served 169,000/s. |
+| The reference scenario | Nothing was tried, and it was not run. | |
+
+### The next limits
+
+One run each, at d6eba9ed. None lost a write or gave a wrong answer. The faults include the loss of a rack and the primary, at 99,000 operations/s.
+
+| run | result | bug |
+|---|---|---|
+| 300,000/s for 10 s, on 12,288 connections | 169,000/s were served, and none failed. | 6,438 shards were degraded, and 6,311 placements rebuilt. |
+| The rack returns after 4 s | 1.0 s of disruption; restored after 7.8 s. | |
+| A second rack competes for its cores | 0.49 s, against 0.18; 6.4 s. | |
+| A schema change every 5 s, and an `INSERT` and an `UPDATE` of 200,000 rows | 8.4 s, against 3.4 in the window before the cut; 8.1 s. | 28% of the requests took over 100 ms before the cut. The workers' user time rose from 9 to 16%. The two causes were not separated. |
+| 1,000 workers on the same machines, at 60,000/s | Saturation is 91,000/s, at 669 us. 0.24 s of disruption, against 0.41; 8.4 s. | |
+| Four reference writes a second on one connection | Their median latency was 0.6 to 10.5 s in the three last runs. | A write waits twice for the slowest coordinator, and can take over 250 ms. |
+
+A backup during the loss was not run, since these machines share no directory. These bugs have no test, since only this cluster has shown them.
