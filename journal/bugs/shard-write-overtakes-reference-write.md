@@ -28,4 +28,6 @@ different connections are not ordered either, but up to e8f966f this case was. T
 | Every shard write waits for any announcement. | All writers wait for a third of the time on 400 workers. |
 | A write carries its coordinator's last announcement, and a leader refuses a later join that carries an earlier one. A snapshot beside an announcement excludes later writes, and then passes a barrier. | It needs a new request field, and two more round trips for those snapshots. It would replace the second wait too. |
 
+We kept the announcements, because the old bug was worse: each loss of a coordinator stopped all traffic for 3 s. This one needs a lagging coordinator and worker, two connections and no foreign key. The third design is the next to try.
+
 **Tests.** `DelayedWriteTest.PrecedesALaterShardWrite...` in `simulator_test`. `AReadOfItPrecedesALaterShardWrite` is the expected failure of the open case.

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from harness import Postgres, manage_clusters
+from harness import LONG_TIMEOUTS, Postgres, manage_clusters
 
 
 @pytest.fixture(autouse=True)
@@ -34,7 +34,7 @@ def cluster(start_cluster):
 def module_cluster():
     """A cluster that the tests of one module share, for tests that inject no faults."""
     with manage_clusters() as start:
-        yield start(workers=3, default_shard_count=4)
+        yield start(workers=3, default_shard_count=4, **LONG_TIMEOUTS)
 
 
 @pytest.fixture(scope="session")

@@ -23,6 +23,8 @@ BINARY = Path(os.environ.get("KINTSUGI_BINARY", REPOSITORY / "build" / "kintsugi
 PARCEL_WORKLOAD = REPOSITORY / "workloads" / "parcel"
 POSTGRES_BINARIES = Path("/usr/lib/postgresql/15/bin")
 PORT_BLOCK_SIZE = 10
+# For tests that inject no fault: a pause of the machine then causes no failover.
+LONG_TIMEOUTS = {"failure_timeout_ms": 3000, "session_lease_ms": 20000}
 CRASH_PATTERN = re.compile(r"check failed|\*\*\* SIG|Sanitizer|runtime error:")
 
 

@@ -1,5 +1,6 @@
 """What /proc says about a process or thread. The benchmarks use it too."""
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -22,7 +23,11 @@ def read_peak_memory_bytes(pid):
 
 
 def list_thread_names(pid):
-    return [(task / "comm").read_text().strip() for task in Path(f"/proc/{pid}/task").iterdir()]
+    names = []
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            names.append((task / "comm").read_text().strip())
+    return names
 
 
 def has_exited(pid):

@@ -126,12 +126,14 @@ def test_a_commit_does_not_wait_for_an_unavailable_participant(start_cluster):
 
 
 def test_statements_ignore_the_undecided_write_of_another_table(start_cluster):
-    cluster = start_cluster(request_timeout_ms=REQUEST_TIMEOUT_MS, balance_leaders=False)
+    cluster = start_cluster(request_timeout_ms=REQUEST_TIMEOUT_MS, balance_leaders=False,
+                            failure_timeout_ms=3000)
     create_accounts(cluster, account_count=100, shard_count=12)
     cluster.query("CREATE TABLE marks (id int PRIMARY KEY)")
+    cluster.wait_for_redundancy()
     # The plain shard has the smallest write, and so decides.
     deciding_names = [name for name, in cluster.query(
-        "SELECT node_name FROM kintsugi.placements WHERE shard_id = 1")]
+        "SELECT node_name FROM kintsugi.placements WHERE shard_id = 1 AND state = 'active'")]
     key = next(key for key in range(1, 101)
                if set(get_placement_nodes(cluster, key)).isdisjoint(deciding_names))
     cluster.query(f"INSERT INTO marks VALUES (0); INSERT INTO ledger VALUES ({key}, 0, 0)")

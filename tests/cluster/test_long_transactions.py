@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from accounts import INITIAL_BALANCE, add_to_balance, create_accounts, get_balance
+from harness import LONG_TIMEOUTS
 from single_shard import Repeater
 
 
@@ -25,8 +26,9 @@ def test_reads_are_answered_after_each_write_of_a_growing_transaction(cluster):
 @pytest.mark.sanitizers
 def test_a_large_transaction_stays_exact_beside_writers_conflicts_and_failures(start_cluster):
     row_count = 12_000  # Few enough for row locks.
-    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, **LONG_TIMEOUTS)
     cluster.query("CREATE TABLE prices (id integer PRIMARY KEY, amount integer)")
+    cluster.wait_for_redundancy()
     cluster.query(f"INSERT INTO prices SELECT id, 0 FROM generate_series(-1, {row_count}) AS id")
 
     def increment_own_row(connection):

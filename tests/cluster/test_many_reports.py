@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness import wait_until
+from harness import LONG_TIMEOUTS, wait_until
 from process_status import list_thread_names
 
 # One report runs and 128 are preempted. One shard has at most 256.
@@ -29,7 +29,8 @@ def count_long_threads(process_id):
 
 @pytest.mark.parametrize("role", REPORTS)
 def test_long_writes_end_while_reports_hold_every_thread(start_cluster, role):
-    cluster = start_cluster(coordinators=1, workers=2, racks=2, long_statement_thread_count=1)
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, long_statement_thread_count=1,
+                            **LONG_TIMEOUTS)
     cluster.query("""
         CREATE TABLE items (id integer PRIMARY KEY, version integer);
         SELECT create_distributed_table('items', 'id', shard_count => 2);

@@ -3,6 +3,7 @@
 import threading
 
 from background_session import open_sessions
+from harness import LONG_TIMEOUTS
 from open_bugs import expect_fixed, mark_open_bug
 
 DEPOT_SCHEMA = """
@@ -42,7 +43,7 @@ def test_statement_timeout_includes_the_wait_for_a_migration(start_cluster):
 
 @mark_open_bug("stalls-at-the-limits", is_strict=True)
 def test_key_removal_ignores_writers_of_other_keys(start_cluster):
-    cluster = start_depot_cluster(start_cluster, coordinators=1)
+    cluster = start_depot_cluster(start_cluster, coordinators=1, **LONG_TIMEOUTS)
     with open_sessions(cluster, 2) as [holder, remover]:
         holder.execute("BEGIN; INSERT INTO parcels VALUES (61, 1)")
         remover.execute("SET lock_timeout = '500ms'")
