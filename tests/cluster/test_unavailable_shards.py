@@ -98,8 +98,10 @@ def test_a_schema_step_that_fails_after_a_loss_is_no_fault(start_cluster, change
     cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, follower])
 
     assert cluster.query_value("SELECT count(*) FROM accounts") == 10
-    assert re.search("is not served until .* by zero",
-                     Path(cluster.get_node(follower)["log_file"]).read_text())
+    # A statement of another table does not wait for the shard's migration.
+    wait_until(lambda: re.search("is not served until .* by zero",
+                                 Path(cluster.get_node(follower)["log_file"]).read_text()))
+    assert cluster.query_value("SELECT count(*) FROM accounts") == 10
     # The entry of the failed step is replayed, and a later migration passes the table.
     cluster.restart(follower)
     cluster.start_node(leader)
