@@ -407,6 +407,11 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
       call.may_be_applied_ = has_unconfirmed_write;
       return ResendCall(
           call, /*is_delayed=*/!fencing_tokens_.IsStale(origin_, call.request_.fencing_token()));
+    case rpc::UNKNOWN_ANNOUNCEMENT:
+      call.may_be_applied_ = has_unconfirmed_write;
+      WithdrawCall(call);
+      return InterruptCall(
+          call, MakeError(kSnapshotLost, "a reference write was announced during the statement"));
     case rpc::SNAPSHOT_LOST:
       call.may_be_applied_ = false;
       if (call.request_.snapshot().prefers_restart() &&
