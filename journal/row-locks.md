@@ -27,7 +27,7 @@ for such a column, so its address tells it from a stored NULL; a case of `test_r
 - `tests/unit/sql/commutation_test.cc` replays random pairs of admitted transactions in both orders. It fails without the locks of changed rows, of new unique values, or of referenced rows.
 - `tests/cluster/test_row_lock_schedules.py` compares interleaved statements with PostgreSQL. Its first run found one difference, which stays and is documented: a `DELETE` fails at once where PostgreSQL first waits for a locked referencing row.
 - The simulator's `ConstraintRaceWorkload` does the same races under faults and two-phase commit. Within 50 seeds, `simulator mutate` caught the removal of `lock_new_unique_values`,
-  `lock_referenced_rows`, `lock_selected_rows` and `write_needs_snapshot_rows`. The removal of `writes_wait_for_decided`, `prepared_row_locks_restored` and `pending_constraints_lock_keys` was not tried.
+  `lock_referenced_rows`, `lock_selected_rows` and `write_needs_snapshot_rows`. `writes_wait_for_decided`, `prepared_row_locks_restored` and `pending_constraints_lock_keys` need scripts of their own, in `isolation_scenarios.cc`.
 
 ## Measurements
 

@@ -73,8 +73,7 @@ void Arbiter::SetRing(ObserverRing ring) {
 void Arbiter::Update(const Reports& reports, int64_t now_us) {
   const int64_t elapsed_us =
       std::min(now_us - std::exchange(now_us_, now_us), kMaxUpdateIntervalUs);
-  Conditions conditions =
-      ring_.FindAgreedConditions(reports, [this](NodeId id) { return HasSymptom(id); });
+  Conditions conditions = FindConditions(reports);
   std::map<NodeId, RackSilence> rack_silences = FindRackSilences(conditions);
   silent_ids_.clear();
   for (const auto& [id, condition] : conditions) {
@@ -130,6 +129,19 @@ int64_t Arbiter::ComputePeerTimeoutUs() const {
 int64_t Arbiter::ComputePrimaryTimeoutUs() const {
   return std::min(static_cast<int64_t>(budget_us_ / kBaseBudget),
                   kMaxTransientEpisode * failure_timeout_us_);
+}
+
+// An observer whose symptom ends in this update counts in it already. Otherwise two workers that
+// each have a majority only without the other would be suspected alternately.
+Conditions Arbiter::FindConditions(const Reports& reports) const {
+  Conditions conditions =
+      ring_.FindAgreedConditions(reports, [this](NodeId id) { return HasSymptom(id); });
+  const auto has_recovered = [&](const auto& entry) {
+    return entry.second.episode.IsSuspicious() && !conditions.contains(entry.first);
+  };
+  if (std::ranges::none_of(histories_, has_recovered)) return conditions;
+  return ring_.FindAgreedConditions(
+      reports, [&](NodeId id) { return HasSymptom(id) && conditions.contains(id); });
 }
 
 bool Arbiter::HasSymptom(NodeId node_id) const {

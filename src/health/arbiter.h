@@ -99,6 +99,7 @@ class Arbiter {
   // Whether a worker is the cause of exhausted client sessions.
   enum class ExhaustionBlame { kNone, kPossible, kProbable };
 
+  Conditions FindConditions(const Reports& reports) const;
   bool HasSymptom(NodeId node_id) const;
   bool MayBeTentative(const History& history) const;
   bool IsRecent(const Episode& episode) const;

@@ -63,6 +63,13 @@ def run_paused(arguments):
     return True
 
 
+def run_fault(arguments):
+    """Records that the nodes, or their links, had one of several overlapping faults."""
+    HistoryWriter(arguments.directory).write(
+        Operation("fault", 0, arguments.start, arguments.end, ACKNOWLEDGED, "", arguments.names))
+    return True
+
+
 def run_check(arguments):
     """Checks the record after all faults are healed, and prints a report."""
     if not run_wait(arguments):
@@ -102,6 +109,10 @@ def parse_arguments():
     paused = add_command("paused", run_paused)
     paused.add_argument("start", type=float, help="on this machine's monotonic clock")
     paused.add_argument("names", nargs="+")
+    fault = add_command("fault", run_fault)
+    fault.add_argument("start", type=float, help="on this machine's monotonic clock")
+    fault.add_argument("end", type=float)
+    fault.add_argument("names", nargs="+")
     check = add_command("check", run_check)
     check.add_argument("--live", action="store_true",
                        help=f"clients still run: skip the keys of the last {LIVE_CHECK_DELAY} s")

@@ -29,9 +29,9 @@ SHARD_UNAVAILABLE = "55000"
 LOCK_NOT_AVAILABLE = "55P03"
 EXPECTED_CODES = {"", "rollback", CONNECTION_LOST, NOT_CONNECTED, "08007", DISK_FULL,
                   SERVER_SHUTDOWN, *RETRYABLE_CODES}
-# Overlapping faults can keep a shard, and so the locks of its transactions, unavailable for long.
-OUTAGE_CODES = {SHARD_UNAVAILABLE, LOCK_NOT_AVAILABLE}
 OUTAGE_MARGIN = 3  # Seconds between an error and the evidence of its outage.
+# After overlapping faults, nodes reconnect, elect a primary and register for up to this long.
+FAULT_EFFECT_SECONDS = 10
 EXPECTED_CODES_BY_KIND = {
     "append": {NO_ROW_CHANGED, DIVISION_BY_ZERO},
     "generated": {FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, CHECK_VIOLATION},
@@ -50,30 +50,57 @@ def get_error_code(operation):
     return operation.error.partition(":")[0]
 
 
+def find_unavailable_shard(operation):
+    match = re.match(rf"{SHARD_UNAVAILABLE}: shard (\d+) is unavailable", operation.error)
+    return match and match[1]
+
+
 def is_in_outage(operation, outage_polls, pauses):
     """Returns whether the error names a shard that had no usable placement at about that time.
 
     The views show a paused worker as down too late, so its pause must have been recorded.
     """
-    match = re.match(rf"{SHARD_UNAVAILABLE}: shard (\d+) is unavailable", operation.error)
-    if not match:
-        return False
+    unavailable_id = find_unavailable_shard(operation)
     paused_names = {name for pause in pauses for name in pause.data
                     if pause.start < operation.end < pause.end + OUTAGE_MARGIN}
-    return any(shard_id == match[1] and (is_available == "f" or node_name in paused_names)
+    return any(shard_id == unavailable_id and (is_available == "f" or node_name in paused_names)
                for poll in outage_polls if abs(poll.end - operation.end) < OUTAGE_MARGIN
                for shard_id, node_name, is_available in poll.data)
 
 
-def check_error_codes(operations, additional_codes=()):
-    expected_codes = EXPECTED_CODES.union(additional_codes)
+def is_caused_by_fault(operation, placement_polls, faults):
+    """Returns whether a recorded fault of a worker explains 55000 or 55P03.
+
+    Views can be outdated or unreachable during faults, so for 55000 that worker must have an active
+    placement of the shard in the last poll before the fault, the first after it, or one between.
+    A lock's holder may wait for any shard.
+    """
+    faults = [fault for fault in faults
+              if fault.start < operation.end and operation.start < fault.end + FAULT_EFFECT_SECONDS]
+    if get_error_code(operation) == LOCK_NOT_AVAILABLE:
+        return any(name.startswith("worker") for fault in faults for name in fault.data)
+    shard_id = find_unavailable_shard(operation)
+    for fault in faults:
+        first = bisect.bisect(placement_polls, fault.start, key=lambda poll: poll.end) - 1
+        last = bisect.bisect(placement_polls, operation.end, key=lambda poll: poll.start)
+        if any(name in fault.data for poll in placement_polls[max(first, 0):last + 1]
+               for name in poll.data.get(shard_id, ())):
+            return True
+    return False
+
+
+def check_error_codes(operations):
+    faults = [fault for fault in operations if fault.kind == "fault"]
+    placement_polls = sorted((poll for poll in operations if poll.kind == "placement_poll"
+                              and poll.data), key=lambda poll: poll.start)
     outage_polls = [poll for poll in operations if poll.kind == "outage_poll" and poll.data]
     pauses = [pause for pause in operations if pause.kind == "pause"]
     for operation in operations:
         code = get_error_code(operation)
-        if code in expected_codes or code in EXPECTED_CODES_BY_KIND.get(operation.kind, ()):
+        if code in EXPECTED_CODES or code in EXPECTED_CODES_BY_KIND.get(operation.kind, ()):
             continue
-        if is_in_outage(operation, outage_polls, pauses):
+        if (is_in_outage(operation, outage_polls, pauses)
+                or is_caused_by_fault(operation, placement_polls, faults)):
             continue
         if not (code == QUERY_CANCELED and operation.kind == "insert_events"
                 and operation.data["method"] == "insert_with_timeout"):

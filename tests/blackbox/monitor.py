@@ -41,6 +41,18 @@ def run_outage_poll(session):
         "AND (active_placement_count = 1 OR NOT s.is_available)")))
 
 
+def run_placement_poll(session):
+    """Data: the names of the workers with an active placement, by shard id."""
+    node_names = {}
+
+    def poll(client):
+        for shard_id, node_name in client.execute(
+                "SELECT shard_id, node_name FROM kintsugi.placements WHERE state = 'active'"):
+            node_names.setdefault(shard_id, []).append(node_name)
+
+    session.perform("placement_poll", node_names, poll, random.randrange(len(session.clients)))
+
+
 def run_repair_poll(session, known_repairs):
     """Data: the newly ended repairs, as [repair_id, shard_id, phase, cutover_wait_ms]."""
     repairs = []

@@ -67,6 +67,7 @@ def plan_sessions(coordinator_count, rate):
     sessions.append((partial(monitor.run_repair_poll, known_repairs=set()), 1, SHORT_TIMEOUT))
     sessions.append((monitor.run_voter_poll, 2, monitor.POLL_TIMEOUT))
     sessions += [(monitor.run_outage_poll, 5, monitor.POLL_TIMEOUT)] * coordinator_count
+    sessions += [(monitor.run_placement_poll, 5, monitor.POLL_TIMEOUT)]
     sessions.append((workloads.run_schema_change, 0.5, LONG_TIMEOUT))
     sessions += [(row_workloads.run_bulk_load, 0.2, LONG_TIMEOUT)] * 2
     sessions += [(row_workloads.run_session_state, 1, SHORT_TIMEOUT)] * coordinator_count

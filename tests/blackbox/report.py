@@ -94,8 +94,7 @@ def build_report(operations, state, static_row_count, state_violations=(), time_
             row_checks.check_sequence(by_kind["next_value"]),
             row_checks.check_scans(by_kind["scan"], static_row_count),
             () if has_overlapping_faults else check_time_bounds(by_kind, waits),
-            checks.check_error_codes(operations,
-                                     checks.OUTAGE_CODES if has_overlapping_faults else ())):
+            checks.check_error_codes(operations)):
         violations[name].append(evidence)
 
     deaths = checks.find_dead_coordinators(by_kind["lock_poll"])

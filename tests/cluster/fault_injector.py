@@ -53,6 +53,7 @@ class FaultInjector:
         self._disk_loss_lock = threading.Lock()
         self._drained_names = set()
         self.fault_counts = Counter()
+        self.fault_intervals = []  # (start, end, node names) of the faults of processes and links.
 
     @property
     def _generator(self):
@@ -125,11 +126,19 @@ class FaultInjector:
                 f"{','.join(sources)} {'->' if is_one_way else '<->'} {','.join(destinations)}")
 
     @contextlib.contextmanager
+    def _record_interval(self, names):
+        start = time.monotonic()
+        yield
+        if names:
+            self.fault_intervals.append((start, time.monotonic(), sorted(names)))
+
+    @contextlib.contextmanager
     def _reserve_processes(self, names):
         """Yields those of names that have no other fault of their process."""
         reserved = [name for name in names if self._process_locks[name].acquire(blocking=False)]
         try:
-            yield reserved
+            with self._record_interval(reserved):
+                yield reserved
         finally:
             for name in reserved:
                 self._process_locks[name].release()
@@ -162,7 +171,7 @@ class FaultInjector:
         self._pause_nodes("pause", self._choose_targets())
 
     def _isolate_nodes(self, kind, names):
-        with self._cluster.network.isolate_hosts(*names):
+        with self._record_interval(names), self._cluster.network.isolate_hosts(*names):
             self._hold_fault(kind, *names)
 
     def inject_shard_outage(self):
@@ -197,7 +206,8 @@ class FaultInjector:
 
     def _degrade_links(self, kind, conditions):
         links, description = self._choose_links()
-        with self._cluster.network.apply_conditions(links, conditions):
+        with (self._record_interval({name for link in links for name in link}),
+              self._cluster.network.apply_conditions(links, conditions)):
             self._hold_fault(kind, description,
                              {key: value for key, value in conditions._asdict().items() if value})
 

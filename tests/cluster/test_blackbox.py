@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from blackbox.checks import EXPECTED_CODES, OUTAGE_CODES, QUERY_CANCELED
+from blackbox.checks import EXPECTED_CODES, LOCK_NOT_AVAILABLE, QUERY_CANCELED, SHARD_UNAVAILABLE
 from blackbox.client import Client, QueryError
 from blackbox_checker import Checker
 from harness import wait_until
@@ -30,7 +30,8 @@ PAGE_SIZE = 4096
 MIN_SPLIT_COUNT = 10
 UNDEFINED_OBJECT = "42704"
 # A shard is undefined if a split has completed after its statement had lost the connection.
-INTERRUPTION_CODES = {*EXPECTED_CODES, *OUTAGE_CODES, QUERY_CANCELED, UNDEFINED_OBJECT}
+INTERRUPTION_CODES = {*EXPECTED_CODES, SHARD_UNAVAILABLE, LOCK_NOT_AVAILABLE, QUERY_CANCELED,
+                      UNDEFINED_OBJECT}
 
 
 def get_page(content, page_number):

@@ -34,8 +34,11 @@ def test_answers_are_right_while_faults_overlap(tmp_path):
             for _ in range(ROUND_COUNT):
                 checker.run("wait")
                 injector.run_phase(FAULT_KINDS, ROUND_SECONDS, thread_count=3)
+        for start, end, node_names in injector.fault_intervals:
+            checker.run("fault", str(start), str(end), *node_names)
         report = checker.build_report("--overlapping-faults")
         print(json.dumps({**report, "faults": injector.fault_counts}, indent=1))
         assert report["violations"] == {}
         assert cluster.list_placement_faults() == []
-        assert report["outcomes"]["append"]["acknowledged"] > 0
+        outcome_counts = report["outcomes"]["append"]
+        assert 4 * outcome_counts["acknowledged"] > sum(outcome_counts.values())

@@ -50,9 +50,16 @@ def test_packet_loss_on_all_links_removes_no_worker_and_no_primary(cluster):
                  if "PACKET_LOSS" in line]
         return sum("level=warning" in line for line in lines) > 2 or len(lines) > 10
 
+    def list_roles():
+        return cluster.get_primary_name(), cluster.query(
+            "SELECT shard_id, node_name FROM kintsugi.placements JOIN kintsugi.shards "
+            "USING (shard_id) WHERE state = 'active' AND shard_id > 1 ORDER BY 1, 2")
+
+    roles = list_roles()
     with cluster.network.apply_conditions(
             list_links(names, names), LinkConditions(tcp_loss_percent=1, udp_loss_percent=1)):
         assert_never_holds(has_acted_on_loss, 10)
+    assert list_roles() == roles
 
 
 @pytest.mark.parametrize("cluster", [{"repair_grace_ms": 60000}], indirect=True)

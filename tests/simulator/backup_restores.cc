@@ -14,6 +14,7 @@ namespace {
 constexpr int64_t kSecondUs = kMicrosecondsPerSecond;
 constexpr int64_t kProgressTimeoutUs = 90 * kSecondUs;
 constexpr int kTimedRestoreCount = 3;
+constexpr int64_t kUnreachedLogSizeBytes = 1 << 30;
 
 }  // namespace
 
@@ -31,6 +32,13 @@ void BackupWorkload::RunDestructiveChecks(bool has_clock_jumps) {
     RequireSuccess("SELECT kintsugi.wait_for_backup()");
   }
   const bool has_gaps = GetProbes().at("backup.chain_broken")->hit_count() != initial_gap_count_;
+  // Only a worker's fault, or the limit of the log, can take entries that are not archived yet.
+  if (has_gaps && !context_.cluster->HasWorkerHadFaultSince(0) &&
+      context_.cluster->workers()[0]->config().log_retention_bytes >= kUnreachedLogSizeBytes) {
+    context_.verdict->ReportViolation("needless gap in the backup");
+  }
+  for (const Machine* machine : context_.cluster->machines())
+    has_had_faults_ |= machine->HasHadFaultSince(0);
   RestoreCluster("NULL");
   RequireTables(expected, "cluster");
   for (const int64_t time_us : requested_times_us_) {
@@ -138,7 +146,7 @@ void BackupWorkload::RestoreToTime(std::optional<int64_t> requested_time_us, boo
     return;
   }
   // Two clocks differ by up to twice the skew, and the lead is rounded up.
-  if (!has_clock_jumps && !verified->has_unmeasured_clocks &&
+  if (!has_clock_jumps && !(verified->has_unmeasured_clocks && has_had_faults_) &&
       verified->time_us < time_us - 2 * kMaxWallClockSkewUs - kSecondUs / 5) {
     context_.verdict->ReportViolation("needlessly early restore: " +
                                       backup::FormatTime(verified->time_us));

@@ -63,6 +63,7 @@ class BackupWorkload : public WorkloadModule {
   std::vector<Write> writes_;
   std::vector<int64_t> requested_times_us_;
   uint64_t initial_gap_count_ = 0;
+  bool has_had_faults_ = false;  // Before the restores, which replace every machine.
 };
 
 }  // namespace kintsugi::simulator

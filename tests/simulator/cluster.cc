@@ -108,6 +108,7 @@ void Machine::ReleaseHold() {
 
 void Machine::AdjustCondition(int Conditions::*count, int delta) {
   conditions_.*count += delta;
+  fault_time_us_ = scheduler_->now_us();
   has_had_full_disk |= conditions_.full_disk_count > 0;
   has_had_disk_errors |= has_had_full_disk || conditions_.failing_disk_count > 0;
   if (is_running()) ApplyConditions();
@@ -116,6 +117,11 @@ void Machine::AdjustCondition(int Conditions::*count, int delta) {
 bool Machine::MayHaveStorageErrors() const {
   // A process that dies inside a disk operation gets errors until its callback returns.
   return has_had_disk_fault_ || has_flipped_bits || !is_running();
+}
+
+bool Machine::HasHadFaultSince(int64_t time_us) const {
+  return !is_running() || is_shutting_down_ || conditions_ != Conditions() ||
+         fault_time_us_ >= time_us || network_->HasHadFaultSince(GetHost(), time_us);
 }
 
 void Machine::ApplyConditions() {
@@ -142,6 +148,7 @@ void Machine::DestroyProcess() {
 
 void Machine::Start() {
   scheduler_->SetCurrentHost(GetHost());
+  if (process_ != nullptr) fault_time_us_ = scheduler_->now_us();
   DestroyProcess();
   if (std::exchange(has_lost_power_, false)) disk_.LosePower(scheduler_->random());
   if (replacement_disk_) disk_ = *std::exchange(replacement_disk_, std::nullopt);
@@ -264,6 +271,12 @@ Machine& Cluster::AddSuccessor(Machine& worker) {
       std::make_unique<Machine>(scheduler_, &network_, verdict_, &shared_disk_, std::move(config)));
   successor.ReplaceDisk(worker.disk().CreateBackup(scheduler_->random()));
   return successor;
+}
+
+bool Cluster::HasWorkerHadFaultSince(int64_t time_us) const {
+  return std::ranges::any_of(owned_machines_, [time_us](const auto& machine) {
+    return !machine->is_coordinator() && machine->HasHadFaultSince(time_us);
+  });
 }
 
 Machine* Cluster::FindMachine(const std::string& name) const {

@@ -25,6 +25,9 @@ class Worker;
 
 namespace kintsugi::simulator {
 
+// For this long after its end, a fault explains refusals: nodes reconnect and register meanwhile.
+inline constexpr int64_t kFaultEffectUs = 2 * kMicrosecondsPerSecond;
+
 // One node's machine, with a supervisor that restarts the node whenever it is not held down.
 class Machine {
  public:
@@ -64,10 +67,15 @@ class Machine {
     int full_disk_count = 0;
     int failing_disk_count = 0;
     int slow_disk_count = 0;
+
+    bool operator==(const Conditions&) const = default;
   };
   void AdjustCondition(int Conditions::*count, int delta);
   // Whether an injected fault can make the current process's reads or writes fail.
   bool MayHaveStorageErrors() const;
+  // Whether the node has been stopped, or had a condition or a fault of its links, at or after
+  // `time_us`. Its first start does not count.
+  bool HasHadFaultSince(int64_t time_us) const;
 
   // Whether a fault has destroyed data on this machine that nothing has made up for yet.
   bool may_have_lost_data = false;
@@ -99,6 +107,7 @@ class Machine {
   Disk disk_;
   std::optional<Disk> replacement_disk_;
   Conditions conditions_;
+  int64_t fault_time_us_ = INT64_MIN;  // When it last restarted, or a condition changed.
   int hold_count_ = 0;
   bool has_lost_power_ = false;
   bool has_had_disk_fault_ = false;  // Since the process started.
@@ -128,6 +137,8 @@ class Cluster {
   const std::vector<Machine*>& workers() const { return workers_; }
   // Returns null if there is none.
   Machine* FindMachine(const std::string& name) const;
+  // See Machine::HasHadFaultSince.
+  bool HasWorkerHadFaultSince(int64_t time_us) const;
   // Starts what `kintsugi init` does. The constructor calls it.
   void Initialize();
   // Starts a coordinator that no other node's setting lists.

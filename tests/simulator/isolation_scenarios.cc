@@ -26,12 +26,15 @@ class ScriptedTransaction {
     return is_usable_ = is_usable_ && (last_result_ = session_.QueryBlocking(sql)).ok();
   }
   const QueryResult& last_result() const { return last_result_; }
-  void StartCommit() { tasks_.Spawn(SendCommit()); }
+  void StartStatement(std::string sql, std::vector<std::string_view> allowed_sqlstates = {}) {
+    tasks_.Spawn(SendStatement(std::move(sql), std::move(allowed_sqlstates)));
+  }
+  void StartCommit() { StartStatement("COMMIT"); }
 
  private:
-  Task<> SendCommit() {
-    auto commit = session_.Query("COMMIT");
-    co_await commit;
+  Task<> SendStatement(std::string sql, std::vector<std::string_view> allowed_sqlstates) {
+    auto query = session_.QueryAllowingErrors(std::move(sql), std::move(allowed_sqlstates));
+    co_await query;
   }
 
   Session session_;
@@ -188,6 +191,68 @@ void Simulation::FailOverWhilePrepared(const Cast& cast) {
   if (has_committed && !result.rows.empty()) {
     verdict_.ReportViolation("lost write: two transactions have updated one version of a row");
   }
+}
+
+// A transaction is decided, but only prepared on the cast's shard. A client that has seen its write
+// of the other shard then updates the row by a condition that only the new version meets.
+void Simulation::WriteBesideDecidedCommit(const Cast& cast) {
+  workload_.set_suspended(true);
+  RunFor(kSecondUs);
+  const auto tables = CreateCounters(operator_session_, scheduler_.now_us());
+  if (!tables) return;
+  ScriptedTransaction first(&cluster_, &verdict_, cast.secondary, "READ COMMITTED");
+  ScriptedTransaction second(&cluster_, &verdict_, cast.primary, "READ COMMITTED");
+  if (!first.RunStatement(MakeIncrement(tables->plain)) ||
+      !first.RunStatement(fmt::format("{} AND value::text <> '{}'", MakeIncrement(tables->sharded),
+                                      std::string(500, 'x')))) {
+    return;
+  }
+  first.StartCommit();
+  if (!WaitForProbe("coordinator.two_phase_commit_decided", cast.secondary, kSecondUs)) return;
+  IsolateMachine(cast.secondary, {});
+  if (second.RunStatement(MakeRead(tables->plain) + " AND value = 1") &&
+      !second.last_result().rows.empty() &&
+      second.RunStatement(MakeIncrement(tables->sharded) + " AND value = 1") &&
+      second.last_result().command_tag != "UPDATE 1") {
+    verdict_.ReportViolation("stale read: a write missed a part of a commit that it had seen");
+  }
+}
+
+// Two transactions insert one value while only the shards know of the unique index on it.
+void Simulation::InsertDuplicatesDuringIndexBuild(const Cast& cast) {
+  workload_.set_suspended(true);
+  RunFor(kSecondUs);
+  const std::string table = fmt::format("labels_{}", scheduler_.now_us());
+  const std::string create_table = fmt::format(
+      "CREATE TABLE {0} (key bigint, id int, label int, PRIMARY KEY (key, id)); "
+      "SELECT create_distributed_table('{0}', 'key', colocate_with => 'lists')",
+      table);
+  const auto make_insert = [&table](int id) {
+    return fmt::format("INSERT INTO {} VALUES (0, {}, 1)", table, id);
+  };
+  // The index of a table that was never written is built at once.
+  if (!operator_session_.QueryBlocking(create_table).ok() ||
+      !operator_session_.QueryBlocking(fmt::format("INSERT INTO {} VALUES (0, 0, 0)", table)).ok())
+    return;
+  ScriptedTransaction builder(&cluster_, &verdict_, cast.secondary, "READ COMMITTED");
+  ScriptedTransaction first(&cluster_, &verdict_, cast.primary, "READ COMMITTED");
+  ScriptedTransaction second(&cluster_, &verdict_, cast.primary, "READ COMMITTED");
+  if (!builder.RunStatement("COMMIT")) return;
+  builder.StartStatement(fmt::format("CREATE UNIQUE INDEX ON {} (key, label)", table),
+                         {sqlstate::kUniqueViolation});
+  if (!WaitForProbe("schema.validated", cast.secondary, 2 * kSecondUs)) return;
+  IsolateMachine(cast.secondary, {});
+  if (first.RunStatement(make_insert(1)) && second.RunStatement("SET lock_timeout = 300") &&
+      second.RunStatement(make_insert(2)) && first.RunStatement("COMMIT")) {
+    second.RunStatement("COMMIT");
+  }
+  Heal();
+  RequireHealth();
+  const QueryResult result = operator_session_.QueryBlocking(
+      fmt::format("SELECT FROM pg_indexes WHERE indexname = '{0}_key_label_idx' AND "
+                  "(SELECT sum(label) FROM {0}) > 1",
+                  table));
+  if (!result.rows.empty()) verdict_.ReportViolation("wrong answer: a unique index has duplicates");
 }
 
 }  // namespace kintsugi::simulator

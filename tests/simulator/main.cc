@@ -99,6 +99,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"reads_conflict_with_prepared_writes", "validate_beside_prepared_write"},
       {"validate_reference_reads", "overwrite_validated_reference_row"},
       {"prepared_row_locks_restored", "fail_over_while_prepared"},
+      {"writes_wait_for_decided", "write_beside_decided_commit"},
+      {"pending_constraints_lock_keys", "insert_duplicates_during_index_build"},
       {"lock_validated_reads", "delay_validated_commits"},
       {"lock_read_values", "delay_validated_commits"},
       {"lock_scanned_tables", "delay_validated_commits"},

@@ -68,6 +68,8 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"validate_beside_prepared_write", &Simulation::ValidateBesidePreparedWrite},
       {"overwrite_validated_reference_row", &Simulation::OverwriteValidatedReferenceRow},
       {"fail_over_while_prepared", &Simulation::FailOverWhilePrepared},
+      {"write_beside_decided_commit", &Simulation::WriteBesideDecidedCommit},
+      {"insert_duplicates_during_index_build", &Simulation::InsertDuplicatesDuringIndexBuild},
       {"interleave_long_transaction", &Simulation::InterleaveLongTransaction},
       {"delay_metadata", &Simulation::DelayMetadata},
       {"fail_over_during_snapshots", &Simulation::FailOverDuringSnapshots},

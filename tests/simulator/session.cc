@@ -31,7 +31,19 @@ Session::Session(Cluster* cluster, Verdict* verdict, std::string name)
       name_(std::move(name)),
       client_(cluster->client_loop()) {}
 
-bool Session::IsExpectedError(const QueryResult& result, std::string_view sql) const {
+bool Session::IsExplainedOutage(std::string_view message, int64_t start_time_us) const {
+  const int64_t min_time_us = start_time_us - kFaultEffectUs;
+  const auto is_wrongly_blamed = [&](const Machine* worker) {
+    return message.find(worker->name() + " is down") != message.npos &&
+           !worker->HasHadFaultSince(min_time_us);
+  };
+  return message.find(" is unavailable: ") != message.npos &&
+         cluster_->HasWorkerHadFaultSince(min_time_us) &&
+         std::ranges::none_of(cluster_->workers(), is_wrongly_blamed);
+}
+
+bool Session::IsExpectedError(const QueryResult& result, std::string_view sql,
+                              int64_t start_time_us) const {
   const auto any_machine = [this](bool Machine::*flag) {
     return std::ranges::any_of(cluster_->machines(), flag);
   };
@@ -60,7 +72,7 @@ bool Session::IsExpectedError(const QueryResult& result, std::string_view sql) c
     return is_operator_call || (has_faults && result.message.starts_with("no "));
   if (code == sqlstate::kObjectNotInPrerequisiteState) {
     return is_operator_call || may_have_damage ||
-           (has_faults && result.message.find(" is unavailable: ") != std::string::npos);
+           (has_faults && IsExplainedOutage(result.message, start_time_us));
   }
   if (code == sqlstate::kIoError) return is_operator_call || may_have_damage;
   if (code == sqlstate::kDataCorrupted) return may_have_damage;
@@ -94,7 +106,7 @@ Task<QueryResult> Session::RunQuery(std::string sql, std::vector<std::string> pa
             fmt::format("{}", fmt::join(parameters, ",")).substr(0, 60), "result",
             result.ok() ? result.command_tag : result.sqlstate + " " + result.message,
             "first_row_end", value.substr(value.size() - std::min<size_t>(value.size(), 40)));
-  bool is_explained = result.ok() || IsExpectedError(result, sql) ||
+  bool is_explained = result.ok() || IsExpectedError(result, sql, start_time_us) ||
                       std::ranges::count(allowed_sqlstates, result.sqlstate) != 0;
   // A move may end between the choice of a placement and this call. The error must then be true.
   if (result.sqlstate == sqlstate::kUndefinedObject && sql.starts_with(kDeactivationPrefix)) {

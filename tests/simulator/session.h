@@ -37,7 +37,10 @@ class Session {
   Task<QueryResult> RunQuery(std::string sql, std::vector<std::string> parameters,
                              std::vector<std::string_view> allowed_sqlstates);
   // Whether the run's faults, the session's timeouts or the workload can cause the error.
-  bool IsExpectedError(const QueryResult& result, std::string_view sql) const;
+  bool IsExpectedError(const QueryResult& result, std::string_view sql,
+                       int64_t start_time_us) const;
+  // Whether `message` refuses an unavailable shard, and a recent fault of a worker explains that.
+  bool IsExplainedOutage(std::string_view message, int64_t start_time_us) const;
   Task<> ConnectAndQuery(std::string sql, std::optional<QueryResult>* result);
 
   Cluster* cluster_;

@@ -169,6 +169,8 @@ class Simulation {
   void ValidateBesidePreparedWrite(const Cast& cast);
   void OverwriteValidatedReferenceRow(const Cast& cast);
   void FailOverWhilePrepared(const Cast& cast);
+  void WriteBesideDecidedCommit(const Cast& cast);
+  void InsertDuplicatesDuringIndexBuild(const Cast& cast);
   void InterleaveLongTransaction(const Cast& cast);
 
   // In restore_scenarios.cc.

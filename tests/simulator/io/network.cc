@@ -270,6 +270,22 @@ void Network::CutLink(const std::string& from_host, const std::string& to_host) 
 
 void Network::HealLink(const std::string& from_host, const std::string& to_host) {
   cut_links_.erase(cut_links_.find({from_host, to_host}));
+  RecordFault(from_host);
+  RecordFault(to_host);
+}
+
+bool Network::HasHadFaultSince(const std::string& host, int64_t time_us) const {
+  const auto is_nonzero = [](const auto& entry) { return entry.second != 0; };
+  const auto is_own_link = [&](const auto& link) {
+    return link.first == host || link.second == host;
+  };
+  const auto is_recent = [&](const auto& entry) {
+    return (entry.first == host || entry.first == kAllHosts) && entry.second >= time_us;
+  };
+  return std::ranges::any_of(extra_delays_us_, is_nonzero) ||
+         std::ranges::any_of(loss_percents_, is_nonzero) ||
+         std::ranges::any_of(cut_links_, is_own_link) ||
+         std::ranges::any_of(fault_times_us_, is_recent);
 }
 
 std::vector<std::shared_ptr<Socket>> Network::ListSockets(const std::string& host) {
@@ -284,6 +300,8 @@ void Network::ResetConnections(const std::string& host, int percent, const std::
   for (const auto& socket : ListSockets(host)) {
     if (!peer_host.empty() && socket->peer_host_ != peer_host) continue;
     if (!scheduler_->random().DrawPercent(percent)) continue;
+    RecordFault(host);
+    RecordFault(socket->peer_host_);
     for (Socket::Packet& packet : socket->packets_) packet.is_lost = true;
     socket->ReceiveClose();
     // The other end learns of it later, or only when it next sends.

@@ -40,12 +40,19 @@ class Network {
   // Adds up to `delay_us` to each packet from or to `host`.
   void SetExtraDelay(const std::string& host, int64_t delay_us) {
     extra_delays_us_[host] = delay_us;
+    RecordFault(kAllHosts);
   }
   // Loses each packet from or to `host` with this probability.
-  void SetLossPercent(const std::string& host, int percent) { loss_percents_[host] = percent; }
+  void SetLossPercent(const std::string& host, int percent) {
+    loss_percents_[host] = percent;
+    RecordFault(kAllHosts);
+  }
   // Resets each connection of `host` with this probability, as a middlebox might. A `peer_host`
   // selects the connections to that host.
   void ResetConnections(const std::string& host, int percent, const std::string& peer_host = "");
+  // Whether any of these faults has affected `host` at or after `time_us`. The delay or loss of one
+  // host affects every other.
+  bool HasHadFaultSince(const std::string& host, int64_t time_us) const;
 
   // For Process. A host that lost power answers nothing until PowerOn.
   void CloseSockets(const Process& process, bool is_power_loss);
@@ -56,6 +63,8 @@ class Network {
   friend class SimulatedListener;
   friend class SimulatedDatagramSocket;
 
+  static constexpr const char* kAllHosts = "";
+
   struct Acceptor {
     SimulatedEventLoop* loop;
     EventLoop::AcceptHandler on_accept;
@@ -63,6 +72,7 @@ class Network {
 
   struct DatagramQueue;
 
+  void RecordFault(const std::string& host) { fault_times_us_[host] = scheduler_->now_us(); }
   bool DrawLoss(const std::string& from_host, const std::string& to_host);
   bool CanDeliver(const std::string& from_host, const std::string& to_host) const;
   int64_t DrawLatencyUs(const std::string& from_host, const std::string& to_host);
@@ -78,6 +88,7 @@ class Network {
   std::map<std::string, int64_t> extra_delays_us_;
   std::set<std::string> unpowered_hosts_;
   std::map<std::string, int> loss_percents_;
+  std::map<std::string, int64_t> fault_times_us_;  // When a fault last began or ended.
   std::map<std::string, std::weak_ptr<DatagramQueue>> datagram_queues_;
   bool has_datagrams_ = true;
 };

@@ -107,6 +107,17 @@ TEST_F(ArbiterTest, SuspectsTheFaultyRackAndNotThoseThatItReports) {
   EXPECT_THAT(RunFor(2), ElementsAre(Key(1), Key(4)));
 }
 
+// Each of workers 2 and 3 has a majority only while the other is a suspect.
+TEST_F(ArbiterTest, TwoWorkersAreNotSuspectedAlternately) {
+  for (const NodeId observer_id : {1, 4}) {
+    for (const NodeId subject_id : {2, 3}) AddFinding(observer_id, subject_id);
+  }
+  AddFinding(5, 3);
+  EXPECT_THAT(RunFor(1), ElementsAre(Key(3)));
+  reports_.erase(5);
+  for (int count = 0; count < 4; ++count) EXPECT_THAT(RunFor(1), IsEmpty());
+}
+
 TEST_F(ArbiterTest, ConfirmsSilenceAfterTheFailureTimeout) {
   ReportWorker(1, SILENCE);
   EXPECT_EQ(MeasureTimeMs(1, &Verdict::is_confirmed), 300);
