@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "storage/base/checksum.h"
+#include "types/values/zone_rules.h"
 #include "types/zone_database.h"
 
 namespace kintsugi::metadata {
@@ -44,6 +46,23 @@ types::ZoneFiles DecodeDatabase(const rpc::ZoneDatabase& database) {
   return files;
 }
 
+// Gives each malformed file the `current` rules of its zone. Returns the files of the zones whose
+// current rules are malformed. Parsed rules stay in memory, so it parses only those that differ.
+types::ZoneFiles ReplaceMalformedFiles(const types::ZoneFiles& current, types::ZoneFiles& files) {
+  types::ZoneFiles corrections;
+  for (auto& [name, rules] : files) {
+    const auto found = current.find(name);
+    if (found == current.end() || found->second == rules) continue;
+    if (!types::TryParseZoneRules(rules)) {
+      LOG_WARNING("a time zone file is malformed; the zone keeps its rules", "zone", name);
+      rules = found->second;
+    } else if (!types::TryParseZoneRules(found->second)) {
+      corrections[name] = rules;
+    }
+  }
+  return corrections;
+}
+
 }  // namespace
 
 uint64_t GetTimeZonesId(const rpc::TimeZones& time_zones) {
@@ -59,20 +78,23 @@ void InstallTimeZones(const rpc::TimeZones& time_zones) {
 
 std::optional<rpc::TimeZones> AdoptZoneFiles(const rpc::TimeZones& time_zones,
                                              types::ZoneFiles files, const std::string& release) {
-  rpc::ZoneDatabase source = EncodeDatabase(files);
-  if (release < time_zones.release() ||
-      std::ranges::count(time_zones.source_ids(), source.id()) != 0) {
-    return std::nullopt;
-  }
+  types::ZoneFiles current;
+  if (time_zones.has_current()) current = DecodeDatabase(time_zones.current());
+  types::ZoneFiles corrections = ReplaceMalformedFiles(current, files);
+  const uint64_t source_id = EncodeDatabase(files).id();
   rpc::TimeZones adopted = time_zones;
-  adopted.set_release(release);
-  adopted.add_source_ids(source.id());
-  if (time_zones.has_current()) {
-    files.merge(DecodeDatabase(time_zones.current()));
-    *adopted.mutable_next() = EncodeDatabase(files);
+  if (release >= time_zones.release() &&
+      std::ranges::count(time_zones.source_ids(), source_id) == 0) {
+    adopted.set_release(release);
+    adopted.add_source_ids(source_id);
+  } else if (corrections.empty()) {
+    return std::nullopt;
   } else {
-    *adopted.mutable_current() = std::move(source);
+    files = std::move(corrections);
   }
+  files.merge(current);
+  *(time_zones.has_current() ? adopted.mutable_next() : adopted.mutable_current()) =
+      EncodeDatabase(files);
   return adopted;
 }
 

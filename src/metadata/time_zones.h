@@ -15,8 +15,9 @@ uint64_t GetTimeZonesId(const rpc::TimeZones& time_zones);
 void InstallTimeZones(const rpc::TimeZones& time_zones);
 
 // Returns `time_zones` with a machine's `files` as the next database, or as the first. Zones that
-// they lack are kept, because sessions and indexes may use them. Returns nothing if the release is
-// older, or the files were adopted before, so that primaries with different files do not alternate.
+// they lack or have malformed are kept, because sessions and indexes may use them. If the release
+// is older, or the files were adopted before, they replace only malformed rules, so that primaries
+// with different files do not alternate. Returns nothing if there is nothing to adopt.
 std::optional<rpc::TimeZones> AdoptZoneFiles(const rpc::TimeZones& time_zones,
                                              types::ZoneFiles files, const std::string& release);
 

@@ -173,3 +173,29 @@ def test_shortage_of_descriptors_fails_no_lookup(start_cluster):
             connection.execute("SET TIME ZONE 'UTC+3'")
         finally:
             resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+
+def test_truncated_zone_file_is_not_adopted(install_zone, start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    log_file = Path(cluster.get_node("coordinator-1")["log_file"])
+    wait_until(lambda: "adopting" in log_file.read_text())
+    os.truncate(tmp_path / "Europe" / "Berlin", 1000)
+    shutil.copy("/usr/share/zoneinfo/Europe/Riga", tmp_path / "Europe")
+    with cluster.connect() as connection:
+        wait_until(lambda: get_outcome(
+            connection, "SELECT now() AT TIME ZONE 'Europe/Riga'")[0] != b"22023")
+    wait_for_berlin_hour(cluster, 13)
+
+
+def test_zone_that_was_adopted_truncated_is_replaced(install_zone, start_cluster, tmp_path):
+    os.truncate(tmp_path / "Europe" / "Berlin", 1000)
+    (tmp_path / "tzdata.zi").write_text("# version 2002a\n")
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    log_file = Path(cluster.get_node("coordinator-1")["log_file"])
+    wait_until(lambda: "adopting" in log_file.read_text())
+    (tmp_path / "tzdata.zi").write_text("# version 2001a\n")
+    install_zone("Europe/Berlin")
+    with cluster.connect() as connection:
+        wait_until(lambda: get_outcome(
+            connection, "SELECT now() AT TIME ZONE 'Europe/Berlin'")[0] != b"22023")
+    wait_for_berlin_hour(cluster, 13)
