@@ -147,3 +147,22 @@ def test_schema_changes_of_a_colocated_table_do_not_restart_lock_timeout(module_
             loader.execute("INSERT INTO ledger VALUES (2, 1, 0)")
             time.sleep(0.2)
         assert update.result(0) == "55P03"
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_statement_timeout_includes_the_wait_for_a_migration(module_cluster, is_prepared):
+    module_cluster.query("DROP TABLE IF EXISTS rates; CREATE TABLE rates (id int)")
+    module_cluster.query("INSERT INTO rates VALUES (1)")
+    with open_sessions(module_cluster, 2) as (migration, reader):
+        migration.execute("BEGIN; ALTER TABLE rates ADD city text; UPDATE rates SET city = ''")
+        reader.connection.prepare_threshold = 0 if is_prepared else None
+        reader.execute("SET statement_timeout = '4s'")
+        result = reader.start_statement("SELECT pg_sleep(3) FROM rates")
+        migration.execute("SELECT pg_sleep(2); COMMIT")
+        assert result.result(20) == "57014"
+
+
+def test_each_statement_of_a_query_has_its_own_timeout(module_cluster):
+    with module_cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '5s'")
+        connection.execute("SELECT pg_sleep(0.5);" * 11)

@@ -25,22 +25,6 @@ def start_depot_cluster(start_cluster, **options):
     return cluster
 
 
-@mark_open_bug("open-hangs")
-def test_statement_timeout_includes_the_wait_for_a_migration(start_cluster):
-    cluster = start_depot_cluster(start_cluster, coordinators=1)
-    with open_sessions(cluster, 3) as [migration, holder, writer]:
-        holder.execute("BEGIN; UPDATE invoices SET total = 1 WHERE id = 1")
-        cluster.query("CREATE TABLE rates (id int); INSERT INTO rates VALUES (1)")
-        migration.execute("BEGIN; ALTER TABLE rates ADD city text; UPDATE rates SET city = ''")
-        writer.execute("SET statement_timeout = '5s'")
-        update = writer.start_statement(
-            "UPDATE invoices SET total = (SELECT count(*) FROM rates) WHERE id = 1")
-        migration.start_statement("SELECT pg_sleep(3); COMMIT")
-        holder.execute("SELECT pg_sleep(6); COMMIT")
-        outcome = update.result(20)
-    expect_fixed(outcome == "57014", f"the update gave {outcome}")
-
-
 @mark_open_bug("stalls-at-the-limits", is_strict=True)
 def test_key_removal_ignores_writers_of_other_keys(start_cluster):
     cluster = start_depot_cluster(start_cluster, coordinators=1, **LONG_TIMEOUTS)

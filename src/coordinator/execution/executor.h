@@ -31,11 +31,21 @@ inline constexpr std::string_view kCatalogChanged = "KS001";
 
 // The session's settings that affect execution. Zero means no timeout.
 struct ExecutionSettings {
+  // What is left of a statement_timeout of `timeout_ms`: at least 1, unless that is zero.
+  int64_t GetRemainingTimeMs(int64_t timeout_ms, EventLoop& loop) const {
+    if (timeout_ms == 0 || !statement_start_us) return timeout_ms;
+    const int64_t elapsed_us = loop.GetMonotonicTimeUs() - *statement_start_us;
+    return std::max<int64_t>(timeout_ms - elapsed_us / kMicrosecondsPerMillisecond, 1);
+  }
+
   std::string time_zone;  // Empty means UTC.
   int extra_float_digits = 1;
   types::IntervalStyle interval_style = types::IntervalStyle::kPostgres;
   catalog::SearchPathPtr search_path;  // Null means the default.
   int64_t statement_timeout_ms = 0;
+  // The monotonic time at which the client's statement began. All its steps and attempts share
+  // one statement_timeout.
+  std::optional<int64_t> statement_start_us;
   int64_t lock_timeout_ms = 0;
   bool is_repeatable_read = false;  // Also true for SERIALIZABLE.
   bool is_serializable = false;

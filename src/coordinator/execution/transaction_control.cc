@@ -333,7 +333,9 @@ Task<Status> TransactionControl::RollbackToSavepoint(size_t index) {
 
 void TransactionControl::BeginStatement() {
   if (statement_depth_++ > 0) return RetainTables();
-  session_.statement.Begin(session_.settings.statement_timeout_ms);
+  const ExecutionSettings& settings = session_.settings;
+  session_.statement.Begin(
+      settings.GetRemainingTimeMs(settings.statement_timeout_ms, session_.context.loop()));
   session_.schema_transaction.set_lock_timeout_ms(session_.settings.lock_timeout_ms);
   if (!session_.is_in_transaction) {
     session_.transaction_start_time_us = session_.statement.start_time_us();

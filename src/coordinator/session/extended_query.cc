@@ -255,6 +255,7 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
     pgwire::Frame next;
     while (state_.stream.PeekFrame(next).ok() && next.size == 0) {
       co_await state_.stream.WaitForInput();
+      RestartStatementTimeout();
     }
     if (next.type != 'S' || IsCopyFrom(*prepared.compiled)) state_.transaction.BeginImplicit();
   }

@@ -257,6 +257,7 @@ void Session::Terminate(Status reason) {
 }
 
 void Session::EndActivity(const Status& status, bool is_statement) {
+  state_.executor.settings().statement_start_us.reset();
   StatementActivity& activity = state_.activity;
   activity.end_time_us = state_.context.loop().GetWallTimeUs();
   const int64_t duration_us = activity.end_time_us - activity.start_time_us;

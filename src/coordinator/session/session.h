@@ -77,7 +77,13 @@ class Session {
   void EndDeadlock(int64_t start_time_us) { state_.executor.EndDeadlock(start_time_us); }
 
  private:
-  void BeginActivity() { state_.activity.start_time_us = state_.context.loop().GetWallTimeUs(); }
+  void BeginActivity() {
+    state_.activity.start_time_us = state_.context.loop().GetWallTimeUs();
+    RestartStatementTimeout();
+  }
+  void RestartStatementTimeout() {
+    state_.executor.settings().statement_start_us = state_.context.loop().GetMonotonicTimeUs();
+  }
   // `query` is a part of the current frame.
   void SetQueryText(std::string_view query) {
     state_.stream.RetainText(query);

@@ -93,6 +93,7 @@ void SessionContext::ApplySettings() {
       .interval_style = effective.interval_style,
       .search_path = search_path,
       .statement_timeout_ms = effective.statement_timeout_ms,
+      .statement_start_us = executor.settings().statement_start_us,
       .lock_timeout_ms = effective.lock_timeout_ms,
       .is_repeatable_read = effective.is_repeatable_read,
       .is_serializable = effective.is_serializable,
@@ -105,7 +106,9 @@ void SessionContext::ApplySettings() {
 Timer SessionContext::StartPreparationTimeout() {
   preparation_cancellation.Reset();
   Timer timer(context.loop());
-  if (const int64_t timeout_ms = settings.effective().statement_timeout_ms; timeout_ms > 0) {
+  const int64_t timeout_ms = executor.settings().GetRemainingTimeMs(
+      settings.effective().statement_timeout_ms, context.loop());
+  if (timeout_ms > 0) {
     timer.Start(timeout_ms * kMicrosecondsPerMillisecond, [this] {
       preparation_cancellation.Cancel(
           MakeError(sqlstate::kQueryCanceled, "canceling statement due to statement timeout"));

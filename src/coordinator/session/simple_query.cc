@@ -64,6 +64,7 @@ Task<Status> Session::RunParsedStatements(std::string_view query) {
     state_.stream.FlushIfLarge();
     CO_RETURN_IF_ERROR(co_await state_.stream.WaitUntilWritable(nullptr));
     co_await Sleep(state_.context.loop(), 0);
+    RestartStatementTimeout();
   }
   co_return Status();
 }
@@ -78,6 +79,7 @@ Task<Status> Session::RunSimpleStatement(CompiledStatementPtr statement, bool is
   if (writer.has_queued_rows()) CO_RETURN_IF_ERROR(co_await SendQueuedRows(state_, writer));
   // The commit precedes the last tag, so that the client sees either success or an error.
   if (is_last && state_.transaction.state() == TransactionBlock::State::kImplicit) {
+    RestartStatementTimeout();
     CO_RETURN_IF_ERROR(co_await state_.transaction.Commit());
   }
   RecordStatement(*statement, tag);
