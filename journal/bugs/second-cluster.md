@@ -11,8 +11,8 @@ Found by a model that tested the control plane and the runbook independently. Th
 **Second fix.** Coordinators that started first still created a cluster after that second. They now also wait for an empty worker, so the old nodes may come any time later (`test_an_empty_coordinator_that_starts_first_creates_no_second_cluster`). A new cluster serves nothing before its first worker.
 
 **A regression.** The script of [D32](foreign-workers.md) starts its workers once the coordinator is healthy, as 0.4 allowed, and so hung. The wait for a worker [after a restart](sole-coordinator-old-disk.md) had the same cycle.
-A timeout would have reopened both bugs. Coordinators that lack only a worker now answer `/health` with 200 and `waiting for a worker`, while `kintsugi_ready` stays 0 and statements wait
-(`test_coordinators_are_healthy_before_the_first_worker_starts`).
+A timeout would have reopened both bugs. Coordinators that lack only a worker now answer `/health` with `waiting for a worker`, while `kintsugi_ready` stays 0 and statements wait
+(`test_coordinators_say_that_they_wait_for_the_first_worker`). The status code was 200 at first, which [misled load balancers](waiting-coordinator-looks-healthy.md).
 
 **What remains.** If an empty worker reaches the empty coordinators before any node with data does, they create a new cluster. The two clusters refuse each other, so the old data stays intact.
 

@@ -1,5 +1,6 @@
 #include "io/tls.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
@@ -26,6 +27,35 @@ std::string TakeOpenSslError() {
 Status MakeLoadError(std::string_view key, const std::string& path) {
   return MakeError(sqlstate::kConfigFileError, "could not load {} \"{}\": {}", key, path,
                    TakeOpenSslError());
+}
+
+// Replaces OpenSSL's prompt on the terminal. `was_called` is a bool.
+int RefusePassphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* was_called) {
+  *static_cast<bool*>(was_called) = true;
+  return -1;
+}
+
+Status LoadCertificateAndKey(SSL_CTX* handle, const std::string& certificate_file,
+                             const std::string& key_file) {
+  bool needs_passphrase = false;
+  SSL_CTX_set_default_passwd_cb(handle, RefusePassphrase);
+  SSL_CTX_set_default_passwd_cb_userdata(handle, &needs_passphrase);
+  const absl::Cleanup remove_callback = [handle] {
+    SSL_CTX_set_default_passwd_cb(handle, nullptr);
+    SSL_CTX_set_default_passwd_cb_userdata(handle, nullptr);
+  };
+  if (SSL_CTX_use_certificate_chain_file(handle, certificate_file.c_str()) != 1) {
+    return MakeLoadError("tls_certificate_file", certificate_file);
+  }
+  if (SSL_CTX_use_PrivateKey_file(handle, key_file.c_str(), SSL_FILETYPE_PEM) == 1 &&
+      SSL_CTX_check_private_key(handle) == 1) {
+    return {};
+  }
+  if (!needs_passphrase) return MakeLoadError("tls_key_file", key_file);
+  ERR_clear_error();
+  return MakeError(sqlstate::kConfigFileError,
+                   "could not load tls_key_file \"{}\": a key with a passphrase is not supported",
+                   key_file);
 }
 
 std::string ComputeCertificateHash(X509* certificate) {
@@ -85,13 +115,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& ce
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_max_send_fragment(handle, kMaxSentRecordSizeBytes);
-  if (SSL_CTX_use_certificate_chain_file(handle, certificate_file.c_str()) != 1) {
-    return MakeLoadError("tls_certificate_file", certificate_file);
-  }
-  if (SSL_CTX_use_PrivateKey_file(handle, key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(handle) != 1) {
-    return MakeLoadError("tls_key_file", key_file);
-  }
+  RETURN_IF_ERROR(LoadCertificateAndKey(handle, certificate_file, key_file));
   context->certificate_hash_ = ComputeCertificateHash(SSL_CTX_get0_certificate(handle));
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(handle, &chain);

@@ -24,7 +24,7 @@ Result<std::shared_ptr<TlsFiles>> TlsFiles::Open(const std::string& certificate_
   files->certificate_file_ = certificate_file;
   files->key_file_ = key_file;
   files->ca_file_ = ca_file;
-  RETURN_IF_ERROR(files->Reload().status());
+  while (files->GetContext() == nullptr) RETURN_IF_ERROR(files->Reload().status());
   const std::lock_guard lock(GetOpenFiles().mutex);
   GetOpenFiles().entries.push_back(files);
   return files;
@@ -44,18 +44,31 @@ std::shared_ptr<const TlsContext> TlsFiles::GetContext() const {
   return context_;
 }
 
-Result<bool> TlsFiles::Reload() {
+std::shared_ptr<const TlsContext> TlsFiles::GetSqlContext() const {
+  const std::lock_guard lock(mutex_);
+  return sql_context_;
+}
+
+size_t TlsFiles::ComputeContentHash() const {
   std::string content;
   for (const std::string& path : {certificate_file_, key_file_, ca_file_}) {
     // TlsContext::Load reports an unreadable file, with the name of its setting.
     if (const auto text = GetPosixFileSystem().ReadFile(path); text.ok()) content += *text;
   }
-  const size_t content_hash = std::hash<std::string>()(content) | 1;
+  return std::hash<std::string>()(content) | 1;
+}
+
+Result<bool> TlsFiles::Reload() {
+  const size_t content_hash = ComputeContentHash();
   if (content_hash == content_hash_) return false;
   ASSIGN_OR_RETURN(auto context, TlsContext::Load(certificate_file_, key_file_, ca_file_));
+  ASSIGN_OR_RETURN(auto sql_context, TlsContext::Load(certificate_file_, key_file_, ""));
+  // A file that was replaced between the two has not been verified. The next call loads it.
+  if (ComputeContentHash() != content_hash) return false;
   content_hash_ = content_hash;
   const std::lock_guard lock(mutex_);
   context_ = std::move(context);
+  sql_context_ = std::move(sql_context);
   return true;
 }
 

@@ -21,6 +21,8 @@ class TlsFiles {
 
   // For a new connection. Established ones keep theirs.
   std::shared_ptr<const TlsContext> GetContext() const;
+  // The same certificate, for SQL clients: it requests none from the peer.
+  std::shared_ptr<const TlsContext> GetSqlContext() const;
   // Returns whether the files have changed. After an error the previous context stays. It blocks,
   // and one thread at a time may call it.
   Result<bool> Reload();
@@ -28,12 +30,15 @@ class TlsFiles {
  private:
   TlsFiles() = default;
 
+  size_t ComputeContentHash() const;
+
   std::string certificate_file_;
   std::string key_file_;
   std::string ca_file_;
-  size_t content_hash_ = 0;  // Of the files as they were just before context_ was loaded.
+  size_t content_hash_ = 0;  // Of the files from which context_ was loaded.
   mutable std::mutex mutex_;
-  std::shared_ptr<const TlsContext> context_;  // Guarded by mutex_.
+  std::shared_ptr<const TlsContext> context_;      // Guarded by mutex_.
+  std::shared_ptr<const TlsContext> sql_context_;  // Guarded by mutex_.
 };
 
 }  // namespace kintsugi

@@ -126,7 +126,7 @@ void Replica::Tick(bool is_heartbeat_due) {
   const bool is_recovering = log_->raft().role() == consensus::Raft::Role::kRecovering;
   loop_.metrics().set_ready(!is_recovering &&
                             loop_.GetMonotonicTimeUs() < session_->lease_expiry_us());
-  // A deployment may start its workers, or run init, only once the coordinators are healthy.
+  // A deployment may start its workers, or run init, only once /health names that step.
   member_->set_awaits_first_worker(MayHaveOldDisks() && primary_->registrar().AwaitsWorkers() &&
                                    primary_->MayOpenSessions() && !snapshot_->IsOutdated());
   const char* awaited_step = nullptr;

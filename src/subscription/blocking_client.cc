@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <mutex>
 
 namespace kintsugi::subscription {
 namespace {
@@ -55,6 +56,9 @@ Result<BlockingClient> BlockingClient::Connect(const std::string& connection_str
     values.push_back(value.c_str());
   }
   names.push_back(nullptr);
+  // Without a hook and sslpassword, OpenSSL would ask the terminal for the passphrase of sslkey.
+  static std::once_flag hook_flag;
+  std::call_once(hook_flag, PQsetSSLKeyPassHook_OpenSSL, PQdefaultSSLKeyPassHook_OpenSSL);
   BlockingClient client(PQconnectdbParams(names.data(), values.data(), /*expand_dbname=*/1),
                         std::move(stop));
   PGconn* const connection = client.connection_.get();

@@ -11,6 +11,7 @@ import socket
 import subprocess
 import tempfile
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -23,6 +24,7 @@ BINARY = Path(os.environ.get("KINTSUGI_BINARY", REPOSITORY / "build" / "kintsugi
 PARCEL_WORKLOAD = REPOSITORY / "workloads" / "parcel"
 POSTGRES_BINARIES = Path("/usr/lib/postgresql/15/bin")
 PORT_BLOCK_SIZE = 10
+LOGIN_TIMEOUT_S = 10
 # For tests that inject no fault: a pause of the machine then causes no failover.
 LONG_TIMEOUTS = {"failure_timeout_ms": 3000, "session_lease_ms": 20000}
 CRASH_PATTERN = re.compile(r"check failed|\*\*\* SIG|Sanitizer|runtime error:")
@@ -198,7 +200,16 @@ class Cluster:
         """Connects to the coordinator with that index, or that name."""
         is_name = isinstance(coordinator, str)
         url = self.get_node(coordinator)["url"] if is_name else self.urls[coordinator]
-        return psycopg.connect(url, autocommit=autocommit, connect_timeout=10, **options)
+        deadline = time.monotonic() + LOGIN_TIMEOUT_S
+        while True:
+            try:
+                return psycopg.connect(url, autocommit=autocommit, connect_timeout=LOGIN_TIMEOUT_S,
+                                       **options)
+            except psycopg.OperationalError as error:
+                # After a long outage, a login does not wait for the coordinator's lease.
+                if "It has had no lease" not in str(error) or time.monotonic() > deadline:
+                    raise
+            time.sleep(0.05)
 
     def query(self, sql, parameters=None, coordinator=0):
         """Runs sql on a new connection, and returns its rows, or None if it has no result."""
@@ -246,6 +257,15 @@ class Cluster:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(self.get_node(name)["metrics_url"] + path, timeout=10) as response:
             return response.read().decode()
+
+    def fetch_health(self, name):
+        """Returns the status code and the text of /health, or None if the node does not answer."""
+        try:
+            return 200, self.fetch_http(name, "/health")
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode()
+        except OSError:
+            return None
 
     def get_metrics(self, name):
         lines = self.fetch_http(name, "/metrics").splitlines()

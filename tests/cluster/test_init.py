@@ -1,11 +1,11 @@
 """Only `kintsugi init` creates a cluster."""
 
-import contextlib
 import shutil
 
+import psycopg
 import pytest
 
-from harness import run_kintsugi, wait_until
+from harness import POSTGRES_BINARIES, run_command, run_kintsugi, wait_until
 from metadata_loss import wait_for_refusal
 
 
@@ -21,8 +21,7 @@ def run_init(cluster, *arguments):
 
 
 def is_awaiting_init(cluster, name):
-    with contextlib.suppress(OSError):
-        return cluster.fetch_http(name, "/health") == "waiting for kintsugi init\n"
+    return cluster.fetch_health(name) == (503, "waiting for kintsugi init\n")
 
 
 @pytest.mark.parametrize("coordinator_count", [1, 3])
@@ -73,3 +72,18 @@ def test_cluster_start_creates_a_cluster_if_all_nodes_are_empty(start_cluster):
     erase_nodes(cluster)
     cluster.start()
     assert cluster.query_value("SELECT 1") == 1
+
+
+def test_a_waiting_coordinator_refuses_logins_and_names_the_cause(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1)
+    other = start_cluster(coordinators=1, workers=1)
+    erase_nodes(cluster)
+    cluster.start_node("coordinator-1", session_lease_ms=1000, request_timeout_ms=600_000)
+    with pytest.raises(psycopg.OperationalError, match="run kintsugi init"):
+        psycopg.connect(cluster.url, connect_timeout=30)
+    assert "rejecting connections" in run_command(
+        POSTGRES_BINARIES / "pg_isready", "--timeout=30", "-d", cluster.url, check=False).stdout
+    wait_until(lambda: "run kintsugi init" in run_kintsugi(
+        "status", "--dir", cluster.directory, check=False).stderr)
+    ports = [psycopg.conninfo.conninfo_to_dict(url)["port"] for url in (cluster.url, other.url)]
+    other.connect(host="127.0.0.1,127.0.0.1", port=",".join(ports)).close()

@@ -1,6 +1,5 @@
 """All voters start with old or empty disks, and no operator has declared a loss."""
 
-import contextlib
 import re
 import shutil
 from pathlib import Path
@@ -238,16 +237,14 @@ def test_a_declaration_that_was_not_needed_accepts_no_later_old_disk(start_clust
 
 
 @pytest.mark.parametrize("coordinator_count", [1, 3])
-def test_coordinators_are_healthy_before_the_first_worker_starts(start_cluster, coordinator_count):
+def test_coordinators_say_that_they_wait_for_the_first_worker(start_cluster, coordinator_count):
     cluster = start_cluster(coordinators=coordinator_count, workers=1)
     cluster.stop()
     names = cluster.get_node_names("coordinator")
     cluster.start_node(*names)
 
     def are_all_waiting():
-        with contextlib.suppress(OSError):
-            return all(cluster.fetch_http(name, "/health") == "waiting for a worker\n"
-                       for name in names)
+        return all(cluster.fetch_health(name) == (503, "waiting for a worker\n") for name in names)
 
     wait_until(are_all_waiting)
     assert not any(cluster.get_metrics(name)["kintsugi_ready"] for name in names)

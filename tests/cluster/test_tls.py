@@ -1,5 +1,6 @@
 """Certificates that nodes and the command-line tools accept, and those that they refuse."""
 
+import os
 import re
 import shutil
 import socket
@@ -7,6 +8,7 @@ import ssl
 import threading
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -107,6 +109,55 @@ def test_nodes_reload_a_renewed_certificate(start_cluster, certificates, tmp_pat
     cluster.connect(sslmode="verify-ca", sslrootcert=str(tmp_path / "root.crt")).close()
     cluster.restart("worker-1")
     wait_until(lambda: cluster.get_metrics("worker-1")["kintsugi_ready"])
+
+
+def copy_files(certificates, name, directory):
+    for suffix in ("crt", "key"):
+        shutil.copy(certificates / f"{name}.{suffix}", directory / "staged")
+        os.replace(directory / "staged", directory / f"node.{suffix}")
+
+
+def read_log(cluster, name):
+    return Path(cluster.get_node(name)["log_file"]).read_text()
+
+
+def test_rejected_certificate_is_not_served_to_sql_clients(start_cluster, certificates, tmp_path):
+    copy_files(certificates, "root", tmp_path)
+    shutil.copy(certificates / "root.crt", tmp_path)
+    cluster = start_cluster(coordinators=1, workers=1, **get_settings(tmp_path, "node", "root"))
+    copy_files(certificates, "ed25519", tmp_path)
+    wait_until(lambda: "no valid server certificate" in read_log(cluster, "coordinator-1"))
+    # This warning belongs to a later reload, so the previous one has ended.
+    (tmp_path / "node.crt").unlink()
+    wait_until(lambda: "could not load tls_certificate_file" in read_log(cluster, "coordinator-1"))
+    cluster.connect(sslmode="verify-ca", sslrootcert=str(tmp_path / "root.crt")).close()
+
+
+def test_reload_refuses_a_key_with_a_passphrase(start_cluster, certificates, tmp_path):
+    copy_files(certificates, "node", tmp_path)
+    cluster = start_cluster(coordinators=1, workers=1, **get_settings(tmp_path, "node"))
+    run_command("openssl", "pkey", "-in", certificates / "node.key", "-out", tmp_path / "node.key",
+                "-aes256", "-passout", "pass:example")
+    wait_until(lambda: "passphrase is not supported" in read_log(cluster, "coordinator-1"))
+    copy_files(certificates, "other", tmp_path)
+    wait_until(lambda: "reloaded the TLS files" in read_log(cluster, "coordinator-1"))
+    assert "pass phrase" not in read_log(cluster, "coordinator-1")
+
+
+def test_hung_read_of_a_certificate_is_no_stalled_disk(start_cluster, certificates, tmp_path):
+    library, marker = tmp_path / "hang.so", tmp_path / "hang"
+    run_command("cc", "-shared", "-fPIC", "-o", library, f'-DMARKER="{marker}"',
+                Path(__file__).with_name("hung_certificate_read.c"))
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, failure_timeout_ms=700,
+                            **get_settings(certificates, "node", "intermediate"))
+    cluster.terminate("worker-1")
+    with mock.patch.dict(os.environ, LD_PRELOAD=str(library), ASAN_OPTIONS=os.environ.get(
+            "ASAN_OPTIONS", "") + ":verify_asan_link_order=0"):
+        cluster.start_node("worker-1")
+    wait_until(lambda: cluster.fetch_health("worker-1") == (200, "ready\n"))
+    marker.touch()
+    wait_until(lambda: marker.stat().st_size >= 10, description="a read that hangs for 10 s")
+    assert "the disk has stalled" not in read_log(cluster, "worker-1")
 
 
 def test_the_authority_is_replaced_under_load(start_cluster, certificates, tmp_path):

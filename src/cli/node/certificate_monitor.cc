@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "common/log.h"
+#include "io/read_monitor.h"
 #include "io/tls_files.h"
 
 namespace kintsugi::cli {
@@ -34,6 +35,7 @@ int64_t ReloadFiles() {
 
 [[noreturn]] void MonitorCertificates(Metric& expiry_metric) {
   pthread_setname_np(pthread_self(), "certificates");
+  MonitoredRead::ExemptThread();  // The files may be on another disk than the data.
   for (int64_t last_hour_count = INT64_MAX;; std::this_thread::sleep_for(kCheckInterval)) {
     const int64_t expiry_time_seconds = ReloadFiles();
     expiry_metric.Set(expiry_time_seconds);

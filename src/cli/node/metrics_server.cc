@@ -102,11 +102,11 @@ std::string MetricsServer::BuildResponse(std::string_view request) const {
     return FormatHttpResponse("200 OK", kStatusPage, "text/html; charset=utf-8");
   }
   if (request.starts_with("GET /health ")) {
-    if (const char* step = registry.awaited_step(); step != nullptr && !registry.is_ready()) {
-      return FormatHttpResponse("200 OK", fmt::format("waiting for {}\n", step));
-    }
-    return registry.is_ready() ? FormatHttpResponse("200 OK", "ready\n")
-                               : FormatHttpResponse("503 Service Unavailable", "not ready\n");
+    if (registry.is_ready()) return FormatHttpResponse("200 OK", "ready\n");
+    const char* step = registry.awaited_step();
+    return FormatHttpResponse("503 Service Unavailable", step != nullptr
+                                                             ? fmt::format("waiting for {}\n", step)
+                                                             : "not ready\n");
   }
   return FormatHttpResponse("404 Not Found", "expected GET /metrics or GET /health\n");
 }

@@ -17,6 +17,11 @@ namespace {
 using Kind = pgwire::StartupPacket::Kind;
 using Parameters = std::vector<std::pair<std::string, std::string>>;
 
+// On this code libpq tries its next host, and pg_isready reports the server as rejecting.
+constexpr std::string_view kCannotConnectNow = "57P03";
+// A failover or a restart takes less than session_lease_ms and this margin.
+constexpr int64_t kRecoveryMarginMs = 5000;
+
 struct StartupRequest {
   std::string user_name;
   std::string database_name;
@@ -111,6 +116,27 @@ const catalog::Role* FindRole(const LoopContext& context, std::string_view name)
   return context.snapshot() == nullptr ? nullptr : context.snapshot()->catalog->FindRole(name);
 }
 
+// A login waits through a failover. In a longer outage it is refused at once, because the client's
+// connect_timeout would hide what the coordinator waits for.
+Task<Status> WaitForLease(LoopContext& context, int64_t lease_end_us) {
+  const NodeConfig& config = context.config();
+  const int64_t remaining_us =
+      lease_end_us + (config.session_lease_ms + kRecoveryMarginMs) * kMicrosecondsPerMillisecond -
+      context.loop().GetMonotonicTimeUs();
+  const int64_t request_timeout_us = config.request_timeout_ms * kMicrosecondsPerMillisecond;
+  const Status status =
+      co_await context.metadata().WaitForLease(std::min(remaining_us, request_timeout_us));
+  if (status.ok()) co_return status;
+  Error error = status.error();
+  error.sqlstate = kCannotConnectNow;
+  if (remaining_us <= request_timeout_us) {
+    error.detail =
+        fmt::format("It has had no lease for {} s.",
+                    (context.loop().GetMonotonicTimeUs() - lease_end_us) / kMicrosecondsPerSecond);
+  }
+  co_return error;
+}
+
 }  // namespace
 
 Task<Result<Startup>> ReadStartup(ClientStream& stream,
@@ -137,7 +163,7 @@ Task<Result<Startup>> ReadStartup(ClientStream& stream,
 }
 
 Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, const Startup& startup,
-                                 const TlsContext* tls_context) {
+                                 const TlsContext* tls_context, int64_t lease_end_us) {
   const NodeConfig& config = context.config();
   stream.set_phase(ClientStream::Phase::kAuthentication);
   CO_ASSIGN_OR_RETURN(StartupRequest request, InterpretParameters(startup.packet.parameters));
@@ -158,7 +184,7 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
                               config.database_name) != nullptr) {
       login.unconfirmed_catalog = context.snapshot()->catalog;
     } else {
-      CO_RETURN_IF_ERROR(co_await context.WaitUntilServing());
+      CO_RETURN_IF_ERROR(co_await WaitForLease(context, lease_end_us));
     }
   }
   if (const catalog::Role* role = FindRole(context, request.user_name)) login.role = *role;

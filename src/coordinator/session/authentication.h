@@ -35,9 +35,10 @@ const std::string& GetSubscriptionWorkerPassword();
 Task<Result<Startup>> ReadStartup(ClientStream& stream,
                                   std::shared_ptr<const TlsContext> tls_context);
 
-// Runs SCRAM-SHA-256, up to and including AuthenticationOk. Every error is fatal.
+// Runs SCRAM-SHA-256, up to and including AuthenticationOk. Every error is fatal. If the
+// coordinator has no lease, `lease_end_us` is the monotonic time since which it has had none.
 Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, const Startup& startup,
-                                 const TlsContext* tls_context);
+                                 const TlsContext* tls_context, int64_t lease_end_us);
 
 // Whether `current_catalog` gives `role_id` the same password, attributes, roles and defaults.
 bool IsLoginUnchanged(catalog::RoleId role_id, catalog::ObjectId database_id,

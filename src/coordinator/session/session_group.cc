@@ -27,8 +27,12 @@ SessionGroup::SessionGroup(LoopContext& context, ServerState& server, size_t ind
           context.loop().metrics().AddGauge("kintsugi_sql_connections", "Connected SQL clients.")),
       migration_count_(context.loop().metrics().AddCounter(
           "kintsugi_sql_session_migrations_total", "Sessions that moved to another SQL thread.")),
+      lease_end_us_(context.loop().GetMonotonicTimeUs()),
       shutdown_timer_(context.loop()) {
-  context.metadata().AddListener(lifetime_.Guard([this] { ScheduleRetentionCheck(); }));
+  context.metadata().AddListener(lifetime_.Guard([this] {
+    lease_end_us_ = std::max(lease_end_us_, context_.metadata().lease_expiry_us());
+    ScheduleRetentionCheck();
+  }));
 }
 
 SessionGroup::~SessionGroup() = default;
@@ -87,7 +91,7 @@ Task<> SessionGroup::RunClient(Client& client, Task<Status> service) {
 }
 
 Task<Status> SessionGroup::ServeClient(Client& client) {
-  const auto tls_context = server_.tls_files ? server_.tls_files->GetContext() : nullptr;
+  const auto tls_context = server_.tls_files ? server_.tls_files->GetSqlContext() : nullptr;
   CO_ASSIGN_OR_RETURN(const Startup startup, co_await ReadStartup(client.stream, tls_context));
   if (startup.packet.kind == pgwire::StartupPacket::Kind::kCancelRequest) {
     // The client takes the end of this connection as the sign that the request has been delivered;
@@ -104,8 +108,8 @@ Task<Status> SessionGroup::ServeClient(Client& client) {
                     .message = "sorry, too many clients already",
                     .detail = fmt::format("This coordinator's max_connections is {}.", limit)};
   }
-  CO_ASSIGN_OR_RETURN(const Login login,
-                      co_await Authenticate(client.stream, context_, startup, tls_context.get()));
+  CO_ASSIGN_OR_RETURN(const Login login, co_await Authenticate(client.stream, context_, startup,
+                                                               tls_context.get(), lease_end_us_));
   // A superuser must be able to end other sessions.
   if (!login.role.is_superuser()) CO_RETURN_IF_ERROR(CheckProcessMemory(0));
   client.removal_timer.Cancel();

@@ -100,6 +100,8 @@ class SessionGroup {
   SessionMetrics session_metrics_;
   Metric& client_count_;
   Metric& migration_count_;
+  // The end of the latest lease, or the node's start.
+  int64_t lease_end_us_;
   int64_t report_time_us_ = 0;
   int64_t max_metadata_version_bytes_ = 0;
   bool is_shutting_down_ = false;

@@ -19,7 +19,9 @@ SqlServer::SqlServer(const NodeConfig& config, std::vector<LoopContext*> context
                      rpc::Credentials credentials, rpc::ChannelServer& node_port)
     : config_(config),
       state_(std::make_unique<ServerState>(contexts.size())),
-      session_directory_(std::make_unique<SessionDirectory>(*state_, std::move(credentials))) {
+      session_directory_(std::make_unique<SessionDirectory>(*state_, credentials)) {
+  // A reload that fails the check against tls_ca_file then changes neither port's certificate.
+  state_->tls_files = std::move(credentials.tls);
   // A pid from before a restart is then unlikely to name a new session.
   state_->processes.SkipIds(contexts.front()->loop().GetRandom());
   for (LoopContext* context : contexts) {
@@ -38,8 +40,7 @@ SqlServer::SqlServer(const NodeConfig& config, std::vector<LoopContext*> context
 SqlServer::~SqlServer() = default;
 
 Status SqlServer::Start() {
-  if (!config_.tls_certificate_file.empty()) {
-    // Clients prove their identity with passwords, so no certificate is requested from them.
+  if (state_->tls_files == nullptr && !config_.tls_certificate_file.empty()) {
     ASSIGN_OR_RETURN(state_->tls_files,
                      TlsFiles::Open(config_.tls_certificate_file, config_.tls_key_file, ""));
   }
