@@ -171,3 +171,12 @@ def test_demo_repairs_a_rack_and_cleans_up(tmp_path):
     ports.release()
     assert "shards degraded" in result.stdout and "Time to restore" in result.stdout
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("name, value", [
+    ("PGSERVICE", "reporting"), ("PGDATESTYLE", "ISO, DMY"), ("PGHOSTADDR", "127.0.0.2")])
+def test_commands_of_a_local_cluster_ignore_libpq_variables(module_cluster, monkeypatch, name,
+                                                            value):
+    monkeypatch.setenv(name, value)
+    run_kintsugi("status", "--dir", module_cluster.directory)
+    run_kintsugi("cluster", "start", "--dir", module_cluster.directory, timeout=30)

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <openssl/x509.h>
 #include <postgresql/libpq-fe.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <memory>
@@ -14,6 +15,16 @@ namespace {
 std::string GetEnvironmentValue(const char* name, const char* default_value) {
   const char* value = std::getenv(name);
   return value != nullptr ? value : default_value;
+}
+
+// No connection parameter overrides PGSERVICE, PGDATESTYLE or PGTZ.
+void RemoveLibpqVariables() {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view variable = *entry;
+    if (variable.starts_with("PG")) names.emplace_back(variable.substr(0, variable.find('=')));
+  }
+  for (const std::string& name : names) unsetenv(name.c_str());
 }
 
 Result<DatabaseUrl> ParseParameters(const std::string& text) {
@@ -71,10 +82,8 @@ Result<std::vector<DatabaseUrl>> SplitByHost(const DatabaseUrl& url) {
 Result<std::vector<DatabaseUrl>> ParseDatabaseUrls(const std::string& text, bool is_complete) {
   ASSIGN_OR_RETURN(DatabaseUrl url, ParseParameters(text));
   if (is_complete) {
-    url.insert({{"sslmode", "prefer"},
-                {"sslrootcert", "/nonexistent"},
-                {"channel_binding", "prefer"},
-                {"gssencmode", "disable"}});
+    RemoveLibpqVariables();
+    url.insert({{"sslrootcert", "/nonexistent"}, {"gssencmode", "disable"}});
   }
   RETURN_IF_ERROR(ResolveSystemRoots(url));
   return SplitByHost(url);

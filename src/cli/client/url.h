@@ -12,7 +12,8 @@ namespace kintsugi::cli {
 using DatabaseUrl = std::map<std::string, std::string>;
 
 // Parses a libpq connection string, and returns one entry for each of its hosts. The URL of a local
-// cluster `is_complete`: the TLS settings in the user's environment are for other servers.
+// cluster `is_complete`: the user's root certificate and PG* variables are for other servers, so
+// the process then loses those variables. No other thread may use the environment meanwhile.
 Result<std::vector<DatabaseUrl>> ParseDatabaseUrls(const std::string& text,
                                                    bool is_complete = false);
 

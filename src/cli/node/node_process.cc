@@ -95,6 +95,13 @@ Status SimulateReleaseFromEnvironment() {
   return {};
 }
 
+// A subscription logs in to its own coordinator through libpq, where no connection parameter
+// overrides these variables.
+void RemoveOverridingLibpqVariables() {
+  for (const char* name : {"PGSERVICE", "PGHOSTADDR", "PGDATESTYLE", "PGTZ", "PGGEQO"})
+    unsetenv(name);
+}
+
 [[noreturn]] void ExitProcess(int exit_code) {
   FlushLog();
   _exit(exit_code);
@@ -235,6 +242,7 @@ void FitSettingsToDescriptorLimit(NodeConfig& config) {
 Status RunNode(NodeConfig config) {
   RETURN_IF_ERROR(ValidateConfig(config));
   RETURN_IF_ERROR(SimulateReleaseFromEnvironment());
+  RemoveOverridingLibpqVariables();
   LogLevel log_level{};
   ParseLogLevel(config.log_level, log_level);
   SetLogLevel(log_level);

@@ -9,7 +9,8 @@ namespace {
 
 constexpr int64_t kTickIntervalUs = 250 * kMicrosecondsPerMillisecond;
 
-// The settings override the defaults of the role and the database.
+// The parameters override the process's PG* variables, and the settings the defaults of the role
+// and the database.
 subscription::BlockingClient::Parameters MakeLogin(const NodeConfig& config,
                                                    const std::string& database_name) {
   const HostAndPort address = *ParseAddress(config.sql_listen_address);
@@ -22,13 +23,19 @@ subscription::BlockingClient::Parameters MakeLogin(const NodeConfig& config,
           {"password", GetSubscriptionWorkerPassword()},
           {"dbname", database_name},
           {"sslmode", config.sql_require_tls ? "require" : "disable"},
+          {"sslrootcert", "/nonexistent"},
+          {"sslcert", "/nonexistent"},
+          {"channel_binding", "prefer"},
+          {"gssencmode", "disable"},
+          {"target_session_attrs", "any"},
+          {"client_encoding", "UTF8"},
           {"application_name", "subscription worker"},
           {"options",
            "-c role=none -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 "
            "-c transaction_timeout=0 "
            "-c idle_in_transaction_session_timeout=0 -c default_transaction_read_only=off "
            "-c default_transaction_isolation=read\\ committed -c search_path=pg_catalog "
-           "-c client_encoding=UTF8 -c extra_float_digits=3"}};
+           "-c extra_float_digits=3"}};
 }
 
 metadata::Command MakeStatusCommand(uint32_t id, const subscription::WorkerStatus& status) {
