@@ -11,7 +11,10 @@ checked only in the latest backup: otherwise each check would begin another. `wa
 **A related fault.** Retention counted a backup that had lost an image as complete, and removed the last intact one before it. It now checks the inventories, and keeps that one.
 Waiting for a backup at `min_intact_backup_id` was rejected by reasoning: a backup can complete before the loss is noticed, and nothing could free a full directory meanwhile.
 
-**Cost.** Retention lists one backup's files, and may keep more than `retained_count` backups until an intact one completes. If all copies of a point's metadata are deleted while
-`restorable_until` stands still at that point, the status still shows it; `verify` and the restore refuse it.
+**Cost.** Retention lists one backup's files, and may keep more than `retained_count` backups until an intact one completes.
 
-**Tests.** In `test_backup_status.py`: `test_lost_metadata_segment_does_not_stop_the_restorable_point`, `test_damaged_identity_file_begins_no_backup` and `test_retention_keeps_the_last_intact_backup`.
+**A point without metadata.** If all copies of a point's metadata were deleted while `restorable_until` stood still at it, the status still showed it, although `verify` and the restore refused it. Each check now
+also looks for this coordinator's segment of that point. If that is gone, it reads the archive as a restore does, and `restorable_until` is NULL unless another copy has the point. The cost is that read in each check, until the point advances.
+
+**Tests.** In `test_backup_status.py`: `test_lost_metadata_segment_does_not_stop_the_restorable_point`, `test_restorable_point_is_withdrawn_with_the_last_copy_of_its_metadata`,
+`test_damaged_identity_file_begins_no_backup` and `test_retention_keeps_the_last_intact_backup`.

@@ -6,6 +6,7 @@
 
 #include "backup/archive_job.h"
 #include "backup/inventory.h"
+#include "backup/metadata_history.h"
 #include "backup/retention.h"
 #include "common/shrinkable_limit.h"
 #include "consensus/generation.h"
@@ -63,6 +64,18 @@ Result<ArchiveEnd> ReadArchiveEnd(const Archive& archive) {
   return end;
 }
 
+// Whether the archive cannot restore the point at `index`, which this coordinator has written to
+// the segment at `path`.
+Result<bool> IsPointLost(const Archive& archive, uint64_t index, const std::string& path) {
+  ASSIGN_OR_RETURN(const bool exists, archive.file_system().Exists(path));
+  if (exists) return false;
+  // Another coordinator's segment may have it.
+  const Result<MetadataHistory> history = MetadataHistory::Load(archive);
+  const Status status =
+      history.ok() ? history->FindRestorePoint(std::nullopt).status() : history.status();
+  return !status.ok() || history->restorable_index() < index;
+}
+
 // Returns the primary, unless only other coordinators can write.
 NodeId ChooseScheduler(const metadata::Snapshot& snapshot) {
   if (GetBackupError(snapshot, snapshot.primary_node_id).empty()) return snapshot.primary_node_id;
@@ -83,6 +96,9 @@ class MetadataArchiver::SegmentWriter {
   // Set if the last Write has written nothing, because the archive has this position and `current`
   // lacks it. Either this coordinator lags, or the voters have started with old disks.
   const std::optional<rpc::HistoryPosition>& unknown_position() const { return unknown_position_; }
+
+  // Of the last point that was written.
+  const std::string& segment_path() const { return segment_path_; }
 
   // Returns the age that the archive had for `backup_id` before the first Write, once, or zero.
   int64_t TakeArchivedAgeUs(BackupId backup_id) {
@@ -171,6 +187,7 @@ class MetadataArchiver::SegmentWriter {
                                               MakeSegmentName(point.index(), incarnation_, 0));
     ASSIGN_OR_RETURN(RecordWriter writer, archive_.CreateFile(path));
     writer_ = std::make_unique<RecordWriter>(std::move(writer));
+    segment_path_ = path;
     std::string payload = prefix_ = metadata::ExportContent(*snapshot_).SerializeAsString();
     written_references_ = snapshot_->references;
     metadata::ClusterContent rows;
@@ -205,6 +222,7 @@ class MetadataArchiver::SegmentWriter {
   BackupId backup_id_ = 0;
   uint64_t written_restorable_index_ = 0;
   std::unique_ptr<RecordWriter> writer_;
+  std::string segment_path_;
   std::optional<RecordWriter> written_file_;  // As of the last point of this backup.
   metadata::SnapshotPtr snapshot_;            // It has the content of the last point.
   std::string prefix_;                        // The first payload, without rows and time zones.
@@ -333,6 +351,9 @@ void MetadataArchiver::PublishProgress() {
   if (progress.complete_backup_id < settings.min_intact_backup_id()) {
     progress = {.checked_index = progress.checked_index, .status = progress.status};
   }
+  if (progress.restorable_index == state_.lost_index) {
+    progress.restorable_index = progress.restorable_time_us = 0;
+  }
   shared_progress_.Set(progress);
   metadata_.ReportBackupError(settings.backup_id(),
                               progress.status.ok() ? "" : progress.status.error().message);
@@ -394,8 +415,31 @@ Task<> MetadataArchiver::WritePoints() {
       std::tie(progress.restorable_index, progress.restorable_time_us) = recent_points.front();
     }
     progress.complete_backup_id = std::max(progress.complete_backup_id, point.complete_backup_id());
+    RecordSegment(point.index(), writer->segment_path());
     PublishProgress();
   }
+}
+
+void MetadataArchiver::RecordSegment(uint64_t index, const std::string& path) {
+  auto& paths = state_.segment_paths;
+  if (paths.empty() || paths.rbegin()->second != path) paths[index] = path;
+  const auto later = paths.upper_bound(state_.progress.restorable_index);
+  if (later != paths.begin()) paths.erase(paths.begin(), std::prev(later));
+}
+
+// While a shard holds the restorable point back, that point needs an earlier segment.
+Task<Status> MetadataArchiver::CheckRestorablePoint() {
+  const uint64_t index = state_.progress.restorable_index;
+  if (index == 0) co_return Status();
+  const auto is_lost = std::make_shared<bool>(false);
+  auto check = [archive = GetArchive(), index, path = state_.segment_paths.begin()->second,
+                is_lost]() -> Status {
+    ASSIGN_OR_RETURN(*is_lost, IsPointLost(archive, index, path));
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await RunArchiveJob(loop_, std::move(check), state_.check_status));
+  state_.lost_index = *is_lost ? index : 0;
+  co_return Status();
 }
 
 // The restorable point relies on the last complete backup, and on the one that is being written.
@@ -414,6 +458,7 @@ Task<> MetadataArchiver::CheckFiles() {
     auto check = [checker, backup_ids] { return checker->CheckShardFiles(backup_ids); };
     Status status = co_await RunArchiveJob(loop_, std::move(check), state_.check_status);
     const bool is_shard_file_lost = status.HasCode(sqlstate::kDataCorrupted);
+    if (status.ok()) status = co_await CheckRestorablePoint();
     if (status.ok()) {
       // No later point needs a metadata segment, so its loss matters only in the latest backup.
       auto check_metadata = [checker, id = settings.backup_id()] {

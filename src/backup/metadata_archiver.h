@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
+#include <string>
 #include <utility>
 
 #include "backup/archive.pb.h"
@@ -40,7 +42,9 @@ class MetadataArchiver {
   void UpdateRestorableIndex();
   void PublishProgress();
   Task<> WritePoints();
+  void RecordSegment(uint64_t index, const std::string& path);
   Task<> CheckFiles();
+  Task<Status> CheckRestorablePoint();
   Task<> RunSchedule();
 
   metadata::Client& metadata_;
@@ -64,6 +68,9 @@ class MetadataArchiver {
     // The (index, time) of the points that are not known to be restorable in the archive.
     std::deque<std::pair<uint64_t, int64_t>> recent_points;
     uint64_t restorable_index = 0;
+    // This process's segments by their first point's index, from that of progress.restorable_index.
+    std::map<uint64_t, std::string> segment_paths;
+    uint64_t lost_index = 0;  // A progress.restorable_index that the archive can no longer restore.
     CoverageTracker coverage;
     ClockReportTracker clocks;
     // The monotonic time at which MetadataPoint.backup_age_us of the last point's backup was zero.

@@ -133,6 +133,31 @@ def test_lost_metadata_segment_does_not_stop_the_restorable_point(start_cluster,
     assert_restore_matches(start_cluster, source, tmp_path)
 
 
+def test_restorable_point_is_withdrawn_with_the_last_copy_of_its_metadata(start_cluster, tmp_path):
+    def list_restorable_times():
+        return [source.query_value("SELECT restorable_until FROM kintsugi.get_backup_status()",
+                                   coordinator=index) for index in range(3)]
+
+    source = start_cluster(coordinators=3, workers=1, racks=1)
+    create_notes(source)
+    start_backup(source, tmp_path)
+    wait_until(lambda: all(list_restorable_times()))
+    source.kill("worker-1")
+    paths = list(tmp_path.glob("*/metadata/*/*"))
+    backup_id = start_stalled_backup(source, tmp_path)
+    wait_until(lambda: len(list(tmp_path.glob(f"*{backup_id}/metadata/*/*"))) >= 3)
+    assert get_status(source)["restorable_until"] is not None
+    contents = {path: path.read_bytes() for path in paths}
+    for path in paths:
+        path.unlink()
+    wait_until(lambda: not any(list_restorable_times()))
+    assert run_kintsugi("backup", "verify", tmp_path, check=False).returncode != 0
+    for path in paths:
+        if path.parent == paths[0].parent:
+            path.write_bytes(contents[path])
+    wait_until(lambda: all(list_restorable_times()))
+
+
 def test_damaged_identity_file_begins_no_backup(start_cluster, tmp_path):
     source = start_cluster(**SMALL)
     create_notes(source)
