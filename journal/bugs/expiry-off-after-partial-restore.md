@@ -1,4 +1,4 @@
-# H21: expiry stayed off after a partial restore (open)
+# H21: expiry stayed off after a partial restore (no full fix exists)
 
 **Found by:** the project's own documents, confirmed by a model.
 
@@ -13,6 +13,8 @@ sections of a whole one, in which an early delete would lose rows. A dump of 0.4
 
 No rule of the server can do better. `pg_restore --table=parent` sends the same statements whether or not `--table=child` and `--section=post-data` follow, at any later time.
 If they do, a parent that has expired meanwhile makes the key fail, or was one that the key would have kept.
+The dump cannot carry more evidence either: `pg_restore` sends a table's entry unchanged, whichever other entries it selects. So any rule that ever deletes a row after the first restore
+loses that row in the second. The [manual](../../docs/dump.md#expiry-after-an-incomplete-restore) states the limit.
 
 **Attempts and wrong guesses.** A warning was rejected: by our reading `pg_restore` prints notices only with `--verbose`.
 

@@ -1,4 +1,4 @@
-# D23: expiry deleted rows during `pg_restore` (open)
+# D23: expiry deleted rows during `pg_restore`
 
 **Found by:** a model that tested backups independently.
 
@@ -8,18 +8,17 @@ key.
 **Cause.** The rule waited only for the keys that reference its table directly.
 
 **Fix.** A dump also records how many keys a delete can reach through actions, and the rule waits for those. Dumps of 0.4 lack
-that count, so their rules wait until the restoring session has ended. That wait first had no test and no effect, because nothing set the session's pid.
+that count, so their rules first waited until the restoring session had ended. That wait first had no test and no effect, because nothing set the session's pid.
 
-A model that checked histories then paused the restoring coordinator. Once its lease had expired, nobody asked it, and its session counted as ended. It is now asked too, and silence counts as a running restore.
-The cost: while that coordinator is down and not removed, a process that has not yet seen the restore's end does not apply those rules.
+A model that checked histories then paused the restoring coordinator. Once its lease had expired, nobody asked it, and its session counted as ended. It was then asked too, and silence counted as a running restore.
 
-**What remains.** A restore of such a dump that is interrupted between two keys, and continued in another session. No rule is right for it: the first part is, byte for byte, the
-whole dump of a database without the last key, whose expiry must start. All three cases are `test_expiry_of_a_legacy_dump_waits_for_its_last_key` in
-`tests/cluster/test_open_recovery_issues.py`, and the interrupted one is expected to fail.
+**Second fix.** That still deleted rows if such a restore was interrupted between two keys, and continued in another session. The first part is, byte for byte, the whole dump of a database without the last
+key. So a rule either starts too early in one case, or not at all in the other. It now takes the side that deletes nothing: the rule of a dump of 0.4 starts by itself only if no key to its table has an `ON DELETE` action, since
+its deletes then reach no uncounted key. Otherwise it stays off until it is set again, and the restore gets a warning. The wait for the session is deleted.
 
-**Attempts and wrong guesses.** Changing the meaning of `foreign_key_count` would have started the rules of old dumps even
-earlier. Leaving those rules off would break every complete restore instead, for rows that the dump still has.
+**Attempts and wrong guesses.** Changing the meaning of `foreign_key_count` would have started the rules of old dumps even earlier. We first rejected leaving those rules off, because that also
+affects complete restores. But a rule that is off costs one statement, and a deleted row a new restore. A session's clean end proves nothing: `psql` also says goodbye after Ctrl-C or an error.
 
-**Cost.** None measured.
+**Cost.** After any restore of a dump of 0.4, such a rule must be set again.
 
-**Test.** `tests/cluster/test_expiry.py`, `test_restored_expiry_waits_for_the_keys_that_its_cascades_reach`.
+**Tests.** `test_restored_expiry_waits_for_the_keys_that_its_cascades_reach` and `test_expiry_of_a_legacy_dump_starts_only_if_no_key_can_be_missing` in `tests/cluster/test_expiry.py`.

@@ -1,5 +1,6 @@
 """Expiry of old rows by the table options expire_column and expire_after."""
 
+import re
 import time
 
 import psycopg
@@ -196,3 +197,29 @@ def test_partial_restore_keeps_an_active_expiry(start_cluster, tmp_path):
     assert dump_and_restore() == [("scans_at_idx",)]
     assert dump_and_restore("--table=scans", "--table=suspended") == [("scans_at_expiry_idx",)]
     assert dump_and_restore() == [("scans_at_expiry_idx",)]
+
+
+@pytest.mark.parametrize("action, expected_rules", [("CASCADE", []), ("RESTRICT", [("accounts",)])])
+def test_expiry_of_a_legacy_dump_starts_only_if_no_key_can_be_missing(start_cluster, action,
+                                                                      expected_rules):
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.query(f"""
+        CREATE TABLE accounts (id int PRIMARY KEY, at timestamptz)
+            WITH (expire_column = at, expire_after = '1 minute');
+        CREATE TABLE invoices (id int PRIMARY KEY REFERENCES accounts ON DELETE {action});
+        CREATE TABLE payments (id int PRIMARY KEY REFERENCES invoices)""")
+    cluster.query("INSERT INTO accounts VALUES (1, '2000-01-01');"
+                  "INSERT INTO invoices VALUES (1); INSERT INTO payments VALUES (1)")
+    dump = run_command(POSTGRES_BINARIES / "pg_dump", cluster.url).stdout
+    dump = re.sub(r" reachable_key_count=\d+ expiry_state=active", "", dump)
+    cluster.query("DROP TABLE payments, invoices, accounts")
+    last_key_index = dump.rindex("ALTER TABLE ONLY public.payments")
+    result = run_command(POSTGRES_BINARIES / "psql", "--set=ON_ERROR_STOP=1", cluster.url,
+                         input=dump[:last_key_index])
+    rules_sql = "SELECT table_name FROM kintsugi.tables WHERE expire_after IS NOT NULL"
+    assert cluster.query(rules_sql) == expected_rules
+    assert "its rows do not expire until" in result.stderr
+    cluster.query(dump[last_key_index:].split(";")[0])
+    cluster.query("ALTER TABLE accounts SET (expire_column = at, expire_after = '1 minute')")
+    cluster.query("INSERT INTO accounts VALUES (2, '2000-01-01')")
+    wait_for_rows(cluster, "SELECT id FROM accounts", [(1,)])

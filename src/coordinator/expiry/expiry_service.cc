@@ -7,7 +7,6 @@
 #include "common/log.h"
 #include "coordinator/execution/expiry_lock.h"
 #include "coordinator/execution/table_locks.h"
-#include "coordinator/session/session_directory.h"
 #include "io/future.h"
 #include "types/values/interval.h"
 
@@ -89,27 +88,7 @@ Task<> ExpiryService::ServeWorker(NodeId node_id) {
   }
 }
 
-Task<bool> ExpiryService::IsRestoreRunning(const catalog::Expiry& expiry) {
-  const int64_t time_us = expiry.restore_time_us();
-  if (time_us == 0 || ended_restore_times_us_.contains(time_us)) co_return false;
-  rpc::SessionRequest request;
-  request.set_backend_pid(expiry.restore_backend_pid());
-  // A SQL session outlives a pause or a partition of its coordinator.
-  const Result<std::vector<SessionDirectory::Answer>> answers =
-      co_await context_.session_directory().SendRequest(context_, std::move(request), nullptr,
-                                                        /*includes_down=*/true);
-  for (const SessionDirectory::Answer& answer : *answers) {
-    if (!answer.status.ok()) co_return true;
-    for (const rpc::SessionDescription& session : answer.response.sessions()) {
-      if (session.backend_start_us() <= time_us) co_return true;
-    }
-  }
-  ended_restore_times_us_.insert(time_us);
-  co_return false;
-}
-
 Task<> ExpiryService::ExpireTable(const catalog::Table& table, NodeId node_id) {
-  if (co_await IsRestoreRunning(table.expiry())) co_return;
   TableLocks& locks = context_.table_locks();
   const sql::TableAccess access{.table_id = kExpiryLockId};
   TableLocks::Holder holder;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "coordinator/expiry/shard_expiry.h"
 
@@ -18,13 +17,10 @@ class ExpiryService {
   Task<> AssignWorkers();
   std::vector<NodeId> ListAssignedWorkers() const;
   Task<> ServeWorker(NodeId node_id);
-  // Whether the session that has restored `expiry` may still add foreign keys.
-  Task<bool> IsRestoreRunning(const catalog::Expiry& expiry);
   Task<> ExpireTable(const catalog::Table& table, NodeId node_id);
 
   LoopContext& context_;
   ExpiryMetrics metrics_;
-  std::set<int64_t> ended_restore_times_us_;
   std::map<NodeId, TaskScope> worker_tasks_;
   TaskScope tasks_;
 };

@@ -112,7 +112,6 @@ sql::ddl::EditContext SchemaEditor::MakeEditContext(
   sql::ddl::EditContext edit_context{
       .role_id = context.role_id,
       .session_role_id = context.session_role_id,
-      .backend_pid = context_.shards.GetProcessId(),
       .evaluation = context.evaluation,
       .statement = context.statement,
       .is_in_transaction_block = context.is_in_transaction_block,

@@ -58,15 +58,13 @@ int32_t SessionDirectory::MakeBackendPid(const LoopContext& context, int32_t pro
 }
 
 Task<Result<std::vector<SessionDirectory::Answer>>> SessionDirectory::SendRequest(
-    LoopContext& context, rpc::SessionRequest request, Cancellation* cancellation,
-    bool includes_down) {
+    LoopContext& context, rpc::SessionRequest request, Cancellation* cancellation) {
   std::map<std::string, std::string> addresses;
   const int32_t pid_range_index = request.backend_pid() / ProcessTable::kProcessIdLimit;
   // Range 0 has the sessions that began before their coordinator knew of its own membership.
   if (pid_range_index == 0) addresses.try_emplace(context.config().name);
   VisitPidRanges(*context.snapshot(), [&](const metadata::Node& node, int32_t range_index) {
-    if ((node.is_up || (includes_down && !node.IsForgotten()) ||
-         node.name == context.config().name) &&
+    if ((node.is_up || node.name == context.config().name) &&
         (!request.has_backend_pid() || range_index == pid_range_index)) {
       addresses[node.name] = node.address;
     }

@@ -32,10 +32,8 @@ class SessionDirectory {
 
   // Asks the coordinator of request.backend_pid(), or else all that are up. It checks no privilege,
   // and fails only if `cancellation`, which may be null, is cancelled.
-  // With `includes_down`, it also asks those whose lease has expired.
   Task<Result<std::vector<Answer>>> SendRequest(LoopContext& context, rpc::SessionRequest request,
-                                                Cancellation* cancellation,
-                                                bool includes_down = false);
+                                                Cancellation* cancellation);
   // Answers another coordinator. `channel` belongs to `loop`.
   Task<> ServeChannel(EventLoop& loop, std::unique_ptr<rpc::Channel> channel);
 

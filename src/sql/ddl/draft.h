@@ -73,7 +73,6 @@ struct Draft {
 struct EditContext {
   catalog::RoleId role_id = 0;
   catalog::RoleId session_role_id = 0;
-  int32_t backend_pid = 0;
   types::EvaluationContext evaluation;
   rpc::StatementContext statement;  // The same timestamps and settings.
   bool is_in_transaction_block = false;

@@ -78,9 +78,17 @@ Status ApplyExpiryFields(Editor& editor, catalog::Table* table, const std::strin
   ASSIGN_OR_RETURN(const uint32_t count, TakeNumber(fields, "foreign_key_count"));
   pending.set_foreign_key_count(count);
   // The dumps of version 0.4 lack this field.
-  if (!fields->contains("reachable_key_count")) return {};
-  ASSIGN_OR_RETURN(const uint32_t reachable_count, TakeNumber(fields, "reachable_key_count"));
-  pending.set_reachable_key_count(reachable_count);
+  if (fields->contains("reachable_key_count")) {
+    ASSIGN_OR_RETURN(const uint32_t reachable_count, TakeNumber(fields, "reachable_key_count"));
+    pending.set_reachable_key_count(reachable_count);
+  }
+  if (pending.reachable_key_count() < count) {
+    editor.AddNotice(
+        fmt::format("if a foreign key to table \"{}\" has an ON DELETE action, its rows do not "
+                    "expire until you set expire_column and expire_after again",
+                    table->name()),
+        "01000");
+  }
   // A rule that was suspended or pending in the dumped cluster waits for its index.
   if (TakeText(fields, "expiry_state") == "active" && count == 0)
     ActivateExpiryWithIndex(editor, table);
@@ -118,6 +126,26 @@ uint32_t CountReachableKeys(const catalog::Definitions& catalog, TableId table_i
     }
   }
   return count;
+}
+
+bool HasKeyWithDeleteAction(const catalog::Definitions& catalog, TableId table_id) {
+  for (const catalog::Table& table : catalog.tables) {
+    for (const catalog::Constraint& key : table.constraints()) {
+      if (key.referenced_table_id() == table_id && ChangesRows(key.on_delete())) return true;
+    }
+  }
+  return false;
+}
+
+// Whether every foreign key that could keep one of the table's rows is known to be restored.
+bool HasAllDumpedKeys(const catalog::Definitions& catalog, const catalog::Table& table) {
+  const catalog::PendingExpiry& pending = table.pending_expiry();
+  if (CountReferencingKeys(catalog, table.id()) < pending.foreign_key_count()) return false;
+  // A dump of version 0.4 counts only the keys that reference the table itself.
+  if (pending.reachable_key_count() < pending.foreign_key_count()) {
+    return !HasKeyWithDeleteAction(catalog, table.id());
+  }
+  return CountReachableKeys(catalog, table.id()) >= pending.reachable_key_count();
 }
 
 }  // namespace
@@ -203,25 +231,15 @@ Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement) {
   return {};
 }
 
-void ActivatePendingExpiries(const EditContext& context, catalog::Definitions* catalog) {
+void ActivatePendingExpiries(catalog::Definitions* catalog) {
   const auto is_affected = [&](const catalog::Table& table) {
     return table.has_pending_expiry() || table.expiry().provisional_index_id() != 0;
   };
   for (catalog::Table* table : catalog->tables.EditIf(is_affected)) {
     RemoveProvisionalIndex(table);
     if (!table->has_pending_expiry()) continue;
-    if (!table->has_expiry() &&
-        CountReferencingKeys(*catalog, table->id()) >=
-            table->pending_expiry().foreign_key_count() &&
-        CountReachableKeys(*catalog, table->id()) >=
-            table->pending_expiry().reachable_key_count()) {
+    if (!table->has_expiry() && HasAllDumpedKeys(*catalog, *table)) {
       *table->mutable_expiry() = table->pending_expiry().expiry();
-      if (table->pending_expiry().reachable_key_count() <
-          table->pending_expiry().foreign_key_count()) {
-        table->mutable_expiry()->set_restore_backend_pid(context.backend_pid);
-        table->mutable_expiry()->set_restore_time_us(context.evaluation.statement_timestamp +
-                                                     types::kEpochUnixMicroseconds);
-      }
       if (!CheckExpiry(*table).ok()) table->clear_expiry();
     }
     if (table->has_expiry()) table->clear_pending_expiry();

@@ -25,7 +25,7 @@ Status ApplyDumpAnnotations(Editor& editor, const ParsedStatement& statement);
 
 // Rows must not expire while a restore has yet to add the foreign keys that reference them. It
 // also removes the provisional indexes that have been replaced.
-void ActivatePendingExpiries(const EditContext& context, catalog::Definitions* catalog);
+void ActivatePendingExpiries(catalog::Definitions* catalog);
 
 // The number that tells `group` from the others in a dump. A restored group keeps its number.
 uint32_t GetDumpedGroupId(const catalog::CatalogData& catalog,

@@ -201,7 +201,7 @@ Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
   account.Attach();
   Editor editor(draft, context);
   RETURN_IF_ERROR(DispatchStatement(editor, statement));
-  ActivatePendingExpiries(context, &draft->catalog);
+  ActivatePendingExpiries(&draft->catalog);
   for (const catalog::Table& table : draft->catalog.tables) RETURN_IF_ERROR(CheckExpiry(table));
   RETURN_IF_ERROR(CheckExpiryTriggers(draft->catalog));
   RETURN_IF_ERROR(UpdateGlobalIndexes(draft));
