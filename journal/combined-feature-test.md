@@ -42,7 +42,7 @@ and the final rows must still be equal. But the replacement is not as strict as 
 
 It does hide a limit. A batch takes all the transactions that have arrived, up to 2 MiB, and an error does not make the next attempt's batch smaller. If its changes are applied one at a time,
 and failovers come faster than it commits, the subscription makes no progress. That does not explain 60 s of lag after the faults had ended, for which slow application on an overloaded machine is
-plausible but unproven. The known issues now list the limit. It has no test, since only a timing would show it.
+plausible but unproven. It has since been [fixed](bugs/subscription-falls-behind.md).
 
 ## Promises
 

@@ -19,14 +19,6 @@ struct MergedRow {
   Tuple values;
 };
 
-std::string EncodeKey(const TargetTable& table, const Tuple& row) {
-  std::string key;
-  for (const size_t index : table.key_indexes) {
-    key.append(1, static_cast<char>(row[index].kind)).append(row[index].text).append(1, '\0');
-  }
-  return key;
-}
-
 // Takes each value that `row` omits from `previous_row`, where that is not a placeholder.
 void FillUnchangedValues(const Tuple& previous_row, bool has_only_key, Tuple* row) {
   for (size_t index = 0; index < previous_row.size(); ++index) {
@@ -80,13 +72,19 @@ class TableChanges {
   }
 
   Status WriteNewValues(BlockingClient& client) const {
-    std::vector<const Tuple*> replaced_rows;
-    replaced_rows.reserve(replaced_rows_.size());
-    for (const Tuple& row : replaced_rows_) replaced_rows.push_back(&row);
-    RETURN_IF_ERROR(DeleteRows(client, *table_, replaced_rows));
+    RETURN_IF_ERROR(DeleteReplacedRows(client));
     RETURN_IF_ERROR(InsertRows(client, *table_, ListRows(Kind::kInsert)));
     const std::vector<const Tuple*> updated_rows = ListRows(Kind::kUpdate);
     return updated_rows.empty() ? Status() : UpdateRows(client, *table_, updated_rows);
+  }
+
+  // Has the effect of WriteNewValues and WriteDeletions, but removes every old value before it adds
+  // a new one.
+  Status WriteByReplacing(BlockingClient& client) const {
+    RETURN_IF_ERROR(DeleteReplacedRows(client));
+    RETURN_IF_ERROR(WriteDeletions(client));
+    RETURN_IF_ERROR(ReplaceRows(client, *table_, ListRows(Kind::kUpdate)));
+    return InsertRows(client, *table_, ListRows(Kind::kInsert));
   }
 
   Status WriteDeletions(BlockingClient& client) const {
@@ -94,6 +92,13 @@ class TableChanges {
   }
 
  private:
+  Status DeleteReplacedRows(BlockingClient& client) const {
+    std::vector<const Tuple*> rows;
+    rows.reserve(replaced_rows_.size());
+    for (const Tuple& row : replaced_rows_) rows.push_back(&row);
+    return DeleteRows(client, *table_, rows);
+  }
+
   std::vector<const Tuple*> ListRows(Kind kind) const {
     std::vector<const Tuple*> rows;
     for (const MergedRow& row : rows_) {
@@ -108,9 +113,11 @@ class TableChanges {
   std::unordered_map<std::string, size_t> indexes_;
 };
 
-// Class 23 has the violations of constraints.
-bool MayDependOnOrder(const Status& status) {
-  return status.HasCode(sqlstate::kNoDataFound) || status.error().sqlstate.starts_with("23");
+// Class 23 has the violations of constraints, and class 54 the limits of one statement.
+bool MaySucceedInHalves(const Status& status) {
+  const std::string& code = status.error().sqlstate;
+  return code == sqlstate::kNoDataFound || code == sqlstate::kOutOfMemory ||
+         code.starts_with("23") || code.starts_with("54");
 }
 
 }  // namespace
@@ -194,16 +201,24 @@ Status ChangeApplier::ApplyAlone(const Change& change) {
 
 Status ChangeApplier::ApplyInHalves(std::span<const Change> changes) {
   RETURN_IF_ERROR(client_.Execute("SAVEPOINT merged").status());
-  Status status = ApplyMerged(changes);
+  std::set<TableId> replaced_ids;
+  Status status = ApplyMerged(changes, replaced_ids);
+  for (size_t tried_count = 0;
+       changes.size() > 1 && tried_count < replaced_ids.size() && !status.ok();) {
+    tried_count = replaced_ids.size();
+    RETURN_IF_ERROR(client_.Execute("ROLLBACK TO merged").status());
+    status = ApplyMerged(changes, replaced_ids);
+  }
   if (status.ok()) return client_.Execute("RELEASE merged").status();
-  if (!MayDependOnOrder(status) || changes.size() == 1) return status;
+  if (!MaySucceedInHalves(status) || changes.size() == 1) return status;
   RETURN_IF_ERROR(client_.Execute("ROLLBACK TO merged; RELEASE merged").status());
   const size_t index = changes.size() / 2;
   RETURN_IF_ERROR(ApplyInHalves(changes.first(index)));
   return ApplyInHalves(changes.subspan(index));
 }
 
-Status ChangeApplier::ApplyMerged(std::span<const Change> changes) {
+Status ChangeApplier::ApplyMerged(std::span<const Change> changes,
+                                  std::set<TableId>& replaced_ids) {
   std::map<std::pair<int, std::string_view>, TableChanges> tables;
   for (const Change& change : changes) {
     const TargetTable& table = GetTable(change);
@@ -213,9 +228,15 @@ Status ChangeApplier::ApplyMerged(std::span<const Change> changes) {
     }
   }
   for (const auto& [order, rows] : tables) {
-    RETURN_IF_ERROR(rows.table().AddNameToError(rows.WriteNewValues(client_)));
+    const TargetTable& table = rows.table();
+    const Status status = replaced_ids.contains(table.id) ? rows.WriteByReplacing(client_)
+                                                          : rows.WriteNewValues(client_);
+    if (status.HasCode(sqlstate::kUniqueViolation) && table.can_replace_rows)
+      replaced_ids.insert(table.id);
+    RETURN_IF_ERROR(table.AddNameToError(status));
   }
   for (auto entry = tables.rbegin(); entry != tables.rend(); ++entry) {
+    if (replaced_ids.contains(entry->second.table().id)) continue;
     RETURN_IF_ERROR(entry->second.table().AddNameToError(entry->second.WriteDeletions(client_)));
   }
   return {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "catalog/catalog.h"
@@ -12,7 +13,8 @@ namespace kintsugi::subscription {
 // Writes a sequence of changes in the client's open transaction.
 //
 // It merges the changes of each row, and writes the results in few statements: inserts and updates
-// with parents first, and then deletes with children first. If that order violates a constraint,
+// with parents first, and then deletes with children first. If that order gives a duplicate key,
+// it deletes all of that table's changed rows, and inserts the new ones. After any other violation
 // it writes each half of the sequence in the same way, down to single changes. So the subscriber's
 // constraints stay enforced, and only a change that conflicts in the source's order fails.
 //
@@ -35,7 +37,9 @@ class ChangeApplier {
   bool CanMerge(const Change& change) const;
   Status ApplyAlone(const Change& change);
   Status ApplyInHalves(std::span<const Change> changes);
-  Status ApplyMerged(std::span<const Change> changes);
+  // It replaces the rows of the tables of `replaced_ids`, and adds one for which that may avoid its
+  // error.
+  Status ApplyMerged(std::span<const Change> changes, std::set<TableId>& replaced_ids);
 
   BlockingClient& client_;
   const catalog::Catalog& catalog_;

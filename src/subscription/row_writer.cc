@@ -10,6 +10,7 @@
 #include <map>
 #include <numeric>
 #include <tuple>
+#include <unordered_map>
 
 #include "subscription/source.h"
 
@@ -17,7 +18,10 @@ namespace kintsugi::subscription {
 namespace {
 
 constexpr size_t kMaxRowsPerStatement = 512;
+// A CASE expression compares each row with half of its statement's keys.
+constexpr size_t kMaxRowsPerCase = 128;
 constexpr size_t kMaxParameterCount = 8192;
+constexpr uint64_t kMaxReplacedBytes = 32 << 20;
 
 class ParameterList {
  public:
@@ -54,18 +58,70 @@ std::string QuoteColumns(const TargetTable& table, std::span<const size_t> index
   return QuoteNames(names);
 }
 
-// Row counts are powers of two, so that the statements share few plans.
-Status ExecuteInParts(BlockingClient& client, TupleList rows, size_t column_count,
-                      const std::function<std::string(TupleList, ParameterList&)>& render) {
-  const size_t max_count = std::min(kMaxRowsPerStatement, kMaxParameterCount / column_count);
+using StatementRenderer = std::function<std::string(TupleList, ParameterList&)>;
+
+// Returns the results of all parts together. Row counts are powers of two, so that the statements
+// share few plans.
+Result<QueryResult> QueryInParts(BlockingClient& client, TupleList rows, size_t column_count,
+                                 const StatementRenderer& render,
+                                 size_t max_row_count = kMaxRowsPerStatement) {
+  const size_t max_count = std::min(max_row_count, kMaxParameterCount / column_count);
+  QueryResult total;
   while (!rows.empty()) {
     const size_t count = std::bit_floor(std::min(rows.size(), max_count));
     ParameterList parameters;
     const std::string sql = render(rows.first(count), parameters);
-    RETURN_IF_ERROR(client.Execute(sql, parameters.values()).status());
+    ASSIGN_OR_RETURN(QueryResult part, client.Execute(sql, parameters.values()));
+    total.changed_row_count += part.changed_row_count;
+    std::ranges::move(part.rows, std::back_inserter(total.rows));
     rows = rows.subspan(count);
   }
-  return {};
+  return total;
+}
+
+Status ExecuteInParts(BlockingClient& client, TupleList rows, size_t column_count,
+                      const StatementRenderer& render) {
+  return QueryInParts(client, rows, column_count, render).status();
+}
+
+// Runs "`command` FROM table WHERE the key is that of one of `rows` `suffix`".
+Result<QueryResult> QueryByKeys(BlockingClient& client, const TargetTable& table, TupleList rows,
+                                std::string_view command, std::string_view suffix = "") {
+  const std::vector<size_t>& key = table.key_indexes;
+  return QueryInParts(client, rows, key.size(), [&](TupleList part, ParameterList& values) {
+    return fmt::format("{} FROM {} WHERE ({}) IN ({}){}", command, table.quoted_name,
+                       QuoteColumns(table, key), values.AddRows(part, key), suffix);
+  });
+}
+
+Status MakeMissingRowError() {
+  return MakeError(sqlstate::kNoDataFound, "an UPDATE of several rows does not match all");
+}
+
+// Assigns the columns of `indexes`. The last branch of each CASE gives the parameters their type.
+Status AssignColumns(BlockingClient& client, const TargetTable& table, TupleList rows,
+                     std::span<const size_t> indexes) {
+  const std::string key_names = QuoteColumns(table, table.key_indexes);
+  const auto render = [&](TupleList part, ParameterList& values) {
+    std::vector<std::string> keys, assignments;
+    for (const Tuple* row : part)
+      keys.push_back(values.AddRows(std::array{row}, table.key_indexes));
+    for (const size_t index : indexes) {
+      std::string branches;
+      for (size_t row_index = 0; row_index < part.size(); ++row_index) {
+        branches += fmt::format(" WHEN ({}) = {} THEN {}", key_names, keys[row_index],
+                                values.Add((*part[row_index])[index]));
+      }
+      assignments.push_back(fmt::format("{0} = CASE{1} ELSE {0} END",
+                                        QuoteName(table.source->column_names[index]), branches));
+    }
+    return fmt::format("UPDATE {} SET {} WHERE ({}) IN ({})", table.quoted_name,
+                       fmt::join(assignments, ","), key_names, fmt::join(keys, ","));
+  };
+  ASSIGN_OR_RETURN(const QueryResult result,
+                   QueryInParts(client, rows, table.key_indexes.size() + indexes.size(), render,
+                                kMaxRowsPerCase));
+  return result.changed_row_count == rows.size() ? Status() : MakeMissingRowError();
 }
 
 // Unlike a join with the new values, this sends each row only to its own shard.
@@ -137,26 +193,64 @@ Result<uint64_t> AssignValues(BlockingClient& client, const TargetTable& table,
   return result.changed_row_count;
 }
 
-// Deletes the rows that have the key of `old_row`, and returns their stored columns.
-Result<std::vector<Tuple>> TakeRows(BlockingClient& client, const TargetTable& table,
-                                    const Tuple& old_row) {
-  ParameterList key;
-  std::string sql = fmt::format("DELETE FROM {} WHERE {} RETURNING ", table.quoted_name,
-                                RenderKeyMatch(table, old_row, key));
+std::string RenderReturning(const TargetTable& table) {
+  std::string sql = " RETURNING ";
   for (const std::string& name : table.stored_column_names) {
     sql += fmt::format("{0} IS NULL, {0},", QuoteName(name));
   }
   sql.pop_back();
-  ASSIGN_OR_RETURN(const QueryResult deleted, client.Execute(sql, key.values()));
+  return sql;
+}
+
+std::vector<Tuple> ReadReturnedRows(QueryResult result) {
   std::vector<Tuple> rows;
-  for (const std::vector<std::string>& cells : deleted.rows) {
+  for (std::vector<std::string>& cells : result.rows) {
     Tuple& row = rows.emplace_back();
     for (size_t index = 0; index < cells.size(); index += 2) {
-      row.push_back(
-          {cells[index] == "t" ? Field::Kind::kNull : Field::Kind::kText, cells[index + 1]});
+      row.push_back({cells[index] == "t" ? Field::Kind::kNull : Field::Kind::kText,
+                     std::move(cells[index + 1])});
     }
   }
   return rows;
+}
+
+// Deletes the rows that have the key of `old_row`, and returns their stored columns.
+Result<std::vector<Tuple>> TakeRows(BlockingClient& client, const TargetTable& table,
+                                    const Tuple& old_row) {
+  ParameterList key;
+  const std::string sql = fmt::format("DELETE FROM {} WHERE {}{}", table.quoted_name,
+                                      RenderKeyMatch(table, old_row, key), RenderReturning(table));
+  ASSIGN_OR_RETURN(QueryResult deleted, client.Execute(sql, key.values()));
+  return ReadReturnedRows(std::move(deleted));
+}
+
+// Returns the index of each of the source's columns among the stored ones, or their count.
+std::vector<size_t> ListStoredIndexes(const TargetTable& table) {
+  const std::vector<std::string>& names = table.stored_column_names;
+  std::vector<size_t> indexes;
+  for (const std::string& name : table.source->column_names) {
+    indexes.push_back(std::ranges::find(names, name) - names.begin());
+  }
+  return indexes;
+}
+
+void CopyNewValues(const Tuple& new_row, std::span<const size_t> stored_indexes,
+                   Tuple& stored_row) {
+  for (size_t index = 0; index < new_row.size(); ++index) {
+    if (stored_indexes[index] < stored_row.size() && new_row[index].kind != Field::Kind::kUnchanged)
+      stored_row[stored_indexes[index]] = new_row[index];
+  }
+}
+
+// The source's changes do not show how large the omitted values are.
+Status CheckReplacedSize(BlockingClient& client, const TargetTable& table, TupleList rows) {
+  const std::string command = fmt::format("SELECT coalesce(sum(octet_length(concat({}))), 0)",
+                                          QuoteNames(table.stored_column_names));
+  ASSIGN_OR_RETURN(const QueryResult sizes, QueryByKeys(client, table, rows, command));
+  uint64_t size_bytes = 0;
+  for (const std::vector<std::string>& row : sizes.rows) size_bytes += std::stoull(row.at(0));
+  if (size_bytes <= kMaxReplacedBytes) return {};
+  return MakeError(sqlstate::kNoDataFound, "{} bytes are too many to replace", size_bytes);
 }
 
 // The inverse of TakeRows.
@@ -178,13 +272,7 @@ Result<uint64_t> MoveRow(BlockingClient& client, const TargetTable& table, const
                          const Tuple& new_row) {
   ASSIGN_OR_RETURN(std::vector<Tuple> rows, TakeRows(client, table, old_row));
   if (rows.empty() || (rows.size() > 1 && !table.key_indexes.empty())) return rows.size();
-  const std::vector<std::string>& names = table.source->column_names;
-  for (size_t stored_index = 0; stored_index < rows[0].size(); ++stored_index) {
-    const size_t index =
-        std::ranges::find(names, table.stored_column_names[stored_index]) - names.begin();
-    if (index < names.size() && new_row[index].kind != Field::Kind::kUnchanged)
-      rows[0][stored_index] = new_row[index];
-  }
+  CopyNewValues(new_row, ListStoredIndexes(table), rows[0]);
   RETURN_IF_ERROR(InsertStoredRows(client, table, rows));
   return 1;
 }
@@ -228,6 +316,14 @@ bool HasAllValues(const Tuple& row) {
   return std::ranges::count(row, Field::Kind::kUnchanged, &Field::kind) == 0;
 }
 
+std::string EncodeKey(const TargetTable& table, const Tuple& row) {
+  std::string key;
+  for (const size_t index : table.key_indexes) {
+    key.append(1, static_cast<char>(row[index].kind)).append(row[index].text).append(1, '\0');
+  }
+  return key;
+}
+
 Status InsertRows(BlockingClient& client, const TargetTable& table, TupleList rows) {
   if (rows.empty()) return {};
   std::string data;
@@ -253,14 +349,47 @@ Status UpdateRows(BlockingClient& client, const TargetTable& table, TupleList ro
         return Contains(table.key_indexes, index);
       });
   std::vector<const Tuple*> whole_rows;
+  std::map<std::vector<size_t>, std::vector<const Tuple*>> rows_by_columns;
   for (const Tuple* row : rows) {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < row->size(); ++index) {
+      if ((*row)[index].kind != Field::Kind::kUnchanged && !Contains(table.key_indexes, index))
+        indexes.push_back(index);
+    }
     if (can_upsert && HasAllValues(*row)) {
       whole_rows.push_back(row);
+    } else if (can_upsert && rows.size() > 1 && !indexes.empty()) {
+      rows_by_columns[std::move(indexes)].push_back(row);
     } else {
       RETURN_IF_ERROR(UpdateRow(client, table, *row, *row));
     }
   }
+  for (const auto& [indexes, partial_rows] : rows_by_columns) {
+    RETURN_IF_ERROR(AssignColumns(client, table, partial_rows, indexes));
+  }
   return UpsertRows(client, table, whole_rows);
+}
+
+Status ReplaceRows(BlockingClient& client, const TargetTable& table, TupleList rows) {
+  RETURN_IF_ERROR(CheckReplacedSize(client, table, rows));
+  ASSIGN_OR_RETURN(QueryResult deleted,
+                   QueryByKeys(client, table, rows, "DELETE", RenderReturning(table)));
+  std::vector<Tuple> stored_rows = ReadReturnedRows(std::move(deleted));
+  std::unordered_map<std::string, const Tuple*> rows_by_key;
+  for (const Tuple* row : rows) rows_by_key[EncodeKey(table, *row)] = row;
+  if (stored_rows.size() != rows.size()) return MakeMissingRowError();
+  const std::vector<size_t> stored_indexes = ListStoredIndexes(table);
+  Tuple key(stored_indexes.size());
+  for (Tuple& stored_row : stored_rows) {
+    for (const size_t index : table.key_indexes) {
+      if (stored_indexes[index] < stored_row.size()) key[index] = stored_row[stored_indexes[index]];
+    }
+    // This cluster may print a key differently than the source.
+    const auto found = rows_by_key.find(EncodeKey(table, key));
+    if (found == rows_by_key.end()) return MakeMissingRowError();
+    CopyNewValues(*found->second, stored_indexes, stored_row);
+  }
+  return InsertStoredRows(client, table, stored_rows);
 }
 
 Status UpdateRow(BlockingClient& client, const TargetTable& table, const Tuple& old_row,
@@ -287,11 +416,7 @@ Status UpdateRow(BlockingClient& client, const TargetTable& table, const Tuple& 
 Status DeleteRows(BlockingClient& client, const TargetTable& table, TupleList rows) {
   if (rows.empty()) return {};
   if (table.key_indexes.empty()) return DeleteRowsWithoutKey(client, table, rows);
-  const std::vector<size_t>& key = table.key_indexes;
-  return ExecuteInParts(client, rows, key.size(), [&](TupleList part, ParameterList& values) {
-    return fmt::format("DELETE FROM {} WHERE ({}) IN ({})", table.quoted_name,
-                       QuoteColumns(table, key), values.AddRows(part, key));
-  });
+  return QueryByKeys(client, table, rows, "DELETE").status();
 }
 
 }  // namespace kintsugi::subscription

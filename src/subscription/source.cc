@@ -112,6 +112,12 @@ Status Source::CreateSlot() {
 Status Source::DropSlot() {
   ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, WaitForInactiveSlot(/*ends_stream=*/false));
   if (!lsn) return {};
+  if (subscription_->may_share_slot()) {
+    return MakeError(
+        sqlstate::kObjectInUse,
+        "replication slot \"{}\" may belong to the subscription from which this one was restored",
+        subscription_->slot_name());
+  }
   return client_
       .Execute(fmt::format("DROP_REPLICATION_SLOT {} WAIT", QuoteName(subscription_->slot_name())))
       .status();

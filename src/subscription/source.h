@@ -25,8 +25,8 @@ class Source {
   // Fails with 42704 if a publication does not exist.
   Result<std::vector<PublishedTable>> ListTables();
   Status CreateSlot();
-  // Succeeds if the slot does not exist. Fails with 55006 if it keeps a stream, which may be that
-  // of the cluster from which this one was restored.
+  // Succeeds if the slot does not exist. Fails with 55006 if it keeps a stream, or may belong to
+  // the cluster from which this one was restored.
   Status DropSlot();
   // Begins a transaction that sees exactly the commits up to the returned position.
   Result<Lsn> BeginSnapshot(const std::string& temporary_slot_name);

@@ -95,6 +95,9 @@ Result<TargetTable> TargetTable::Resolve(const catalog::Catalog& catalog, uint32
     }
     target.has_unique_key |= !key.empty() && key == target.key_indexes;
   }
+  target.can_replace_rows =
+      target.has_unique_key && !target.has_unsubscribed_child &&
+      std::ranges::none_of(table->constraints(), &catalog::Constraint::is_not_valid);
   target.has_canonical_key = std::ranges::all_of(
       target.key_indexes, [&](size_t index) -> bool { return target.is_canonical[index]; });
   for (const catalog::Column& column : table->columns()) {

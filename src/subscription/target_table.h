@@ -32,6 +32,8 @@ struct TargetTable {
   std::vector<size_t> fixed_indexes;
   // Whether a table outside the subscription references it. Only such a key runs its actions.
   bool has_unsubscribed_child = false;
+  // Whether deleting and inserting a row again has the effect of an update.
+  bool can_replace_rows = false;
   TableId id = 0;
   std::vector<TableId> parent_ids;  // The tables that it references.
   // Higher than that of each table that it references, unless the references form a cycle.

@@ -15,7 +15,10 @@
 namespace kintsugi::subscription {
 namespace {
 
-constexpr size_t kBatchSizeBytes = 2 << 20;
+// A failover discards the open batch, so its size starts low, and follows the time that it takes.
+constexpr size_t kMinBatchSizeBytes = 4 << 10;
+constexpr size_t kMaxBatchSizeBytes = 2 << 20;
+constexpr absl::Duration kTargetBatchDuration = absl::Milliseconds(500);
 constexpr int kIdleTimeoutMs = 100;
 constexpr absl::Duration kStatusInterval = absl::Seconds(1);
 // It answers each status update, unless it is decoding a large transaction.
@@ -29,6 +32,13 @@ struct Batch {
   size_t size_bytes = 0;        // Of the messages since the last WriteBatch.
   uint64_t written_count = 0;   // If there are any, the target is in a transaction.
 };
+
+// Returns the size limit that follows a full batch. The two thresholds keep it from alternating.
+size_t AdaptBatchSize(size_t size_bytes, absl::Duration duration) {
+  if (duration < kTargetBatchDuration) return std::min(2 * size_bytes, kMaxBatchSizeBytes);
+  if (duration < 4 * kTargetBatchDuration) return size_bytes;
+  return std::max(size_bytes / 2, kMinBatchSizeBytes);
+}
 
 }  // namespace
 
@@ -142,6 +152,7 @@ class Worker::Thread {
   Status FollowStream(BlockingClient& stream, Target& target) {
     StreamDecoder decoder;
     Batch batch;
+    size_t batch_limit_bytes = kMinBatchSizeBytes;
     absl::Time receipt_time = absl::Now();
     absl::Time status_time = absl::InfinitePast();
     while (true) {
@@ -158,14 +169,16 @@ class Worker::Thread {
         batch.size_bytes += message->size();
         highest_seen_lsn_ = std::max(highest_seen_lsn_, decoder.source_lsn());
       }
-      const bool is_full = !batch.changes.empty() && batch.size_bytes >= kBatchSizeBytes;
+      const bool is_full = !batch.changes.empty() && batch.size_bytes >= batch_limit_bytes;
       bool is_status_due = now - status_time >= kStatusInterval;
       if (decoder.is_in_transaction()) {
-        if (is_full) RETURN_IF_ERROR(WriteBatch(batch, target));
+        if (!batch.changes.empty() && batch.size_bytes >= kMaxBatchSizeBytes)
+          RETURN_IF_ERROR(WriteBatch(batch, target));
       } else if (is_full || batch.written_count > 0 || (can_commit && message->empty()) ||
                  (is_status_due && decoder.complete_lsn() > target.progress().lsn)) {
         RETURN_IF_ERROR(WriteBatch(batch, target));
         RETURN_IF_ERROR(target.Commit({Progress::Phase::kStreaming, decoder.complete_lsn()}));
+        if (is_full) batch_limit_bytes = AdaptBatchSize(batch_limit_bytes, absl::Now() - now);
         // Passing an empty part of the log does not end a conflict that follows it.
         const uint64_t row_count = std::exchange(batch, {}).written_count;
         if (row_count > 0 || target.progress().lsn >= highest_seen_lsn_)

@@ -1,11 +1,14 @@
 """A subscription must end with the source's rows, whatever the order and form of its changes."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import psycopg
 import pytest
 
 from harness import wait_until
+from test_backup import restore_cluster, start_backup
 
 
 class Link:
@@ -301,14 +304,133 @@ def test_a_replaced_worker_does_not_truncate_the_tables(link):
     assert link.target.execute("TABLE parcels").fetchall() == [(1,)]
 
 
-def test_dropping_a_restored_subscription_leaves_the_slot_of_the_original(link):
+@pytest.mark.parametrize("state", ["ENABLE", "DISABLE"])
+def test_dropping_a_restored_subscription_leaves_the_slot_of_the_original(link, state):
     link.create_tables(COPIED_TABLES)
     link.subscribe()
     link.assert_tables_match()
+    link.target.execute(f"ALTER SUBSCRIPTION {link.name} {state}")
     with link.create_database(f"{link.name}_copy") as copy:
         copy.execute(f"CREATE SUBSCRIPTION restored CONNECTION '{link.source_url}' PUBLICATION p "
                      f"WITH (connect = false, slot_name = '{link.name}')")
         with pytest.raises(psycopg.errors.ObjectInUse):
             copy.execute("DROP SUBSCRIPTION restored")
+    link.target.execute(f"ALTER SUBSCRIPTION {link.name} ENABLE")
     link.source.execute(COPIED_ROWS)
     link.assert_tables_match()
+
+
+@pytest.mark.parametrize("claim", ["ENABLE", "SET (slot_name = {})"])
+def test_a_subscription_of_a_restored_backup_drops_only_a_slot_that_it_has_claimed(
+        start_cluster, postgres_url, tmp_path, claim):
+    original = Link(start_cluster(coordinators=1, workers=1), postgres_url)
+    copy = start_cluster(coordinators=1, workers=1)
+    with original.source, original.target:
+        original.subscribe()
+        start_backup(original.cluster, tmp_path)
+        original.cluster.stop()
+        restore_cluster(copy, tmp_path)
+        slot_sql = "SELECT count(*) FROM pg_replication_slots WHERE slot_name = %s"
+        with copy.connect(dbname=original.name) as connection:
+            with pytest.raises(psycopg.errors.ObjectInUse):
+                connection.execute(f"DROP SUBSCRIPTION {original.name}")
+            assert original.query_source(slot_sql, original.name) == 1
+            connection.execute(f"ALTER SUBSCRIPTION {original.name} {claim.format(original.name)}")
+            connection.execute(f"DROP SUBSCRIPTION {original.name}")
+            assert original.query_source(slot_sql, original.name) == 0
+
+
+def test_libpq_variables_of_a_coordinator_do_not_affect_its_subscriptions(start_cluster,
+                                                                          postgres_url):
+    cluster = start_cluster(coordinators=1, workers=1)
+    cluster.terminate("coordinator-1")
+    with mock.patch.dict(os.environ, PGHOSTADDR="127.0.0.2", PGSERVICE="reporting",
+                         PGDATESTYLE="ISO, DMY", PGTARGETSESSIONATTRS="primary"):
+        cluster.start_node("coordinator-1")
+    link = Link(cluster, postgres_url)
+    with link.source, link.target:
+        link.create_tables(COPIED_TABLES)
+        link.subscribe()
+        link.source.execute(COPIED_ROWS)
+        link.assert_tables_match()
+        link.target.execute(f"DROP SUBSCRIPTION {link.name}")
+
+
+WIDE_TABLE = """CREATE TABLE items (id int PRIMARY KEY, code int NOT NULL, amount numeric(8, 2),
+                                    label varchar(8), details json, note text)"""
+ITEM_COUNT = 200
+
+
+def wait_for_idle_slot(link):
+    wait_until(lambda: not link.query_source(
+        "SELECT active FROM pg_replication_slots WHERE slot_name = %s", link.name))
+
+
+def apply_backlog(link, statements, setup=""):
+    """Returns how many statements the cluster runs for the source's `statements`."""
+    link.create_tables(WIDE_TABLE)
+    link.source.execute("ALTER TABLE items ALTER note SET STORAGE EXTERNAL")
+    link.source.execute("INSERT INTO items SELECT n, n, 0, '', '{}', repeat(n::text, 3000) "
+                        f"FROM generate_series(1, {ITEM_COUNT}) n")
+    link.target.execute(setup)
+    link.subscribe()
+    link.assert_tables_match()
+    link.target.execute(f"ALTER SUBSCRIPTION {link.name} DISABLE")
+    wait_for_idle_slot(link)
+    link.source.execute(";".join(statements))
+    coordinators = link.cluster.get_node_names("coordinator")
+
+    def count_statements():
+        return sum(link.cluster.get_metrics(name)["kintsugi_sql_statements_total"]
+                   for name in coordinators)
+
+    first_count = count_statements()
+    end_lsn = link.query_source("SELECT pg_current_wal_lsn()")
+    link.target.execute(f"ALTER SUBSCRIPTION {link.name} ENABLE")
+    wait_until(lambda: link.query_source(
+        "SELECT confirmed_flush_lsn >= %s FROM pg_replication_slots WHERE slot_name = %s",
+        end_lsn, link.name))
+    count = count_statements() - first_count
+    link.assert_tables_match()
+    return count
+
+
+def test_updates_that_omit_a_wide_column_share_statements(link):
+    update = """UPDATE items SET amount = id / 3.0, label = nullif(id % 5, 0),
+                                 details = json_build_array(id)"""
+    assert apply_backlog(link, [update], distribute("items", "id")) < ITEM_COUNT / 2
+
+
+@pytest.mark.parametrize("setup", ["", distribute("items", "id")], ids=["plain", "distributed"])
+def test_updates_that_pass_a_unique_value_share_statements(link, setup):
+    statements = ["UPDATE items SET code = 0 WHERE id = 1",
+                  *(f"UPDATE items SET code = {index} WHERE id = {index + 1}"
+                    for index in range(1, ITEM_COUNT)),
+                  f"UPDATE items SET code = {ITEM_COUNT} WHERE id = 1",
+                  "DELETE FROM items WHERE id = 3; INSERT INTO items VALUES (1000, 2)"]
+    index = "CREATE UNIQUE INDEX ON items (code)"
+    assert apply_backlog(link, statements, setup + index) < ITEM_COUNT / 2
+
+
+def test_a_backlog_is_committed_in_parts(link):
+    link.create_tables("CREATE TABLE items (id int PRIMARY KEY)")
+    link.subscribe()
+    link.assert_tables_match()
+    link.target.execute(f"ALTER SUBSCRIPTION {link.name} DISABLE")
+    wait_for_idle_slot(link)
+    link.target.execute("INSERT INTO items VALUES (600)")
+    link.source.execute("""DO 'BEGIN FOR id IN 1..600 LOOP
+                               INSERT INTO items VALUES (id); COMMIT; END LOOP; END'""")
+    end_lsn = link.query_source("SELECT pg_current_wal_lsn()")
+    # The rest arrives while the first batch waits for this row.
+    with link.cluster.connect(dbname=link.name, autocommit=False) as holder:
+        holder.execute("INSERT INTO items VALUES (1)")
+        link.target.execute(f"ALTER SUBSCRIPTION {link.name} ENABLE")
+        wait_until(lambda: link.query_source(
+            "SELECT bool_or(sent_lsn >= %s) FROM pg_stat_replication WHERE application_name = %s",
+            end_lsn, link.name))
+        holder.close()
+    wait_until(lambda: "23505" in (link.get_status("last_error") or ""))
+    assert link.target.execute("SELECT count(*) FROM items").fetchone()[0] > 240
+    link.target.execute("DELETE FROM items WHERE id = 600")
+    link.assert_tables_match(expects_errors=True)

@@ -63,7 +63,6 @@ struct PreparedRestore {
 };
 
 // The new cluster's administrator replaces the backup's, and must not take another role's name.
-// A pending commit has a catalog of its own, which it publishes after the restore.
 Status ReplaceAdmin(const catalog::Role& admin, catalog::CatalogData& restored) {
   for (catalog::Role& role : *restored.mutable_roles()) {
     if (role.id() == admin.id()) {
@@ -76,11 +75,26 @@ Status ReplaceAdmin(const catalog::Role& admin, catalog::CatalogData& restored) 
                        admin.name());
     }
   }
+  return {};
+}
+
+// The cluster of the backup may still be using the slots.
+void DetachSubscriptions(catalog::CatalogData& restored) {
+  for (catalog::Subscription& subscription : *restored.mutable_subscriptions()) {
+    subscription.set_is_enabled(false);
+    subscription.set_may_share_slot(true);
+  }
+}
+
+Status AdaptCatalogs(const catalog::Role& admin, catalog::CatalogData& restored) {
+  RETURN_IF_ERROR(ReplaceAdmin(admin, restored));
+  DetachSubscriptions(restored);
+  // A pending commit has a catalog of its own, which it publishes after the restore.
   for (catalog::SchemaJob& job : *restored.mutable_schema_jobs()) {
     if (!job.has_commit()) continue;
     catalog::CatalogData data;
     KINTSUGI_CHECK(data.ParseFromString(job.commit().catalog()));
-    RETURN_IF_ERROR(ReplaceAdmin(admin, data));
+    RETURN_IF_ERROR(AdaptCatalogs(admin, data));
     job.mutable_commit()->set_catalog(data.SerializeAsString());
   }
   return {};
@@ -110,7 +124,7 @@ Result<PreparedRestore> PrepareClusterRestore(const backup::Archive& archive,
   ASSIGN_OR_RETURN(const auto history, backup::MetadataHistory::Load(archive));
   ASSIGN_OR_RETURN(backup::RestorePoint point,
                    history.FindRestorePoint(time_us, allows_incomplete_shards));
-  RETURN_IF_ERROR(ReplaceAdmin(admin, *point.content.mutable_catalog()));
+  RETURN_IF_ERROR(AdaptCatalogs(admin, *point.content.mutable_catalog()));
   PreparedRestore prepared{.time_us = point.time_us, .clock_warning = point.clock_warning};
   prepared.serialized_content = point.content.SerializeAsString();
   prepared.content = std::move(point.content);

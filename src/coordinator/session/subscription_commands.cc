@@ -116,6 +116,7 @@ Task<Status> CreateSubscription(SessionContext& session, const sql::ParsedStatem
   }
   subscription.set_slot_name(options.slot_name.value_or(node.subname()));
   subscription.set_is_enabled(options.enabled.value_or(connects));
+  subscription.set_may_share_slot(!connects);  // As in a dump.
   subscription.set_copies_data(options.copy_data.value_or(connects));
   if (!connects && (creates_slot || subscription.is_enabled() || subscription.copies_data())) {
     co_return MakeError(sqlstate::kSyntaxError,
@@ -164,8 +165,10 @@ Task<Status> AlterSubscription(SessionContext& session, const sql::ParsedStateme
     subscription.set_connection_string(node.conninfo());
   } else if (options.enabled) {
     subscription.set_is_enabled(*options.enabled);
+    if (*options.enabled) subscription.clear_may_share_slot();
   } else if (options.slot_name && node.kind() == pg_query::ALTER_SUBSCRIPTION_OPTIONS) {
     subscription.set_slot_name(*options.slot_name);
+    subscription.clear_may_share_slot();
   } else if (is_refresh && options.copy_data == false) {
     SourceAction refresh = [catalog = session.catalog](Source& source, Subscription& result) {
       return ListRelations(source, *catalog, result);
