@@ -20,7 +20,7 @@ and after a restart it correctly asked for a copy. The checker now allows that f
 
 - `SET STORAGE EXTERNAL` was acknowledged, and its copy of the rows then stopped the shard. It now reads every row first, as a change of type does.
 - `DROP`, `TRUNCATE` or `REINDEX` stopped the shard if the damaged page was among the table's first 32, which they read. Such a table is now detached unread, as a large one is.
-- A GIN index's postings are a table, so a lost page of them is not rebuilt, and `REINDEX` does not cover it. That stays: drop the index and create it again.
+- A GIN index's postings are a table, so a lost page of them [was not rebuilt](gin-page-is-not-rebuilt.md).
 
 **It came back in seed 3098,** and a reviewer, a model, found why. The fix had missed a write that reads the marker itself, such as an `UPDATE` of the lost row; only those that first read without locks were tested.
 SQLite rolls such a write back, and the connection keeps its error. The `BEGIN` that follows returned that error again, and replaced the statement's outcome with a storage fault. Each attempt thus cost a failover, a repair and the

@@ -9,7 +9,10 @@ If it has trimmed the common entry it fails, and is replaced: restarting its log
 
 **Rejected.** Starting a new witness at the removal's position. That needs a field in the metadata, is limited to 2 MiB, and leaves the entries on one disk during the resend.
 
-**Left.** A witness that replaces another after such a restart still starts at the leader's file.
+**A witness that replaced another after such a restart** still started at the leader's file, since only the earlier process knew where the former placement's log ended. So did the witness of a leader that a fault had restarted.
+Any earlier committed entry is a valid start, so such a leader now starts each new witness 2 MiB before the end of its log. That needs no field in the metadata, and is the limit that applies without a restart.
+It costs a resend of up to 2 MiB, for which commits wait, also to a witness that the restart has kept. `test_a_witness_that_follows_a_restart_of_its_leader_gets_the_earlier_writes` times out without it.
+It is no safety rule, and has no mutation: without it the takeover finds a gap, and waits.
 
 **Siblings.** `remove_worker` and `drain_worker` released a witness whose log was the only copy of an unavailable shard's writes. They now fail with `55006`.
 

@@ -90,6 +90,12 @@ std::vector<NodeId> AddFollowers(const Snapshot& snapshot,
   return follower_ids;
 }
 
+template <typename Key>
+int GetCount(const std::map<Key, int>& counts, Key key) {
+  const auto found = counts.find(key);
+  return found == counts.end() ? 0 : found->second;
+}
+
 }  // namespace
 
 std::string_view GetHost(const Node& node) {
@@ -213,6 +219,21 @@ bool PlacementPolicy::CanShareShard(NodeId left, NodeId right) const {
 bool PlacementPolicy::CanShareShard(NodeId id, const Members& peers) const {
   return std::ranges::all_of(peers.placements(),
                              [&](const Member& peer) { return CanShareShard(id, peer.node_id); });
+}
+
+Status PlacementPolicy::CheckRemainingMachines(const Snapshot& snapshot, NodeId node_id) const {
+  std::vector<NodeId> ids = ring_;
+  std::erase(ids, node_id);
+  std::set<size_t> machine_indexes;
+  for (const NodeId id : ids) machine_indexes.insert(locations_[id].machine_index);
+  const int64_t machine_count = std::ssize(machine_indexes);
+  const int placement_count = GetMaxPlacementCount(snapshot);
+  // On a single machine, placements may share it.
+  if (machine_count <= 1 || machine_count >= placement_count || std::ssize(ids) < placement_count)
+    return {};
+  return MakeError(sqlstate::kInsufficientResources,
+                   "cannot drain {}: each shard needs {} machines, and the other workers are on {}",
+                   snapshot.GetNodeName(node_id), placement_count, machine_count);
 }
 
 int PlacementPolicy::GetOverlap(NodeId id, const Members& peers) const {
@@ -361,22 +382,29 @@ NodeId PlacementPolicy::ChooseTarget(const Snapshot& snapshot, const WorkerLoads
                                      const TargetQuery& query) const {
   const Members peers = query.shard.members.ListPeers(query.leaving_id);
   NodeId best_id = 0;
-  std::tuple<bool, int, int64_t, int64_t, int64_t, int64_t> best_rank;
+  std::map<size_t, int> rack_failure_counts;
+  const TargetFailures no_failures;
+  const TargetFailures& failures = query.failures != nullptr ? *query.failures : no_failures;
+  for (const auto& [id, count] : failures) rack_failure_counts[locations_[id].rack_index] += count;
+  std::tuple<int, int, int, int64_t, int64_t, int64_t, int64_t> best_rank;
   // Returns whether the search may end.
   auto consider = [&](const std::vector<NodeId>& ids) {
     for (size_t k = 0; k < ids.size(); ++k) {
       NodeId id = ids[(query.shard.id + k) % ids.size()];  // Breaks ties differently per shard.
-      if (!IsValidTarget(snapshot, loads, query, id)) continue;
+      const int failure_count = GetCount(failures, id);
+      if (failure_count > query.max_failure_count || !IsValidTarget(snapshot, loads, query, id))
+        continue;
       const int64_t incoming_count = query.leaving_id == 0 ? loads[id].incoming_count : 0;
-      std::tuple rank{id == query.excluded_id,
+      std::tuple rank{failure_count + int{id == query.excluded_id},
                       GetOverlap(id, peers),
+                      GetCount(rack_failure_counts, locations_[id].rack_index),
                       incoming_count / kMaxIncomingCountDifference,
                       loads[id].placement_count,
                       query.sharing == nullptr ? 0 : query.sharing->GetCost(id, peers),
                       loads[id].incoming_bytes};
       if (best_id == 0 || rank < best_rank) std::tie(best_id, best_rank) = std::tie(id, rank);
     }
-    return best_id != 0 && best_id != query.excluded_id &&
+    return best_id != 0 && std::get<0>(best_rank) == 0 && std::get<2>(best_rank) == 0 &&
            !HasLowerOverlap(rack_worker_ids_, peers, GetOverlap(best_id, peers));
   };
   if (std::ranges::none_of(peers.placements(), [&](const Member& peer) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -29,6 +30,9 @@ struct WorkerLoad {
   double pressure = 0;         // See LoadModel.
 };
 using WorkerLoads = std::vector<WorkerLoad>;
+
+// How many repairs or moves of one shard to each worker have failed.
+using TargetFailures = std::map<NodeId, int>;
 
 // Even an empty placement takes some KiB of its worker's memory.
 inline constexpr int64_t kMaxWorkerPlacementCount = 100'000;
@@ -68,6 +72,10 @@ class PlacementPolicy {
   bool CanShareShard(NodeId left, NodeId right) const;
   bool CanShareShard(NodeId id, const Members& peers) const;
 
+  // Fails with 53000 if a drain of `node_id` could not end, because the other members are enough
+  // for a shard's placements but share too few machines.
+  Status CheckRemainingMachines(const Snapshot& snapshot, NodeId node_id) const;
+
   bool HasSeveralZones() const { return min_overlap_ == 0; }
   // The number of failure domains that two workers share: 0, 1 for the zone, or 2 with the rack.
   int GetOverlap(NodeId left, NodeId right) const {
@@ -99,6 +107,10 @@ class PlacementPolicy {
     int64_t max_placement_count = INT64_MAX;  // Of the target, before it receives this one.
     const RackSharing* sharing = nullptr;     // Decides between equally loaded workers.
     bool ignores_suspicion = false;
+    // Those workers rank last, and their racks last among those with the same overlap: the source
+    // may not reach them.
+    const TargetFailures* failures = nullptr;
+    int max_failure_count = INT32_MAX;
   };
   // A third placement in a zone that has another is probably temporary, so it must leave the worker
   // room to grow.

@@ -151,7 +151,9 @@ void Source::ChooseMethod(shard::Leader& leader) {
 }
 
 bool Source::CanReplayFrom(Lsn lsn, Epoch epoch) const {
-  if (lsn == 0 && !target_position_.had_entries()) return store_.last_lsn() == 0;
+  // A write logs the schema first, so a log without one has only epoch marks.
+  if (lsn == 0 && !target_position_.had_entries() && store_.state().schema_version() != 0)
+    return false;
   // Equal LSNs are the same entry only in the same epoch.
   if (lsn != 0 && store_.state().GetEpochAt(lsn) != epoch) return false;
   return lsn == store_.last_lsn() || IsLogWorthReplaying(lsn, /*divisor=*/1);

@@ -75,7 +75,10 @@ void Replicator::Configure(const rpc::ShardConfig& config) {
     requested_positions_.clear();
   }
   const Members members = rpc::DecodeMembers(config.members());
-  if (HasFollower() && !members.HasFollower()) ResetWitnessStart();
+  if (HasFollower() && !members.HasFollower()) {
+    is_witness_start_known_ = true;
+    ResetWitnessStart();
+  }
   ConfigureWitness(members.witness());
   std::erase_if(replicas_, [&](const Replica& replica) {
     if (replica.role == Role::kWitness || members.IsFollower(replica.node_id)) return false;
@@ -100,9 +103,11 @@ void Replicator::ConfigureWitness(const Witness& witness) {
   }
   std::erase_if(replicas_, [](const Replica& replica) { return replica.role == Role::kWitness; });
   if (witness.node_id == 0) return;
-  if (store_.log().appended_bytes() - witness_start_bytes_ > kMaxWitnessResendBytes ||
-      store_.log().GetFirstLsn() > witness_start_.lsn + 1 ||
-      witness_start_.lsn < store_.log().min_catch_up_lsn()) {
+  if (!is_witness_start_known_) {
+    RewindWitnessStart();
+  } else if (store_.log().appended_bytes() - witness_start_bytes_ > kMaxWitnessResendBytes ||
+             store_.log().GetFirstLsn() > witness_start_.lsn + 1 ||
+             witness_start_.lsn < store_.log().min_catch_up_lsn()) {
     KINTSUGI_PROBE("witness.starts_late");
     ResetWitnessStart();
   }
@@ -115,6 +120,19 @@ void Replicator::ResetWitnessStart() {
   witness_start_ = store_.GetPosition(
       KINTSUGI_SAFETY_RULE("witness_starts_at_commit") ? committed_lsn : store_.last_lsn());
   witness_start_bytes_ = store_.log().appended_bytes();
+}
+
+void Replicator::RewindWitnessStart() {
+  ResetWitnessStart();
+  Lsn lsn = std::max(host_.log().FindLsnBeforeTail(store_.shard_id(), kMaxWitnessResendBytes),
+                     store_.log().min_catch_up_lsn());
+  // The epoch before the log's first entry may be unknown.
+  for (; lsn < witness_start_.lsn; ++lsn) {
+    if (const std::optional<Epoch> epoch = host_.log().GetEpoch(store_.shard_id(), lsn)) {
+      KINTSUGI_PROBE("witness.starts_before_restart");
+      witness_start_ = {*epoch, lsn};
+    }
+  }
 }
 
 LogPosition Replicator::Pause() {
@@ -186,6 +204,14 @@ int64_t Replicator::GetFollowerAvailableDiskBytes() const {
 bool Replicator::HasFollower() const {
   return std::any_of(replicas_.begin(), replicas_.end(),
                      [](const Replica& replica) { return replica.role == Role::kFollower; });
+}
+
+bool Replicator::HasNewFollower(const rpc::ShardConfig& config) const {
+  const Members members = rpc::DecodeMembers(config.members());
+  return std::ranges::any_of(members.followers(), [this](const Member& member) {
+    const Replica* replica = FindReplica(member.node_id);
+    return replica == nullptr || replica->role != Role::kFollower;
+  });
 }
 
 bool Replicator::IsServing() const {

@@ -69,6 +69,9 @@ class Replicator {
   // Call it before anything is logged. Nothing is committed or answered until `mark_lsn` is.
   // `known_commit_lsn` is what an earlier leader has committed.
   void AwaitEpochMark(Lsn mark_lsn, Lsn known_commit_lsn);
+  // Call it before Configure() if an earlier leader of this placement has removed the last peer.
+  // Each new witness then gets as many earlier entries as commits may wait for.
+  void ForgetWitnessStart() { is_witness_start_known_ = false; }
   // Makes the replicas match `config`, which names this placement as the leader.
   void Configure(const rpc::ShardConfig& config);
   // Starts streaming to a repair target whose log ends at `last_lsn`.
@@ -93,6 +96,8 @@ class Replicator {
   Lsn commit_lsn() const { return commit_lsn_; }
   bool IsBacklogged() const;
   bool HasFollower() const;
+  // Whether Configure() would add a follower.
+  bool HasNewFollower(const rpc::ShardConfig& config) const;
   // False while answers wait for an epoch mark, or for a new witness.
   bool IsServing() const;
   // Whether reads need confirmations, and only those of the followers or the witness.
@@ -134,6 +139,7 @@ class Replicator {
   Replica& AddReplica(Replica::Role role, NodeId node_id, Lsn sent_lsn);
   void ConfigureWitness(const Witness& witness);
   void ResetWitnessStart();
+  void RewindWitnessStart();
   // Returns the highest LSN up to `durable_lsn` that the stored position covers, and asks for the
   // rest.
   Lsn LimitToStoredPosition(Lsn durable_lsn);
@@ -166,6 +172,7 @@ class Replicator {
   // A new witness's log starts after this entry, which the placements that were removed last have.
   LogPosition witness_start_;
   uint64_t witness_start_bytes_ = 0;  // ShardLog::appended_bytes() at that time.
+  bool is_witness_start_known_ = true;
   bool expects_follower_removal_ = false;
   std::vector<std::pair<uint64_t, Lsn>>
       requested_positions_;  // With the last LSN that each covers.

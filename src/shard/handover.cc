@@ -12,13 +12,16 @@ namespace {
 constexpr int64_t kMaxTransactionDurationUs = kMicrosecondsPerSecond;
 constexpr int64_t kMinHoldTimeoutUs = 40 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxHoldTimeoutUs = 1500 * kMicrosecondsPerMillisecond;
+// The measured transactions may have been open for long before the measurement.
+constexpr int64_t kSplitHoldFactor = 4;
 constexpr int64_t kUrgentTimeoutUs =
     kMicrosecondsPerSecond;  // For step 3, and at least for step 2.
 // For step 3 and the change of epoch.
 constexpr int64_t kShutdownMarginUs = 3 * kMicrosecondsPerSecond;
 constexpr int64_t kFirstRetryDelayUs = kMicrosecondsPerSecond;
 constexpr int kMaxRetryDoublings = 3;
-// A required handover has starved once it has taken both of these.
+// A required handover has starved once it has taken both of these. An optional one is declined
+// after the second.
 constexpr int kStarvationAttemptCount = 3;
 constexpr int64_t kStarvationTimeoutUs = 10 * kMicrosecondsPerSecond;
 // Replaying this many takes about a millisecond.
@@ -35,13 +38,19 @@ Handover::Output Handover::Step(const Input& input) {
   const bool is_postponed =
       input.is_required
           ? stage_ == Stage::kReplaying && input.has_long_reads && !is_starved_ && !input.is_urgent
-          : stage_ == Stage::kMeasuring;
+          : stage_ == Stage::kMeasuring && input.max_split_hold_us == 0;
   if (is_postponed && input.now_us - stage_start_time_us_ > kMaxTransactionDurationUs) {
     stage_ = Stage::kIdle;
   }
   if (stage_ <= Stage::kMeasuring) Measure(input, output);
   if (stage_ == Stage::kReplaying) AwaitReplay(input, output);
   if (stage_ == Stage::kHolding) HoldTransactions(input, output);
+  if (input.may_decline) {
+    if (!decline_time_us_) decline_time_us_ = input.now_us + kStarvationTimeoutUs;
+    output.declines =
+        input.now_us >= *decline_time_us_ &&
+        (stage_ <= Stage::kMeasuring || (stage_ == Stage::kReplaying && input.has_long_reads));
+  }
   return output;
 }
 
@@ -64,11 +73,14 @@ void Handover::Measure(const Input& input, Output& output) {
   const int64_t duration_us = input.now_us - stage_start_time_us_;
   is_starved_ = input.is_required && attempt_count_ >= kStarvationAttemptCount &&
                 input.now_us - first_attempt_time_us_ >= kStarvationTimeoutUs;
-  if (duration_us > kMaxTransactionDurationUs && !is_starved_ && !input.is_urgent) {
-    stage_ = Stage::kIdle;
-    return;
-  }
   hold_timeout_us_ = std::min(kMinHoldTimeoutUs + 2 * duration_us, kMaxHoldTimeoutUs);
+  if (duration_us > kMaxTransactionDurationUs && !is_starved_ && !input.is_urgent) {
+    if (input.max_split_hold_us == 0) {
+      stage_ = Stage::kIdle;
+      return;
+    }
+    hold_timeout_us_ = std::min(kSplitHoldFactor * duration_us, input.max_split_hold_us);
+  }
   SetStage(Stage::kReplaying, input.now_us);
   replay_round_count_ = 0;
   RequestReplay(input, output);

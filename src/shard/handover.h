@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/ids.h"
 
@@ -18,6 +19,8 @@ namespace kintsugi::shard {
 // A required one that has starved for a while lets the work that is open end once more, and then
 // also ends after step 3. So it aborts only work that overlaps other work, and never one long
 // transaction or read.
+// One that may be declined is given up once open work has postponed it for a while.
+// A split's aborts nothing, so it measures long transactions too, and holds new ones for longer.
 class Handover {
  public:
   // Which transactions may begin on the shard.
@@ -32,6 +35,9 @@ class Handover {
     int64_t now_us = 0;
     bool is_urgent = false;
     bool is_required = false;
+    bool may_decline = false;
+    // Not zero for a split: the longest time for which step 3 may hold transactions.
+    int64_t max_split_hold_us = 0;
     int64_t shutdown_timeout_us = 0;  // The time that an urgent handover has in all.
     Lsn last_lsn = 0;
     Lsn follower_applied_lsn = 0;
@@ -45,6 +51,7 @@ class Handover {
     bool marks_transactions = false;  // Mark the transactions and reads that are open now.
     bool requests_replay = false;     // Up to `last_lsn`.
     bool finalizes_log = false;       // Step() is not called again.
+    bool declines = false;            // The same. Nothing is held.
     Admission admission = Admission::kAll;
   };
 
@@ -71,6 +78,7 @@ class Handover {
   int attempt_count_ = 0;
   int64_t first_attempt_time_us_ = 0;
   bool is_starved_ = false;
+  std::optional<int64_t> decline_time_us_;
 };
 
 }  // namespace kintsugi::shard

@@ -22,13 +22,14 @@ const ShrinkableLimit<uint64_t> kMaxUnsyncedLogBytes("leader.max_unsynced_log_by
 }  // namespace
 
 Leader::Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config,
-               bool awaits_epoch_mark, Lsn known_commit_lsn)
+               bool awaits_epoch_mark, Lsn known_commit_lsn, bool was_sole)
     : context_{host, store, config.colocation_id(), config.leader_epoch()} {
   if (awaits_epoch_mark) {
     needs_epoch_mark_ =
         config.leader_epoch() > 1 && store.log().last_epoch() < config.leader_epoch();
     replicator_.AwaitEpochMark(store.last_lsn() + (needs_epoch_mark_ ? 1 : 0), known_commit_lsn);
   }
+  if (was_sole) replicator_.ForgetWitnessStart();
   Configure(config);
 }
 
@@ -61,7 +62,8 @@ void Leader::Configure(const rpc::ShardConfig& config) {
     context_.is_log_final = false;
     if (verifier_) std::exchange(verifier_, nullptr)->Refuse();
     handover_ = {};
-    last_snapshot_before_epoch_ = host_.snapshots().last_number();
+    if (replicator_.HasNewFollower(config))
+      last_snapshot_before_followers_ = host_.snapshots().last_number();
     participant_.SetAdmission(Handover::Admission::kAll);
   }
   writer_.set_epoch(context_.epoch);
@@ -71,17 +73,21 @@ void Leader::Configure(const rpc::ShardConfig& config) {
   queues_.RequestWake();
 }
 
-void Leader::Drain(NodeId successor_node_id, bool is_urgent) {
+bool Leader::Drain(NodeId successor_node_id, bool is_urgent, bool may_decline) {
   // The successor logs no mark, and relies on this leader's.
-  if (context_.is_log_final || needs_epoch_mark_) return;
+  if (context_.is_log_final || needs_epoch_mark_) return true;
   const Replica* follower = replicator_.FindReplica(successor_node_id);
   KINTSUGI_CHECK(follower != nullptr);
   // The follower can serve a snapshot only if it was this leader's follower when that was opened.
-  const bool has_older_snapshot = host_.snapshots().HasSnapshotUpTo(last_snapshot_before_epoch_);
-  StepHandover(
+  const bool has_older_snapshot =
+      host_.snapshots().HasSnapshotUpTo(last_snapshot_before_followers_);
+  const bool is_required = host_.cluster().IsNodeDraining(host_.cluster().own_node_id);
+  const Handover::Output output = StepHandover(
       {.now_us = host_.GetRunningTimeUs(),
        .is_urgent = is_urgent,
-       .is_required = host_.cluster().IsNodeDraining(host_.cluster().own_node_id),
+       .is_required = is_required,
+       // A new epoch would restart the verification.
+       .may_decline = may_decline && !is_urgent && !is_required && !verifier_,
        .shutdown_timeout_us = host_.config().shutdown_timeout_ms * kMicrosecondsPerMillisecond,
        .last_lsn = store_.last_lsn(),
        .follower_applied_lsn = follower->applied_lsn,
@@ -91,6 +97,7 @@ void Leader::Drain(NodeId successor_node_id, bool is_urgent) {
        .has_long_reads =
            reader_.GetSnapshotReadCount() != 0 || verifier_ || (has_older_snapshot && !is_urgent),
        .is_connection_idle = context_.MayLog() && !store_.is_busy() && !IsFrozen()});
+  return !output.declines;
 }
 
 void Leader::DrainForSplit(Lsn imported_lsn, bool awaits_import) {
@@ -100,13 +107,16 @@ void Leader::DrainForSplit(Lsn imported_lsn, bool awaits_import) {
                                     ? !context_.transactions.transactions().empty()
                                     : participant_.HasOpenTransactions();
   const bool was_holding = handover_.holds_transactions();
-  StepHandover({.now_us = host_.GetRunningTimeUs(),
-                .last_lsn = store_.last_lsn(),
-                .follower_applied_lsn = awaits_import ? Lsn() : imported_lsn,
-                .has_open_transactions = has_transactions,
-                .has_marked_transactions = participant_.HasMarkedTransactions(),
-                .is_connection_idle =
-                    !awaits_import && context_.MayLog() && !store_.is_busy() && !IsFrozen()});
+  StepHandover(
+      {.now_us = host_.GetRunningTimeUs(),
+       // A held write must not reach its timeout.
+       .max_split_hold_us = host_.config().request_timeout_ms * kMicrosecondsPerMillisecond / 2,
+       .last_lsn = store_.last_lsn(),
+       .follower_applied_lsn = awaits_import ? Lsn() : imported_lsn,
+       .has_open_transactions = has_transactions,
+       .has_marked_transactions = participant_.HasMarkedTransactions(),
+       .is_connection_idle =
+           !awaits_import && context_.MayLog() && !store_.is_busy() && !IsFrozen()});
   if (context_.is_log_final) split_.NoteFinalLog();
   if (was_holding && !handover_.holds_transactions()) queues_.RequestWake();
 }
@@ -117,7 +127,7 @@ void Leader::CancelDrain() {
   participant_.SetAdmission(Handover::Admission::kAll);
 }
 
-void Leader::StepHandover(const Handover::Input& input) {
+Handover::Output Leader::StepHandover(const Handover::Input& input) {
   const Handover::Output output = handover_.Step(input);
   if (output.marks_transactions) {
     participant_.MarkTransactions();
@@ -126,6 +136,7 @@ void Leader::StepHandover(const Handover::Input& input) {
   if (output.requests_replay) replicator_.AwaitReplay(store_.last_lsn());
   participant_.SetAdmission(output.admission);
   context_.is_log_final = output.finalizes_log;
+  return output;
 }
 
 bool Leader::HoldNewTransactions(bool should_hold) {

@@ -22,8 +22,9 @@ class Leader {
   // With `awaits_epoch_mark` it first commits an entry of its own epoch, which makes this log the
   // newer one in any later comparison. An earlier leader has committed the entries up to
   // `known_commit_lsn`.
+  // `was_sole` is whether the placement had lost its last peer before this leader started.
   Leader(Host& host, ShardStore& store, const rpc::ShardConfig& config, bool awaits_epoch_mark,
-         Lsn known_commit_lsn);
+         Lsn known_commit_lsn, bool was_sole);
 
   Epoch leader_epoch() const { return context_.leader_epoch; }
   Replicator& replicator() { return replicator_; }
@@ -39,8 +40,9 @@ class Leader {
   // Lets a repair target gain on the writers.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   // Steps the Handover, after which nothing is logged in this epoch. The successor must be a
-  // follower. Call it on every tick until IsDrained().
-  void Drain(NodeId successor_node_id, bool is_urgent);
+  // follower. Call it on every tick until IsDrained(), or until it returns false to decline a
+  // handover that is neither urgent nor required.
+  bool Drain(NodeId successor_node_id, bool is_urgent, bool may_decline);
   // Delays the transactions that start from now on, if there is a follower to take over. A handover
   // has precedence. Returns whether the call had an effect, which needs a poll.
   bool HoldNewTransactions(bool should_hold);
@@ -79,7 +81,7 @@ class Leader {
   bool UsesConnection() const { return scheduler_.has_resident() || writer_.is_busy(); }
 
  private:
-  void StepHandover(const Handover::Input& input);
+  Handover::Output StepHandover(const Handover::Input& input);
   void CheckConnectionOwner() const;
   bool PrepareState();
   void PollScheduler();
@@ -133,7 +135,7 @@ class Leader {
   bool has_blocked_first_write_ = false;
   bool is_throttled_ = false;
   Handover handover_;
-  uint64_t last_snapshot_before_epoch_ = 0;  // A number of the SnapshotRegistry.
+  uint64_t last_snapshot_before_followers_ = 0;  // A number of the SnapshotRegistry.
   int64_t last_tick_time_us_ = 0;
   uint64_t last_tick_wake_number_ = 0;  // An event number, of the last wake that a tick requested.
   // Whether the last poll lacked the time for a request that was queued before that wake.

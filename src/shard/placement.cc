@@ -43,6 +43,7 @@ void Placement::Configure(const rpc::ShardConfig& config) {
     store_.ReportFault(MakeError(sqlstate::kDataCorrupted, "an operator chose another copy"));
   }
   UpdateRole();
+  was_sole_ = is_active() && !members().HasFollower();
   if (is_new_epoch) {
     takeover_ = nullptr;
     known_commit_lsn_ = 0;
@@ -228,7 +229,7 @@ void Placement::UpdateRole() {
   }
   if (should_lead && !leader_) {
     leader_ = std::make_unique<Leader>(host_, store_, config(), protocol_.NeedsEpochMark(),
-                                       known_commit_lsn_);
+                                       known_commit_lsn_, was_sole_);
     leader_->history().set_predecessor(std::exchange(followed_leader_, {}));
   }
   if (should_follow && !follower_) {
@@ -361,7 +362,7 @@ bool Placement::StepProtocol() {
   const bool may_be_held =
       leader_ && !output.proposal->is_cooperative() && host_.cluster().is_suspected;
   if (leaves_one_placement && IsWitnessRunning()) {
-    // This sole placement has restarted. A new witness would lack the entries before its file's.
+    // This sole placement has restarted. A new witness might not get all earlier entries.
     *output.proposal->mutable_members()->mutable_witness() = config().members().witness();
   } else if (leaves_one_placement && !may_be_held && HasWitnessCandidate()) {
     RequestWitness(*output.proposal);
@@ -373,7 +374,13 @@ bool Placement::StepProtocol() {
 bool Placement::StepHandover() {
   if (!leader_) return false;
   if (!IsHandingOver() || !protocol_.MaySwap() || !store_.fault().ok()) return false;
-  leader_->Drain(protocol_.GetSuccessorNodeId(), /*is_urgent=*/is_stopping_);
+  // The request ends with the epoch, and so would a repair.
+  if (!leader_->Drain(protocol_.GetSuccessorNodeId(), /*is_urgent=*/is_stopping_,
+                      /*may_decline=*/!config().has_repair())) {
+    KINTSUGI_PROBE("placement.declines_handover");
+    Propose(protocol_.MakeProposal(members(), "open work postponed its handover"));
+    return false;
+  }
   if (leader_->IsDrained()) host_.Propose(protocol_.ProposeSwap());
   return true;
 }

@@ -130,6 +130,7 @@ class Placement {
 
   EarlyRequests early_requests_;
   bool was_active_ = false;
+  bool was_sole_ = false;  // Configure() updates it after the role.
   bool is_stopping_ = false;
   int64_t fault_retry_time_us_ = 0;
   Status last_cleared_fault_;

@@ -8,6 +8,7 @@
 #include "common/work_meter.h"
 #include "storage/execution/database.h"
 #include "storage/execution/dropped_trees.h"
+#include "storage/execution/posting_writer.h"
 #include "storage/execution/sqlite_connection.h"
 #include "storage/pages/compaction.h"
 #include "storage/pages/database_header.h"
@@ -24,9 +25,9 @@ constexpr uint64_t kPagesPerStep = 256;
 constexpr uint64_t kWorkPerStep = 150 * kPagesPerStep;
 
 struct Tree {
-  std::string name;
   PageNumber root_page_number;
-  bool is_index;
+  // The index whose REINDEX fills this tree from a table, or "".
+  std::string index_name;
 };
 
 // See "B-tree Pages" in https://sqlite.org/fileformat.html.
@@ -44,14 +45,17 @@ Result<std::vector<Tree>> ListTrees(const std::shared_ptr<PagePool>& pool,
   ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(pool, source, nullptr));
   Database database(std::move(connection));
   rpc::Statement query;
-  query.set_sql("SELECT name, rootpage, type = 'index' FROM sqlite_schema WHERE rootpage > 0");
+  query.set_sql(fmt::format(
+      "SELECT rootpage, iif(type = 'index', name, ifnull((SELECT name FROM sqlite_schema WHERE "
+      "tree.name GLOB '{0}*' AND type = 'index' AND '{0}' || name = tree.name), '')) "
+      "FROM sqlite_schema AS tree WHERE rootpage > 0",
+      kPostingTablePrefix));
   const ExecuteResult result = database.Execute(query);
   RETURN_IF_ERROR(result.status);
   std::vector<Tree> trees;
   types::RowReader reader(result.rows);
-  for (std::array<types::ValueView, 3> row; reader.ReadRow(row);) {
-    trees.push_back({std::string(row[0].bytes()), static_cast<PageNumber>(row[1].integer()),
-                     row[2].integer() != 0});
+  for (std::array<types::ValueView, 2> row; reader.ReadRow(row);) {
+    trees.push_back({static_cast<PageNumber>(row[0].integer()), std::string(row[1].bytes())});
   }
   return trees;
 }
@@ -100,9 +104,10 @@ Status RebuildIndexesAndFreelist(const std::shared_ptr<PagePool>& pool,
   std::vector<PageNumber> root_page_numbers = {1};
   for (const Tree& tree : trees) {
     root_page_numbers.push_back(tree.root_page_number);
-    if (!tree.is_index || FindTreePages(*writer, {tree.root_page_number}).ok()) continue;
+    if (tree.index_name.empty() || FindTreePages(*writer, {tree.root_page_number}).ok()) continue;
+    // A posting table has no rowid, so its pages are those of an index.
     RETURN_IF_ERROR(writer->WritePage(tree.root_page_number, MakeEmptyIndexRoot().data()));
-    script += fmt::format("; REINDEX main.\"{}\"", tree.name);
+    script += fmt::format("; REINDEX main.\"{}\"", tree.index_name);
   }
   ASSIGN_OR_RETURN(const std::vector<bool> is_used,
                    FindTreePages(*writer, std::move(root_page_numbers)));
@@ -144,7 +149,7 @@ Status CheckTablePages(const std::shared_ptr<PagePool>& pool,
   ASSIGN_OR_RETURN(const std::vector<Tree> trees, ListTrees(pool, snapshot));
   std::vector<PageNumber> root_page_numbers = {1};
   for (const Tree& tree : trees) {
-    if (!tree.is_index) root_page_numbers.push_back(tree.root_page_number);
+    if (tree.index_name.empty()) root_page_numbers.push_back(tree.root_page_number);
   }
   return FindTreePages(*snapshot, std::move(root_page_numbers)).status();
 }

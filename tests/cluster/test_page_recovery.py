@@ -1,5 +1,7 @@
 """A sole placement replaces the damaged pages that hold no row, and is then repaired."""
 
+import contextlib
+
 import psycopg
 import pytest
 
@@ -206,3 +208,37 @@ def test_a_write_of_a_lost_row_fails_without_a_failover(start_cluster):
     assert cluster.query(
         f"SELECT amount FROM items WHERE id >= {ROW_COUNT - 1} ORDER BY id") == [(3,), (2,)]
     assert cluster.query_value(epoch_query, [shard_id]) == epoch
+
+
+def test_a_lost_page_of_a_gin_index_is_rebuilt(start_cluster):
+    cluster = start_pair(start_cluster, coordinators=1, request_timeout_ms=10000)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, tags text[], content text)")
+    cluster.query("SELECT create_distributed_table('items', 'id', shard_count => 1)")
+    cluster.query("CREATE INDEX ON items USING gin (tags)")
+    cluster.query("INSERT INTO items SELECT n, ARRAY['tag-' || n], repeat('CONTENT-', 100) "
+                  f"FROM generate_series(1, {ROW_COUNT}) n")
+    shard_id = cluster.query_value("SELECT get_shard_id_for_distribution_column('items', 1)")
+    names = list_active_nodes(cluster, shard_id)
+    paths = [wait_for_checkpoint(cluster, name, shard_id) for name in names]
+    cluster.kill(*names)
+    for path in paths:
+        content = path.read_bytes()
+        pages = [content[offset:offset + PAGE_SIZE] for offset in range(0, len(content), PAGE_SIZE)]
+        # Bytes 3 and 4 are the cell count. The GIN index has the only full index leaves.
+        _, index = max((page[3:5], index) for index, page in enumerate(pages)
+                       if page[0] == INDEX_LEAF_PAGE_TYPE)
+        flip_bit(path, page_number=index + 1)
+    cluster.start_node(*names)
+    tags = ",".join(f"tag-{number}" for number in range(1, ROW_COUNT, 25))
+    search = f"SELECT count(*) FROM items WHERE tags && '{{{tags}}}'"
+
+    def run_search():
+        # The first reads of the page fail, and start its recovery.
+        with contextlib.suppress(psycopg.errors.DataCorrupted):
+            return cluster.query(search)
+
+    assert wait_until(run_search, description="a rebuilt index") == [(ROW_COUNT // 25,)]
+    wait_until(lambda: cluster.query(
+        "SELECT active_placement_count, is_damaged FROM kintsugi.shards WHERE shard_id = %s",
+        [shard_id]) == [(2, False)], timeout=60)
+    cluster.assert_placements_match()

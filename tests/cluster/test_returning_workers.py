@@ -61,6 +61,18 @@ def test_the_leader_of_an_unwritten_shard_rejoins_without_a_copy(start_cluster):
     assert cluster.query("SELECT DISTINCT bytes_copied FROM kintsugi.repairs") == [(0,)]
 
 
+def test_a_restarted_placement_of_an_unwritten_shard_rejoins_without_a_copy(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=3, repair_grace_ms=600000)
+    cluster.wait_for_redundancy()
+    leader = cluster.query_value("SELECT node_name FROM kintsugi.placements WHERE is_leader")
+    cluster.kill(leader)
+    wait_until(lambda: count_roles(cluster, leader) == (0, 0))
+    time.sleep(2)  # A copy has no bytes until the new leader's file has the mark of its epoch.
+    cluster.start_node(leader)
+    cluster.wait_for_redundancy()
+    assert cluster.query("SELECT DISTINCT bytes_copied FROM kintsugi.repairs") == [(0,)]
+
+
 def test_a_worker_that_returns_with_an_empty_disk_gets_its_share_again(start_cluster):
     cluster = start_cluster(workers=4, racks=4, repair_grace_ms=100)
     create_accounts(cluster, account_count=100, shard_count=SHARD_COUNT)

@@ -1,7 +1,7 @@
 """Online splits of shards."""
 
 import collections
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from psycopg import errors
@@ -185,6 +185,31 @@ def test_write_after_side_effects_runs_again_alone_if_it_meets_a_split(module_cl
         assert [writer.execute(unlock), writer.execute(unlock)] == [[(True,)], [(False,)]]
         writer.execute("SELECT pg_advisory_unlock_all()")
     assert cluster.query(f"SELECT value FROM {table} WHERE id > 2000") == [(1,), (1,)]
+
+
+def test_consecutive_long_transactions_do_not_postpone_a_split(module_cluster):
+    """Each commits only once the next has written the shard, or has waited for 2 s."""
+    cluster = module_cluster
+    create_items(cluster, "overlapped")
+    begin = "BEGIN; UPDATE overlapped SET value = value + 1 WHERE id = {}".format
+    with open_sessions(cluster, 3) as (operator, *writers):
+        shard_id = get_shard_id(operator.connection, "overlapped", 1)
+        writers[0].execute(begin(1))
+        split = operator.start_statement(f"SELECT kintsugi.split_shard({shard_id})")
+        for transaction_count in range(2, 30):
+            wait([split], timeout=1.5)
+            write = writers[1].start_statement(begin(transaction_count))
+            wait([write], timeout=2)
+            writers[0].execute("COMMIT")
+            write.result(60)
+            writers.reverse()
+            if count_shards(cluster, "overlapped") == 2:
+                break
+        shard_count = count_shards(cluster, "overlapped")
+        writers[0].execute("COMMIT")
+        split.result(60)
+    assert shard_count == 2
+    assert cluster.query_value("SELECT sum(value) FROM overlapped") == transaction_count
 
 
 def test_split_waits_for_a_transaction_and_can_be_cancelled(module_cluster):

@@ -113,6 +113,19 @@ def test_a_replacement_witness_gets_the_earlier_writes(start_cluster):
     assert cluster.query_value(SUM_QUERY) == 3 * ROW_COUNT
 
 
+def test_a_witness_that_follows_a_restart_of_its_leader_gets_the_earlier_writes(start_cluster):
+    cluster, shard_id, sole, former = start_with_restart(start_cluster)
+    cluster.query("UPDATE items SET amount = amount + 1")
+    witness, epoch = wait_for_witness(cluster, shard_id)
+    cluster.kill(witness)
+    wait_for_witness(cluster, shard_id, epoch + 1)
+    cluster.query("UPDATE items SET amount = amount + 1")
+    cluster.kill(sole)
+    cluster.start_node(former)
+    wait_for_takeover(cluster, shard_id, former)
+    assert cluster.query_value(SUM_QUERY) == 4 * LARGE_ROW_COUNT
+
+
 def test_a_shard_without_a_witness_is_reported(start_cluster):
     cluster, shard_id, sole, former = start_degraded(start_cluster)
 

@@ -179,5 +179,85 @@ TEST_F(SmallShardRestoreTest, RebalanceAfterAReturnDoesNotWaitForASuspectedSucce
   Execute("SELECT kintsugi.rebalance()");
 }
 
+TEST_F(SmallShardRestoreTest, DrainReplacesASuspectedSuccessor) {
+  CreateShards(96);
+  cluster_.network().SetExtraDelay(cluster_.workers()[1]->name(), 14 * kMillisecondUs);
+  scheduler_.RunFor(10 * kSecondUs);
+  ASSERT_EQ(SumMetric("kintsugi_workers_suspected"), 1);
+  Execute(fmt::format("SELECT kintsugi.drain_worker('{}')", cluster_.workers()[0]->name()));
+  EXPECT_EQ(SumMetric("kintsugi_workers_suspected"), 1);
+}
+
+// Only the workers of two racks do not reach each other.
+class BrokenRackLinkTest : public SmallShardRestoreTest {
+ protected:
+  void SetUp() override {
+    CreateShards(48);
+    simulated_->session.set_timeout_us(600 * kSecondUs);
+    for (const Machine* first : cluster_.workers()) {
+      for (const Machine* second : cluster_.workers()) {
+        if (first->config().rack != "rack-1" || second->config().rack != "rack-2") continue;
+        cluster_.network().CutLink(first->name(), second->name());
+        cluster_.network().CutLink(second->name(), first->name());
+      }
+    }
+    Execute("INSERT INTO items SELECT generate_series(1, 999)");
+    scheduler_.RunFor(90 * kSecondUs);
+  }
+};
+
+TEST_F(BrokenRackLinkTest, RepairsReachTheThirdRack) {
+  EXPECT_EQ(FetchValue("SELECT count(*) FROM kintsugi.shards WHERE active_placement_count < 2"),
+            "0");
+}
+
+TEST_F(BrokenRackLinkTest, RebalanceEnds) { Execute("SELECT kintsugi.rebalance()"); }
+
+TEST_F(BrokenRackLinkTest, DrainInTheThirdRackEnds) {
+  const auto worker = std::ranges::find(
+      cluster_.workers(), "rack-3", [](const Machine* machine) { return machine->config().rack; });
+  Execute(fmt::format("SELECT kintsugi.drain_worker('{}')", (*worker)->name()));
+}
+
+// A worker has returned, and one transaction on all shards postpones the handovers to it.
+class PostponedHandoverTest : public SmallShardRestoreTest {
+ protected:
+  void PostponeHandovers(int shard_count) {
+    CreateShards(shard_count);
+    returned_.HoldDown();
+    returned_.Crash(/*is_power_loss=*/false);
+    scheduler_.RunFor(10 * kSecondUs);
+    ASSERT_TRUE(writer_.QueryBlocking("BEGIN").ok());
+    ASSERT_TRUE(writer_.QueryBlocking("INSERT INTO items SELECT generate_series(1, 999)").ok());
+    returned_.ReleaseHold();
+    scheduler_.RunFor(5 * kSecondUs);
+  }
+  void TearDown() override { EXPECT_TRUE(writer_.QueryBlocking("COMMIT").ok()); }
+
+  Machine& returned_ = *cluster_.workers()[0];
+  Session writer_{&cluster_, &simulated_->verdict, "writer"};
+};
+
+TEST_F(PostponedHandoverTest, DrainOfTheSuccessorEnds) {
+  PostponeHandovers(48);
+  Execute(fmt::format("SELECT kintsugi.drain_worker('{}')", returned_.name()));
+}
+
+TEST_F(PostponedHandoverTest, RebalanceEnds) {
+  PostponeHandovers(96);  // Then some substitutes lead.
+  Execute("SELECT kintsugi.rebalance()");
+}
+
+TEST_F(PostponedHandoverTest, LeadershipsReturnAfterTheTransaction) {
+  PostponeHandovers(96);
+  scheduler_.RunFor(20 * kSecondUs);
+  ASSERT_TRUE(writer_.QueryBlocking("COMMIT").ok());
+  scheduler_.RunFor(45 * kSecondUs);
+  EXPECT_GE(std::stoi(FetchValue(fmt::format(
+                "SELECT count(*) FROM kintsugi.placements WHERE is_leader AND node_name = '{}'",
+                returned_.name()))),
+            14);
+}
+
 }  // namespace
 }  // namespace kintsugi::simulator

@@ -109,6 +109,8 @@ Task<Status> ReleaseVote(AdminCall& call, NodeId id) {
 
 Task<Result<RowBatch>> DrainWorker(AdminCall call) {
   CO_ASSIGN_OR_RETURN(Node node, FindNode(call, call.arguments[0], NodeRole::kWorker));
+  CO_RETURN_IF_ERROR(metadata::PlacementPolicy(*call.context.snapshot(), call.context.config())
+                         .CheckRemainingMachines(*call.context.snapshot(), node.id));
   metadata::Command command = MakeMembershipChange(node.id, metadata::DRAINING);
   command.mutable_membership_change()->set_min_remaining_worker_count(
       metadata::GetMaxPlacementCount(*call.context.snapshot()));

@@ -36,6 +36,9 @@ constexpr int kMaxEvictionsPerWorker = 16;
 constexpr int64_t kReturnIntervalUs = 30 * kMicrosecondsPerSecond;
 // Each catch-up takes a core, and these are not urgent, so large shards return one at a time.
 constexpr uint64_t kMaxReturningBytes = 32 << 20;
+constexpr int64_t kDeclinedSwapDelayUs = 30 * kMicrosecondsPerSecond;
+constexpr int64_t kFailedMoveRetentionUs = 600 * kMicrosecondsPerSecond;
+constexpr int kMaxRebalanceRetryCount = 2;
 constexpr int64_t kAnyDifference = -(int64_t{1} << 40);
 
 }  // namespace
@@ -57,6 +60,42 @@ void Balancer::OnApplied(const Snapshot& previous, const Changes& changes) {
     const Shard* shard = context_.state().FindShard(id);
     return shard != nullptr && shard->GetActiveCount() > shard->placement_count;
   });
+  if (context_.state().is_rebalancing && !previous.is_rebalancing) {
+    declined_at_us_.clear();
+    failed_moves_.clear();
+  }
+  RecordFailedMoves(changes);
+  for (const ShardId id : changes.shard_ids) {
+    const Shard* before = previous.FindShard(id);
+    if (before == nullptr || !before->is_swap_requested) continue;
+    const Shard* shard = context_.state().FindShard(id);
+    if (shard != nullptr && !shard->is_swap_requested &&
+        std::ranges::equal(shard->members.placements(), before->members.placements())) {
+      declined_at_us_[id] = context_.GetTimeUs();
+    }
+  }
+}
+
+void Balancer::RecordFailedMoves(const Changes& changes) {
+  for (const RepairId id : changes.repair_ids) {
+    const Repair* move = context_.state().repairs.Find(id);
+    if (move == nullptr || move->replaced_node_id == 0 ||
+        move->stage != Repair::Stage::kAbandoned || move->started_at_us == 0) {
+      continue;
+    }
+    FailedMoves& failed = failed_moves_[move->shard_id];
+    failed.last_time_us = context_.GetTimeUs();
+    ++failed.counts[move->target.node_id];
+  }
+}
+
+NodeId Balancer::ChooseMoveTarget(PlacementPolicy::TargetQuery query, bool is_optional) {
+  if (const auto failed = failed_moves_.find(query.shard.id); failed != failed_moves_.end()) {
+    query.failures = &failed->second.counts;
+  }
+  if (is_optional && context_.state().is_rebalancing)
+    query.max_failure_count = kMaxRebalanceRetryCount;
+  return context_.GetPolicy().ChooseTarget(context_.state(), loads_, query);
 }
 
 void Balancer::RecordAbsentWorkers() {
@@ -142,13 +181,14 @@ NodeId Balancer::ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min
   const State& state = context_.state();
   const PlacementPolicy& policy = context_.GetPolicy();
   const int overlap = policy.GetOverlap(leaving_id, shard.members.ListPeers(leaving_id));
-  return policy.ChooseTarget(
-      state, loads_,
+  const bool is_member = state.FindNode(leaving_id)->membership == MEMBER;
+  return ChooseMoveTarget(
       {.shard = shard,
        .leaving_id = leaving_id,
-       .max_overlap = state.FindNode(leaving_id)->membership == MEMBER ? overlap : INT32_MAX,
+       .max_overlap = is_member ? overlap : INT32_MAX,
        .max_placement_count = loads_[leaving_id].placement_count - min_difference,
-       .sharing = &*sharing_});
+       .sharing = &*sharing_},
+      /*is_optional=*/is_member);
 }
 
 std::optional<Balancer::Move> Balancer::ChooseMove(MoveCandidates& candidates, NodeId leaving_id,
@@ -201,17 +241,17 @@ void Balancer::RequestSwap(const Shard& shard, bool is_optional) {
   ticket_ = context_.Propose(MakeSwapCommand(shard, follower_id));
 }
 
-bool Balancer::ReplaceUnreachableFollower(const Shard& shard) {
+bool Balancer::ReplaceIneligibleFollower(const Shard& shard) {
   const NodeId follower_id = ChooseSuccessor(shard);
-  if (context_.CheckReachable(follower_id)) {
-    unreachable_since_us_.erase(follower_id);
+  if (context_.CheckReachable(follower_id) && !context_.suspects.contains(follower_id)) {
+    ineligible_since_us_.erase(follower_id);
     return false;
   }
   const int64_t now_us = context_.GetTimeUs();
-  const int64_t since_us = unreachable_since_us_.try_emplace(follower_id, now_us).first->second;
+  const int64_t since_us = ineligible_since_us_.try_emplace(follower_id, now_us).first->second;
   if (now_us - since_us < GetReachabilityTimeoutUs(context_.config)) return false;
-  const NodeId target_id = context_.GetPolicy().ChooseTarget(
-      context_.state(), loads_, {.shard = shard, .leaving_id = follower_id});
+  const NodeId target_id =
+      ChooseMoveTarget({.shard = shard, .leaving_id = follower_id}, /*is_optional=*/false);
   if (target_id == 0 || !context_.CheckReachable(target_id)) return false;
   RequestMove(shard, follower_id, target_id);
   has_postponed_swap_ = true;
@@ -273,15 +313,16 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
     if (!shard.members.IsFollower(node_id)) return shard.is_swap_requested;
     return shard.repair_id != 0 && state.repairs.Find(shard.repair_id)->replaced_node_id == node_id;
   });
-  // A quarantine lasts for minutes, for which only a drain waits.
-  const bool awaits_successors = state.FindNode(node_id)->membership == DRAINING;
+  // A quarantine lasts for minutes, and only a drain replaces such a successor.
+  const bool is_draining = state.FindNode(node_id)->membership == DRAINING;
   MoveCandidates candidates;
   for (ShardId id : shard_ids) {
     const Shard& shard = *state.FindShard(id);
     const bool has_role =
         swaps_leaders ? shard.leader().node_id == node_id : shard.members.IsFollower(node_id);
     if (has_role && IsMovable(shard) &&
-        (!swaps_leaders || awaits_successors || MayLead(ChooseSuccessor(shard)))) {
+        (!swaps_leaders || is_draining ||
+         (MayLead(ChooseSuccessor(shard)) && !HasDeclinedSwap(shard)))) {
       candidates[shard.members.ListPeers(node_id).leader().node_id].push_back(&shard);
     }
   }
@@ -299,9 +340,7 @@ bool Balancer::MoveAway(NodeId node_id, int64_t min_difference, bool swaps_leade
       RequestMove(shard, node_id, target_id);
       continue;
     }
-    if (state.FindNode(node_id)->membership == DRAINING && ReplaceUnreachableFollower(shard)) {
-      continue;
-    }
+    if (is_draining && ReplaceIneligibleFollower(shard)) continue;
     RequestSwap(shard);
     --loads_[node_id].placement_count;
     ++loads_[target_id].placement_count;
@@ -352,7 +391,7 @@ bool Balancer::ReturnDisplacedPlacements() {
         *shard, candidates.placements(), shard->displaced_node_id);
     const bool needs_swap = shard->leader().node_id == leaving_id;
     // A pending shard holds up all balancing, and a quarantine lasts for minutes.
-    if (needs_swap && !MayLead(ChooseSuccessor(*shard))) continue;
+    if (needs_swap && (!MayLead(ChooseSuccessor(*shard)) || HasDeclinedSwap(*shard))) continue;
     add_pending(*shard);
     needs_swap ? RequestSwap(*shard) : RequestMove(*shard, leaving_id, shard->displaced_node_id);
   }
@@ -382,11 +421,10 @@ bool Balancer::SeparatePlacements() {
         pending_count += shard.repair_id != 0;
         return;
       }
-      NodeId target_id =
-          policy.ChooseTarget(state, loads_,
-                              {.shard = shard,
-                               .leaving_id = follower.node_id,
-                               .max_overlap = shares_machine ? INT32_MAX : overlap - 1});
+      NodeId target_id = ChooseMoveTarget({.shard = shard,
+                                           .leaving_id = follower.node_id,
+                                           .max_overlap = shares_machine ? INT32_MAX : overlap - 1},
+                                          /*is_optional=*/true);
       if (target_id == 0) continue;
       RequestMove(shard, follower.node_id, target_id);
       ++pending_count;
@@ -437,7 +475,8 @@ void Balancer::BalanceLeaders() {
     const auto is_worth_swap = [&](const Shard& shard) {
       const NodeId successor_id = ChooseSuccessor(shard);
       return leader_count >= loads_[successor_id].leader_count + min_difference &&
-             IsSettled(shard) && MayLead(successor_id) && HasPromotionsLeft(successor_id) &&
+             IsSettled(shard) && !HasDeclinedSwap(shard) && MayLead(successor_id) &&
+             HasPromotionsLeft(successor_id) &&
              state.FindNode(successor_id)->membership == MEMBER &&
              !load_model_.IsLoaded(successor_id, context_.GetTimeUs());
     };
@@ -477,7 +516,9 @@ void Balancer::ShedLoad() {
   const State& state = context_.state();
   const auto find_follower = [&](NodeId leader_id, ShardId shard_id) -> NodeId {
     const Shard* shard = state.FindShard(shard_id);
-    if (shard == nullptr || shard->leader().node_id != leader_id || !IsSettled(*shard)) return 0;
+    if (shard == nullptr || shard->leader().node_id != leader_id || !IsSettled(*shard) ||
+        HasDeclinedSwap(*shard))
+      return 0;
     const std::span<const Member> followers = shard->members.followers();
     const NodeId id = std::ranges::min_element(followers, {}, [&](const Member& follower) {
                         return context_.index.loads()[follower.node_id].pressure;
@@ -520,7 +561,13 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   }
   const State& state = context_.state();
   ran_at_us_ = now_us;
-  if (!std::exchange(has_postponed_swap_, false)) unreachable_since_us_.clear();
+  if (!std::exchange(has_postponed_swap_, false)) ineligible_since_us_.clear();
+  std::erase_if(declined_at_us_, [&](const auto& entry) {
+    return !state.is_rebalancing && now_us - entry.second > kDeclinedSwapDelayUs;
+  });
+  std::erase_if(failed_moves_, [&](const auto& entry) {
+    return !state.is_rebalancing && now_us - entry.second.last_time_us > kFailedMoveRetentionUs;
+  });
   loads_ = context_.index.loads();
   sharing_.reset();
   decided_shard_ids_.clear();

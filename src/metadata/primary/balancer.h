@@ -32,6 +32,14 @@ class Balancer {
     NodeId target_id = 0;
   };
 
+  struct FailedMoves {
+    int64_t last_time_us = 0;
+    TargetFailures counts;
+  };
+
+  void RecordFailedMoves(const Changes& changes);
+  // A rebalance must end, so meanwhile an optional move gives up a target that keeps failing.
+  NodeId ChooseMoveTarget(PlacementPolicy::TargetQuery query, bool is_optional);
   // These return whether they have work in progress.
   bool ReturnDisplacedPlacements();
   bool SeparatePlacements();
@@ -58,6 +66,7 @@ class Balancer {
   }
   // Whether nothing is known against making the worker a leader.
   bool MayLead(NodeId id) const;
+  bool HasDeclinedSwap(const Shard& shard) const { return declined_at_us_.contains(shard.id); }
   // Returns the follower that should lead after a swap: a usable one that leads the fewest shards.
   NodeId ChooseSuccessor(const Shard& shard);
   NodeId ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min_difference);
@@ -71,9 +80,9 @@ class Balancer {
   // Leaves the swap to a later round unless every coordinator reaches the follower, and that has
   // promotions left. With `is_optional`, a recent check suffices.
   void RequestSwap(const Shard& shard, bool is_optional = false);
-  // For a leader that must leave: replaces a follower that a coordinator has not reached for too
-  // long, and which therefore cannot lead. Returns whether it requested that move.
-  bool ReplaceUnreachableFollower(const Shard& shard);
+  // For a leader that must leave: replaces a follower that has been suspected or unreachable for
+  // too long, and which therefore cannot lead. Returns whether it requested that move.
+  bool ReplaceIneligibleFollower(const Shard& shard);
   // Swaps the worker's leaders with healthy followers that all coordinators reach.
   void MoveLeadershipsAway(NodeId node_id);
   std::vector<NodeId> ListUsableWorkers();
@@ -84,7 +93,11 @@ class Balancer {
   std::set<ShardId> decided_shard_ids_;         // In this round.
   std::map<NodeId, int64_t> promotion_counts_;  // In this round.
   std::set<NodeId> absent_worker_ids_;          // Down or suspected since the last check.
-  std::map<NodeId, int64_t> unreachable_since_us_;  // Of followers, while swaps are postponed.
+  std::map<NodeId, int64_t> ineligible_since_us_;  // Of followers, while swaps are postponed.
+  // The shards whose leaders have declined a swap, and get no optional one for a while. A rebalance
+  // forgets none, so that it ends.
+  std::map<ShardId, int64_t> declined_at_us_;
+  std::map<ShardId, FailedMoves> failed_moves_;
   LoadModel load_model_;
   int64_t shed_at_us_ = 0;
   // At the last tick.

@@ -100,7 +100,8 @@ void RepairPlanner::UpdateNeed(ShardId id, const Shard* previous) {
     need.degraded_at_us = now_us;
     need.evicted_id = previous->evicted_node_id;
     need.needs_copy = false;
-    need.retry_at_us = need.target_failure_count = 0;  // The loss has ended the shard's repair.
+    need.retry_at_us = 0;  // The loss has ended the shard's repair.
+    need.target_failures.clear();
     for (const Member& placement : previous->members.placements()) {
       if (shard->IsActiveOn(placement.node_id) || placement.node_id == need.evicted_id) continue;
       context_.arbiter.RecordLostPlacement(placement.node_id, now_us);
@@ -153,12 +154,10 @@ void RepairPlanner::RecordFailure(const Repair& repair) {
   auto entry = needs_.find(repair.shard_id);
   if (entry == needs_.end() || entry->second.cancelled_repair_id == repair.id) return;
   Need& need = entry->second;
-  if (need.failed_target_id != repair.target.node_id) need.target_failure_count = 0;
-  need.failed_target_id = repair.target.node_id;
   need.needs_copy |= repair.end_reason == kNeedsCopyReason;
   // A suspect is expected to fail, and the arbiter decides when to give it up.
   if (repair.started_at_us != 0 && !context_.suspects.contains(repair.target.node_id)) {
-    ++need.target_failure_count;
+    ++need.target_failures[repair.target.node_id];
   }
   need.retry_at_us = context_.GetTimeUs() +
                      (kFirstRetryDelayUs << std::min(need.failure_count++, kMaxRetryDoublings));
@@ -173,8 +172,9 @@ bool RepairPlanner::MayFollowLog(NodeId id, ShardId shard_id, const Need& need) 
 
 NodeId RepairPlanner::FindReturnedPlacement(const Shard& shard, const Need& need) {
   for (NodeId id : shard.former_node_ids) {
-    bool has_failed =
-        id == need.failed_target_id && need.target_failure_count >= kMaxTargetFailureCount;
+    const auto failures = need.target_failures.find(id);
+    const bool has_failed =
+        failures != need.target_failures.end() && failures->second >= kMaxTargetFailureCount;
     if (id != 0 && id != need.evicted_id && !has_failed && MayFollowLog(id, shard.id, need) &&
         context_.GetHeardTimeUs(id) > need.degraded_at_us &&
         context_.GetPolicy().CanShareShard(id, shard.members) &&
@@ -232,7 +232,7 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
   // Of two missing placements, the one that was lost first is replaced first.
   const NodeId lost_id = shard.former_node_ids[shard.placement_count - shard.GetActiveCount() - 1];
   const bool is_absence_short = target_id == shard.former_node_ids[0] && need.may_rejoin &&
-                                need.target_failure_count == 0 &&
+                                need.target_failures.empty() &&
                                 context_.rejoining_shard_ids.size() < kMaxUnqueuedRejoinCount &&
                                 now_us - need.degraded_at_us < kMaxRejoinAbsenceUs;
   // One that waits for its activation must not keep the source's other shards waiting.
@@ -257,10 +257,10 @@ void RepairPlanner::Plan(const Shard& shard, Need& need) {
   }
   if (target_id == 0) {
     if (shard.members.HasFollower()) RefreshActiveBytes();
-    NodeId excluded_id =
-        need.target_failure_count > 0 ? need.failed_target_id : shard.former_node_ids[0];
-    target_id = context_.GetPolicy().ChooseTarget(state, context_.index.loads(),
-                                                  {.shard = shard, .excluded_id = excluded_id});
+    const NodeId excluded_id = need.target_failures.empty() ? shard.former_node_ids[0] : NodeId();
+    target_id = context_.GetPolicy().ChooseTarget(
+        state, context_.index.loads(),
+        {.shard = shard, .excluded_id = excluded_id, .failures = &need.target_failures});
     if (target_id == 0) target_id = ChooseSuspectedTarget(context_, shard);
     if (target_id != 0 && BalanceSource(shard, need)) {
       return Schedule(shard.id, need, need.swap_deadline_us);

@@ -38,8 +38,7 @@ class RepairPlanner {
     NodeId evicted_id = 0;    // The placement that an operator deactivated.
     bool may_rejoin = false;  // This primary saw the failure, so it knows the absence's length.
     bool needs_copy = false;  // A rejoin has shown that.
-    NodeId failed_target_id = 0;
-    int target_failure_count = 0;  // Consecutive, of failed_target_id.
+    TargetFailures target_failures;
     int failure_count = 0;
     RepairId cancelled_repair_id = 0;  // Its end is not a failure.
     // The target of a proposed request, which the loads include until it is applied.

@@ -138,6 +138,7 @@ class SegmentedLog : public StatementLog {
     return index_.GetEpoch(shard_id, lsn);
   }
   uint64_t GetBytesAfter(ShardId shard_id, Lsn lsn) const override;
+  Lsn FindLsnBeforeTail(ShardId shard_id, uint64_t max_bytes) const override;
   std::vector<ShardId> ListShards() const override { return index_.ListShards(); }
   Result<std::vector<LogRecord>> Read(ShardId shard_id, Lsn from_lsn,
                                       uint64_t max_bytes) const override {
@@ -511,6 +512,16 @@ uint64_t SegmentedLog::GetBytesAfter(ShardId shard_id, Lsn lsn) const {
   // Segments in between may have been deleted while the shard was idle.
   return std::min(open_batch_offset_ + open_batch_.size() - offset,
                   GetSizeBytes() + open_batch_.size());
+}
+
+Lsn SegmentedLog::FindLsnBeforeTail(ShardId shard_id, uint64_t max_bytes) const {
+  const LogRange range = GetRange(shard_id).value_or(LogRange());
+  Lsn lsn = range.last_lsn;
+  for (uint64_t size_bytes = 0; lsn >= range.first_lsn; lsn = lsn - 1) {
+    size_bytes += index_.GetEntry(shard_id, lsn).payload_size_bytes;
+    if (size_bytes > max_bytes) break;
+  }
+  return lsn;
 }
 
 void SegmentedLog::MarkIdle(ShardId shard_id) {

@@ -103,6 +103,9 @@ class StatementLog {
   virtual std::optional<Epoch> GetEpoch(ShardId shard_id, Lsn lsn) const = 0;
   // The size of what the log has written, for all shards, since the record after `lsn`.
   virtual uint64_t GetBytesAfter(ShardId shard_id, Lsn lsn) const = 0;
+  // The lowest LSN after which the log has all of the shard's records, with payloads of at most
+  // `max_bytes` in all. Needs no I/O.
+  virtual Lsn FindLsnBeforeTail(ShardId shard_id, uint64_t max_bytes) const = 0;
   // The shards that have a range, in increasing order.
   virtual std::vector<ShardId> ListShards() const = 0;
 

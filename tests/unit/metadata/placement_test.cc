@@ -106,6 +106,18 @@ TEST_F(PlacementTest, EachLeaderSpreadsItsShardsOverAllItsPartners) {
   for (const auto& [node_ids, count] : counts) EXPECT_NEAR(count, 8, 1);
 }
 
+TEST_F(PlacementTest, DrainNeedsAMachineForEachPlacement) {
+  const NodeId sharing_id = RegisterWorker("m0/0", "r0");
+  RegisterWorker("m0/1", "r0");
+  RegisterWorker("m1/0", "r1");
+  const NodeId sole_id = RegisterWorker("m2/0", "r2");
+  CreateParcelSchema(4, /*placement_count=*/3);
+  const PlacementPolicy policy(state(), config_);
+  EXPECT_TRUE(policy.CheckRemainingMachines(state(), sharing_id).ok());
+  EXPECT_TRUE(
+      policy.CheckRemainingMachines(state(), sole_id).HasCode(sqlstate::kInsufficientResources));
+}
+
 TEST_F(PlacementTest, NewGroupsCountTowardAWorkersPlacementLimit) {
   AddWorkers(2, 2);
   CreateParcelSchema(4);

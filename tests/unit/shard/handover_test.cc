@@ -65,6 +65,32 @@ TEST_F(HandoverTest, HoldsNobodyBehindALongTransactionOrRead) {
   }
 }
 
+TEST_F(HandoverTest, OptionalHandoverIsDeclinedBesideLongWorkButNotDuringAReplay) {
+  for (const auto& [has_transactions, has_reads] : {std::pair(true, false), {false, true}, {}}) {
+    handover_ = {};
+    input_ = {.may_decline = true,
+              .last_lsn = 1000,
+              .has_open_transactions = has_transactions,
+              .has_long_reads = has_reads};
+    EXPECT_FALSE(StepAt(0).declines);
+    EXPECT_FALSE(StepAt(9990).declines);
+    EXPECT_EQ(StepAt(10'000).declines, has_transactions || has_reads);
+  }
+}
+
+TEST_F(HandoverTest, SplitHoldsTransactionsAfterALongOneAndAbortsNone) {
+  input_.max_split_hold_us = 15'000'000;
+  input_.has_open_transactions = true;
+  EXPECT_EQ(StepAt(0).admission, Admission::kAll);
+  EXPECT_EQ(StepAt(59'000).admission, Admission::kAll);
+  input_.has_marked_transactions = false;
+  EXPECT_EQ(StepAt(60'000).admission, Admission::kOlder);
+  EXPECT_EQ(StepAt(74'990).admission, Admission::kNone);
+  const Handover::Output output = StepAt(75'000);
+  EXPECT_EQ(output.admission, Admission::kAll);
+  EXPECT_FALSE(output.finalizes_log);
+}
+
 TEST_F(HandoverTest, RequiredHandoverEndsBesideOverlappingLongWork) {
   for (const bool is_read : {false, true}) {
     handover_ = {};
