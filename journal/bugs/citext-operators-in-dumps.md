@@ -1,4 +1,4 @@
-# A dump lost the schema of citext operators (one form is open)
+# A dump lost the schema of citext operators
 
 A view is stored as its author's text, and a dump is restored with an empty `search_path`. PostgreSQL then resolves `a = b` on `citext` to the operator of `text`, without an error.
 A restore into Kintsugi was right, because its operators ignore the path. The same held for `min`, `max`, `strpos` and a trigger's `WHEN`, and in
@@ -19,6 +19,7 @@ Table expressions are printed from the bound tree when they are defined, so thos
 `USING` and `NATURAL` become `ON`, and each unqualified use of a merged column becomes that of its side, or `COALESCE`. A row is compared with a subquery in lower case, which is
 what `citext` does. That costs the restored view an index for those fields, but keeps the hashed lookup that a correlated `EXISTS` would lose.
 
-**Open.** A join with an alias, `(a JOIN b USING (n)) j`, would have two columns `n` under `ON`. A view with one keeps its text, as does one whose inner query hides a table's name.
+A join with an alias, `(a JOIN b USING (n)) j`, would have two columns `n` under `ON`, so it becomes a subquery that lists its columns. If an inner query reads `n` and hides the name `a`, the first form does not bind.
+The merged columns then come from a `LATERAL` subquery beside the join. A view keeps its text only if neither form binds, as when it groups an aliased join by a member's primary key and reads that member's other columns.
 
 Test: `test_dump_of_extensions.py`.

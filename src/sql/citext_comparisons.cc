@@ -33,8 +33,10 @@ std::pair<int, int> FindLocationRange(const Node& node) {
 
 class Expander {
  public:
-  Expander(std::string_view query, const CitextRecorder& recorder)
-      : query_(query), source_(query), tokens_(ReadTokens(query)), recorder_(recorder) {}
+  // See CitextRecorder::GetMergedSubquery for `uses_merged_subqueries`.
+  Expander(std::string_view query, const CitextRecorder& recorder, bool uses_merged_subqueries)
+      : query_(query), source_(query), tokens_(ReadTokens(query)), recorder_(recorder),
+        uses_merged_subqueries_(uses_merged_subqueries) {}
 
   std::string ExpandStatement(const Node& statement) {
     VisitNode(statement);
@@ -66,7 +68,10 @@ class Expander {
       VisitNode(child);
       return false;
     });
-    if (expands_joins && node.has_join_expr()) ExpandJoin(node.join_expr());
+    if (expands_joins && node.has_join_expr()) {
+      ExpandJoin(node.join_expr());
+      WrapAliasedJoin(node.join_expr());
+    }
     if (expands_joins && node.has_res_target()) NameTarget(node.res_target());
   }
 
@@ -114,8 +119,9 @@ class Expander {
 
   // A join has no location. The joins within its right side have already taken their clauses.
   void ExpandJoin(const pg_query::JoinExpr& join) {
-    const std::string condition = recorder_.GetJoinCondition(join);
+    std::string condition = recorder_.GetJoinCondition(join);
     if (condition.empty()) return;
+    if (uses_merged_subqueries_) condition += " CROSS JOIN " + recorder_.GetMergedSubquery(join);
     const auto [first_location, last_location] = FindLocationRange(join.rarg());
     if (join.is_natural()) {
       size_t index = FindTokenIndex(first_location);
@@ -133,8 +139,32 @@ class Expander {
     }
   }
 
+  // Under ON, the alias would have a merged column's name twice.
+  void WrapAliasedJoin(const pg_query::JoinExpr& join) {
+    const std::string start = recorder_.GetSubqueryStart(join);
+    if (start.empty()) return;
+    size_t first_index = FindTokenIndex(FindLocationRange(join.rarg()).first);
+    while (first_index > 0 && !IsKeyword(first_index, "join")) --first_index;
+    for (int depth = 1; first_index > 0 && depth > 0;) {
+      const Token& token = tokens_[--first_index];
+      depth += (token.IsSymbol(')') ? 1 : 0) - (token.IsSymbol('(') ? 1 : 0);
+    }
+    size_t last_index = FindClosingIndex(first_index);
+    while (first_index > 0 && last_index + 1 < tokens_.size() &&
+           tokens_[last_index + 1].IsSymbol(')')) {
+      --first_index;
+      ++last_index;
+    }
+    Insert(tokens_[first_index].offset, start);
+    Insert(GetEndOffset(last_index), ")");
+  }
+
+  std::string GetMergedText(const pg_query::ColumnRef& column) const {
+    return recorder_.GetMergedText(column, uses_merged_subqueries_);
+  }
+
   void ExpandColumn(const pg_query::ColumnRef& column) {
-    const std::string text = recorder_.GetMergedText(column);
+    const std::string text = GetMergedText(column);
     const size_t index = FindTokenIndex(column.location());
     if (!text.empty()) Replace(index, index, text);
   }
@@ -144,7 +174,7 @@ class Expander {
     bool is_renamed = false;
     VisitNodes(target, [&](const Node& node) {
       is_renamed |= node.has_column_ref() &&
-                    recorder_.GetMergedText(node.column_ref()).find('(') != std::string::npos;
+                    GetMergedText(node.column_ref()).find('(') != std::string::npos;
       return true;
     });
     if (!target.name().empty() || !is_renamed || target.val().has_sub_link()) return;
@@ -185,26 +215,30 @@ class Expander {
   const SourceText source_;
   const std::vector<Token> tokens_;
   const CitextRecorder& recorder_;
+  const bool uses_merged_subqueries_;
   std::multimap<size_t, Edit> edits_;  // By offset.
   std::set<size_t> expanded_clauses_;  // The token indexes of USING.
 };
 
 // Returns the expanded text.
-Result<std::string> BindAndExpand(const std::string& query, const Catalogs& catalogs) {
+Result<std::string> BindAndExpand(const std::string& query, const Catalogs& catalogs, bool uses_merged_subqueries = false) {
   ASSIGN_OR_RETURN(const std::vector<ParsedStatement> statements, ParseQuery(query));
   const types::EvaluationContext evaluation;
   RecordedStatement statement(statements.at(0), catalogs, evaluation);
   RETURN_IF_ERROR(statement.BindQuery().status());
-  return Expander(query, statement.citext_recorder()).ExpandStatement(*statements[0].node);
+  return Expander(query, statement.citext_recorder(), uses_merged_subqueries).ExpandStatement(*statements[0].node);
 }
 
 }  // namespace
 
 std::string ExpandCitextComparisons(const std::string& query, const Catalogs& catalogs) {
-  const Result<std::string> expanded = BindAndExpand(query, catalogs);
-  const bool is_valid =
-      expanded.ok() && (*expanded == query || BindAndExpand(*expanded, catalogs).ok());
-  return is_valid ? *expanded : query;
+  // The first form is invalid if an inner query that reads a merged column hides its table's name.
+  for (const bool uses_merged_subqueries : {false, true}) {
+    const Result<std::string> expanded = BindAndExpand(query, catalogs, uses_merged_subqueries);
+    if (expanded.ok() && (*expanded == query || BindAndExpand(*expanded, catalogs).ok()))
+      return *expanded;
+  }
+  return query;
 }
 
 }  // namespace kintsugi::sql

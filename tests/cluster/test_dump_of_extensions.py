@@ -5,7 +5,6 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from dump_tools import run_pg_dump, run_psql
-from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import get_outcome
 
 # Each differs between citext and text on some row of `accounts`.
@@ -73,6 +72,14 @@ UNQUALIFIABLE_QUERIES = [
     f"SELECT * FROM {LEFT} NATURAL JOIN unnest('{{ANN}}'::citext[]) WITH ORDINALITY u (n, id)",
     f"SELECT n, plain FROM {LEFT} FULL JOIN {RIGHT} USING (n, id) JOIN users USING (id)",
     f"SELECT n FROM {LEFT} JOIN ({RIGHT} JOIN users USING (id)) USING (n)",
+    f"SELECT * FROM ({LEFT} JOIN {RIGHT} USING (n, id)) j",
+    f"SELECT j.n, n || 'x' AS t FROM (({LEFT} NATURAL FULL JOIN {RIGHT})) AS j WHERE id > 0",
+    f"SELECT n, plain FROM users JOIN ({LEFT} LEFT JOIN {RIGHT} USING (n, id)) j USING (id)",
+    f"SELECT k.n FROM (({LEFT} JOIN {RIGHT} USING (n)) j JOIN (SELECT b n FROM users) z "
+    "USING (n)) k",
+    f"SELECT n FROM (({LEFT} JOIN {RIGHT} USING (n, id)) JOIN users u ON u.b = n) k",
+    f"SELECT u.id, n FROM users u, (unnest(ARRAY[u.name]) a (n) JOIN {RIGHT} USING (n)) j",
+    f"SELECT n, (SELECT count(*) FROM users x WHERE x.b = n) FROM {LEFT} JOIN {RIGHT} USING (n)",
     "SELECT id FROM users WHERE (id, name) IN (SELECT id, b FROM users)",
     "SELECT id, (name, 'BOB') NOT IN (SELECT b, name FROM users WHERE id < 3) AS c FROM users",
     "SELECT id, (name, id) <= (SELECT b, id FROM users WHERE id = u.id) AS c FROM users u"]
@@ -136,12 +143,3 @@ def test_joins_and_row_subqueries_ignore_case_after_a_restore(module_cluster, po
     dump = run_pg_dump(url)
     assert load_and_read(postgres.create_database(), dump) == expected
     assert load_and_read(create_database(module_cluster, "joined_again"), dump) == expected
-
-
-@mark_open_bug("citext-operators-in-dumps", is_strict=True)
-def test_a_join_with_an_alias_ignores_case_after_a_restore(module_cluster, postgres_url):
-    url = create_database(module_cluster, "aliased")
-    run_psql(url, "CREATE EXTENSION citext; CREATE VIEW pairs AS SELECT name FROM ((SELECT "
-                  "'a'::citext AS name) x JOIN (SELECT 'A'::citext AS name) y USING (name)) j")
-    run_psql(postgres_url, run_pg_dump(url))
-    expect_fixed(run_psql(postgres_url, "TABLE pairs") == "a\n", "the join has no row")

@@ -52,6 +52,15 @@ std::vector<std::string> GetCommonColumnNames(const ScopeItem& left, const Scope
   return names;
 }
 
+bool ReadsItems(const Relation& relation, const std::vector<ScopeItem>& items) {
+  const VariableSet variables = GetFreeVariables(relation);
+  return std::ranges::any_of(items, [&](const ScopeItem& item) {
+    return std::ranges::any_of(item.columns, [&](const NamedValue& column) {
+      return Intersects(GetFreeVariables(*column.value), variables);
+    });
+  });
+}
+
 }  // namespace
 
 Result<RelationPtr> Binder::BindFrom(const NodeList& nodes, RelationPtr relation, Scope* scope) {
@@ -278,6 +287,10 @@ Result<Binder::FromItem> Binder::BindJoin(const pg_query::JoinExpr& node, Scope*
     scope.input_variables = GetOutputVariables(*result.relation);
     ASSIGN_OR_RETURN(result.relation->conditions.emplace_back(),
                      BindCondition(node.quals(), {&scope, "JOIN/ON"}));
+  }
+  if (node.has_alias() && GetViewRecorder() != nullptr) {
+    options_.citext_recorder->RecordAliasedJoin(node, join, scope.items,
+                                                ReadsItems(*result.relation, lateral->items));
   }
   for (ScopeItem& item : scope.items) {
     item.has_visible_columns = false;

@@ -20,6 +20,13 @@ std::string FormatConversion(const std::string& text, const Expression& value, t
   return fmt::format("({})::{}", text, type == oid::kBpchar ? "bpchar" : types::FormatType(type));
 }
 
+std::string JoinValues(const std::map<std::string, std::string>& texts,
+                       std::string_view separator) {
+  std::string result;
+  for (const auto& text : texts) result.append(result.empty() ? "" : separator).append(text.second);
+  return result;
+}
+
 }  // namespace
 
 // Without a qualifier, the name is ambiguous in the rewritten query, which then fails to bind.
@@ -42,7 +49,9 @@ void CitextRecorder::RecordJoinColumn(const pg_query::JoinExpr& node, const Join
   has_citext_join_ |= ComparesAsCitext(*column.left, *column.right);
   const std::string left = FormatColumn(column.name, column.left, left_items);
   const std::string right = FormatColumn(column.name, column.right, right_items);
-  equalities_[&node][column.name] = fmt::format("{} = {}", left, right);
+  Join& join = joins_[&node];
+  if (join.subquery_name.empty()) join.subquery_name = fmt::format("merged_{}", joins_.size());
+  join.equalities[column.name] = fmt::format("{} = {}", left, right);
   const types::Type type = column.merged->type;
   std::string text = FormatConversion(left, *column.left, type);
   const std::string right_text = FormatConversion(right, *column.right, type);
@@ -51,15 +60,35 @@ void CitextRecorder::RecordJoinColumn(const pg_query::JoinExpr& node, const Join
   } else if (node.jointype() == pg_query::JOIN_RIGHT || column.merged == column.right) {
     text = right_text;
   }
-  merged_columns_[{column.name, column.merged.get()}] = {column.merged, std::move(text)};
+  const std::string name = types::QuoteIdentifier(column.name);
+  join.merged_targets[column.name] = fmt::format("{} AS {}", text, name);
+  merged_columns_[{column.name, column.merged.get()}] = {
+      column.merged, std::move(text), fmt::format("{}.{}", join.subquery_name, name)};
+}
+
+void CitextRecorder::RecordAliasedJoin(const pg_query::JoinExpr& node, const ScopeItem& join,
+                                       const std::vector<ScopeItem>& items, bool is_lateral) {
+  std::vector<std::string> targets;
+  bool has_merged_column = false;
+  for (const NamedValue& column : join.columns) {
+    // No query can read an ambiguous name.
+    if (std::ranges::count(join.columns, column.name, &NamedValue::name) == 1) {
+      targets.push_back(fmt::format("{} AS {}", FormatColumn(column.name, column.value, items),
+                                    types::QuoteIdentifier(column.name)));
+    }
+    // From here on, it is a column of the subquery.
+    has_merged_column |= merged_columns_.erase({column.name, column.value.get()}) != 0;
+  }
+  if (!has_merged_column) return;
+  subquery_starts_[&node] =
+      fmt::format(" {}(SELECT {} FROM ", is_lateral ? "LATERAL " : "", fmt::join(targets, ", "));
 }
 
 void CitextRecorder::RecordColumnRead(const pg_query::Node& node, const Expression& value) {
   const NodeList& fields = node.column_ref().fields();
   if (fields.size() != 1) return;
   const auto merged = merged_columns_.find({fields[0].string().sval(), &value});
-  if (merged != merged_columns_.end())
-    merged_texts_[node.column_ref().location()] = merged->second.text;
+  if (merged != merged_columns_.end()) merged_reads_[node.column_ref().location()] = merged->second;
 }
 
 void CitextRecorder::RecordRowComparison(const pg_query::SubLink& node, const ExpressionList& left,
@@ -71,17 +100,27 @@ void CitextRecorder::RecordRowComparison(const pg_query::SubLink& node, const Ex
 }
 
 std::string CitextRecorder::GetJoinCondition(const pg_query::JoinExpr& node) const {
-  const auto join = equalities_.find(&node);
-  if (join == equalities_.end()) return "";
-  std::string condition;
-  for (const auto& column : join->second)
-    condition += (condition.empty() ? "" : " AND ") + column.second;
-  return condition;
+  const auto join = joins_.find(&node);
+  return join == joins_.end() ? "" : JoinValues(join->second.equalities, " AND ");
 }
 
-std::string CitextRecorder::GetMergedText(const pg_query::ColumnRef& node) const {
-  const auto text = merged_texts_.find(node.location());
-  return text == merged_texts_.end() ? "" : text->second;
+std::string CitextRecorder::GetSubqueryStart(const pg_query::JoinExpr& node) const {
+  const auto start = subquery_starts_.find(&node);
+  return start == subquery_starts_.end() ? "" : start->second;
+}
+
+std::string CitextRecorder::GetMergedSubquery(const pg_query::JoinExpr& node) const {
+  const auto join = joins_.find(&node);
+  if (join == joins_.end()) return "";
+  return fmt::format("LATERAL (SELECT {}) {}", JoinValues(join->second.merged_targets, ", "),
+                     join->second.subquery_name);
+}
+
+std::string CitextRecorder::GetMergedText(const pg_query::ColumnRef& node,
+                                          bool uses_merged_subquery) const {
+  const auto read = merged_reads_.find(node.location());
+  if (read == merged_reads_.end()) return "";
+  return uses_merged_subquery ? read->second.subquery_column : read->second.text;
 }
 
 std::vector<bool> CitextRecorder::GetCitextFields(const pg_query::SubLink& node) const {
