@@ -143,7 +143,9 @@ std::string CatalogTypes::FormatName(types::Oid type) const {
                             !is_hidden && FindByName("", object->name()) == type);
   };
   if (type == oid::kCitext) return format(names_.FindExtension(kCitextName));
-  return format(FindUserType(names_.definitions(), type));
+  const catalog::UserType* definition = FindUserType(names_.definitions(), type);
+  if (definition != nullptr && !names_.IsInDatabase(definition->schema_id())) return {};
+  return format(definition);
 }
 
 types::Oid CatalogTypes::FindByName(std::string_view schema_name, std::string_view name) const {

@@ -53,6 +53,10 @@ def test_oids_of_another_database_name_nothing(module_cluster):
                      "COMMENT ON TABLE orders IS 'private'")
         table, sequence, view = (shop.execute(f"SELECT '{name}'::regclass::oid").fetchone()[0]
                                  for name in ["orders", "orders_id_seq", "one"])
+        shop.execute("CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'")
+        [(function,)] = shop.execute("SELECT max(oid::int8) FROM pg_proc")
+        shop.execute("CREATE TYPE mood AS ENUM ('sad')")
+        [(enum,)] = shop.execute("SELECT 'mood'::regtype::oid")
         with module_cluster.connect() as connection:
             for call in [f"setval({sequence}, 100)", f"create_distributed_table('{table}', 'id')",
                          f"pg_relation_size({table})", f"kintsugi.set_placement_count({table}, 3)"]:
@@ -60,6 +64,9 @@ def test_oids_of_another_database_name_nothing(module_cluster):
             assert connection.execute(
                 f"SELECT pg_get_viewdef({view}), obj_description({table})").fetchall() == [
                     (None, None)]
+            assert connection.execute(
+                f"SELECT {table}::regclass::text, {function}::regproc::text, "
+                f"{enum}::regtype::text").fetchall() == [(str(table), str(function), str(enum))]
         assert shop.execute("SELECT nextval('orders_id_seq')").fetchall() == [(1,)]
 
 

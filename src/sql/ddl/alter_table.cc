@@ -165,7 +165,10 @@ class TableAlteration {
             "constraint \"{}\" of relation \"{}\" is not a foreign key or check constraint",
             command.name(), table_->name());
       }
-      if (constraint.is_not_valid()) editor_.SetCheckContext(constraint);
+      if (constraint.is_not_valid()) {
+        editor_.SetCheckContext(constraint);
+        editor_.RequireExecution(constraint.check().function_ids());
+      }
       constraint.set_is_not_valid(false);
       return {};
     }

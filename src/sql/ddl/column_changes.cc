@@ -141,6 +141,7 @@ Status PlanConversion(Editor& editor, const OriginalTable& original, const catal
   const Result<catalog::Expression> value = compile(operand);
   if (value.status().HasCode(sqlstate::kInvalidObjectDefinition)) return require_empty_table();
   RETURN_IF_ERROR(value.status());
+  editor.RequireExecution(value->function_ids());
   if (!types::CanCoerce(value->type_oid(), type.oid, context)) {
     if (context == types::CoercionContext::kExplicit)
       return compile(definition.raw_default()).status();
@@ -279,11 +280,16 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
   RETURN_IF_ERROR(CheckAllForeignKeyTypes(editor));
   RecordRecreatedForeignKeys(editor, table->id(), column->id());
   for (const catalog::Constraint& constraint : table->constraints()) {
-    if (Contains(constraint.column_ids(), column->id())) editor.SetCheckContext(constraint);
+    if (!Contains(constraint.column_ids(), column->id())) continue;
+    editor.SetCheckContext(constraint);
+    if (!constraint.is_not_valid() && !constraint.has_domain_rule())
+      editor.RequireExecution(constraint.check().function_ids());
   }
   RETURN_IF_ERROR(RecompileExpressions(editor, table, *column, column->name()));
-  for (const catalog::Index& index : table->indexes())
+  for (const catalog::Index& index : table->indexes()) {
     RETURN_IF_ERROR(CheckOperatorClasses(editor, *table, index));
+    if (is_converted) editor.RequireIndexExecution(*table, index);
+  }
   return ApplyDomain(editor, table, column);
 }
 

@@ -224,6 +224,8 @@ Status SetInitialValue(Editor& editor, const catalog::Table& table, catalog::Col
     editor.draft().required_empty_tables[table.id()] = "adding a serial or identity column";
     return {};
   }
+  editor.RequireExecution(column->generation().function_ids());
+  editor.RequireExecution(column->default_value().function_ids());
   if (column->has_generation()) PlanGeneration(editor, table, *column);
   if (!column->has_default_value()) return {};
   ASSIGN_OR_RETURN(const TableExpression compiled,

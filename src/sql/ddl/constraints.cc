@@ -32,6 +32,7 @@ Status AddCheck(Editor& editor, catalog::Table* table, const pg_query::Constrain
   constraint.set_id(editor.AllocateId());
   constraint.set_is_not_valid(definition.skip_validation());
   editor.SetCheckContext(constraint);
+  if (!constraint.is_not_valid()) editor.RequireExecution(constraint.check().function_ids());
   *table->add_constraints() = std::move(constraint);
   return {};
 }

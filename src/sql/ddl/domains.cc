@@ -94,6 +94,8 @@ Status ApplyDomainRules(Editor& editor, const catalog::UserType& type, catalog::
     check.add_column_ids(column.id());
     check.mutable_domain_rule()->set_check_name(name);
     editor.SetCheckContext(check);
+    if (!table->is_unwritten() || table->kind() == catalog::TABLE_REFERENCE)
+      editor.RequireExecution(check.check().function_ids());
   }
   for (catalog::Constraint& check : *table->mutable_constraints()) {
     if (is_rule(check)) check.mutable_domain_rule()->set_domain_name(type.name());

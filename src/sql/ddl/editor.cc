@@ -5,6 +5,7 @@
 #include <array>
 #include <utility>
 
+#include "catalog/functions.h"
 #include "common/memory_account.h"
 #include "sql/qualified_names.h"
 #include "types/values/text.h"
@@ -241,6 +242,28 @@ Status Editor::CheckRelationNameIsFree(catalog::SchemaId schema_id, const std::s
 
 bool Editor::HasPrivileges(const catalog::AccessControl& access, uint32_t privileges) const {
   return catalog::HasPrivileges(draft_.catalog.header, context_.role_id, access, privileges);
+}
+
+void Editor::RequireIndexExecution(const catalog::Table& table, const catalog::Index& index) {
+  const catalog::RoleId owner_id = table.access().owner_role_id();
+  RequireExecution(index.predicate().function_ids(), owner_id);
+  // Only the first row prepares the keys.
+  if (table.is_unwritten() && table.kind() != catalog::TABLE_REFERENCE) return;
+  for (const catalog::IndexKey& key : index.keys())
+    RequireExecution(key.expression().function_ids(), owner_id);
+}
+
+Status Editor::CheckExecutions() const {
+  for (const auto& [function_id, role_id] : executions_) {
+    const catalog::Function* function = catalog::FindFunction(draft_.catalog.header, function_id);
+    if (function != nullptr &&
+        !catalog::HasPrivileges(draft_.catalog.header, role_id, function->access(),
+                                catalog::PRIVILEGE_EXECUTE)) {
+      return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for function {}",
+                       function->name());
+    }
+  }
+  return {};
 }
 
 Status Editor::CheckOwnership(const Relation& relation) const {

@@ -295,6 +295,7 @@ Status CreateIndex(Editor& editor, const ParsedStatement& parsed) {
   if (!schema_id.has_value()) return {};
   index.set_id(editor.AllocateId());
   index.set_name(relation.relname());
+  editor.RequireIndexExecution(*table, index);
   catalog::Index& added = *table->add_indexes() = std::move(index);
   if (statement.nulls_not_distinct() && statement.unique())
     RETURN_IF_ERROR(AddNullGuard(editor, table, &added));

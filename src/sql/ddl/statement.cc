@@ -201,6 +201,9 @@ Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
   account.Attach();
   Editor editor(draft, context);
   RETURN_IF_ERROR(DispatchStatement(editor, statement));
+  // A new table has no rows to evaluate.
+  if (!statement.node->has_create_stmt() && !statement.node->has_create_table_as_stmt())
+    RETURN_IF_ERROR(editor.CheckExecutions());
   ActivatePendingExpiries(&draft->catalog);
   for (const catalog::Table& table : draft->catalog.tables) RETURN_IF_ERROR(CheckExpiry(table));
   RETURN_IF_ERROR(CheckExpiryTriggers(draft->catalog));
