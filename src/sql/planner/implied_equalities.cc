@@ -11,7 +11,8 @@ VariableSet ListUnmergedVariables(const Relation& join) {
   VariableSet variables;
   for (const RelationPtr& child : join.children) {
     const auto is_unmerged = [](const Relation& node) {
-      return node.kind == Relation::Kind::kAggregate || node.kind == Relation::Kind::kWindow;
+      return node.kind == Relation::Kind::kAggregate || node.kind == Relation::Kind::kWindow ||
+             node.ends_locking_query;
     };
     if (ContainsRelation(*child, is_unmerged)) variables.merge(GetOutputVariables(*child));
   }
