@@ -1,4 +1,4 @@
-# Four rare statements differed from PostgreSQL (one form is open)
+# Four rare statements differed from PostgreSQL
 
 The [combined test](../combined-feature-test.md#finds) found the first three, and [generated statements](../grouping-sets-and-merge.md) the last.
 
@@ -13,5 +13,6 @@ The three silent ones now get `0A000`, as `test_refused_differences.py` checks. 
 until its query has ended, and the order of one unstable sort.
 
 The `MERGE` checked the key after its deletions. It now postpones a `NO ACTION` check to the end if a later clause may add the key, as writes in `WITH` do. That costs a search
-of the child table for the deleted keys. A `DEFERRABLE` key that is not deferred still gives `23503`, because the postponed check cannot tell the two modes apart: see `test_open_evaluation_issues.py`.
-By reading, the postponed check of a table's key to itself looked at the wrong columns after a deletion, which could commit orphans. The two `MERGE` scripts of `sql_corpus/rare_forms.sql` test both.
+of the child table for the deleted keys. That search cannot tell a deferred key from an immediate one, nor the old violations of a `NOT VALID` key from new ones, so those still gave `23503`.
+The write now defers such a key, and the statement ends with the check of `SET CONSTRAINTS ... IMMEDIATE` unless the transaction defers it too.
+By reading, the postponed check of a table's key to itself looked at the wrong columns after a deletion, which could commit orphans. The `MERGE` scripts of `sql_corpus/rare_forms.sql` test all of this.

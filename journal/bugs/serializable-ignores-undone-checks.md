@@ -10,6 +10,14 @@ A check that succeeds and is rolled back has the same effect.
 **Cost.** After such a rollback, any write of the other table under those keys gives `40001`. For a plain or reference table, that is any write.
 After an undone removal of a reference key that shards reference, the transaction's next query gets `0A000`.
 
-**Not covered.** A caught `23505` is no read, as in PostgreSQL 15. Nor is a failed `SET CONSTRAINTS` for a write before the savepoint.
+## Unique keys and `SET CONSTRAINTS`
 
-**Test.** `test_undone_check_is_a_serializable_read` in `test_foreign_key_locks.py`.
+The first fix left out a caught `23505`, which PostgreSQL 15 also ignores, and a failed `SET CONSTRAINTS` for a write before the savepoint. Both allowed the same write skew.
+
+A write step now lists the unique values that it checks, and a rollback makes them reads. To count the whole table was simpler, but would fail every
+`INSERT ... EXCEPTION WHEN unique_violation` on a busy plain table. `SET CONSTRAINTS ... IMMEDIATE` records the earlier checks of tables with a deferrable key again, as if they ran then.
+
+**Cost.** The compiler knows the values only for up to 100 rows of constants, parameters and `nextval`, in an index on plain columns. Otherwise, as for `gen_random_uuid()` or a parameter that a `varchar(n)` limits,
+the undone write reads its table under its distribution keys.
+
+**Tests.** The three `test_*_is_a_serializable_read` in `test_foreign_key_locks.py`.

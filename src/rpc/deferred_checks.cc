@@ -48,7 +48,8 @@ Statement MakeCheckStatement(const DeferredCheck& check) {
 KeyEvent& AddKeyEvent(const KeyEvent& event, std::vector<KeyEvent>* events) {
   const auto is_equal = [&](const KeyEvent& other) {
     return other.constraint_id() == event.constraint_id() && other.table_id() == event.table_id() &&
-           other.is_conditional() == event.is_conditional();
+           other.is_conditional() == event.is_conditional() &&
+           other.lists_violations() == event.lists_violations();
   };
   const auto match = absl::c_find_if(*events, is_equal);
   if (match == events->end()) return events->emplace_back(event);

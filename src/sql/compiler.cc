@@ -130,9 +130,23 @@ Result<Plan> CompileNode(const pg_query::Node& node, const ParsedStatement& stat
   options.parameter_types = parameter_types;
   options.literal_context = preparation_context;
   StatementContext context;
-  ASSIGN_OR_RETURN(const BoundStatement bound, Binder(options, &context).BindStatement(node));
-  return preparation_context != nullptr ? PlanPreparedStatement(bound, &context)
-                                        : PlanStatement(bound, &context);
+  const auto bind = [&] { return Binder(options, &context).BindStatement(node); };
+  ASSIGN_OR_RETURN(const BoundStatement bound, bind());
+  Result<Plan> plan = preparation_context != nullptr ? PlanPreparedStatement(bound, &context)
+                                                     : PlanStatement(bound, &context);
+  if (plan.ok()) AddFallback(bind, &context, &*plan);
+  return plan;
+}
+
+bool ReadsObjectIds(const Relation& relation) {
+  const auto is_object_id = [](const Expression& node) {
+    return NamesCatalogObject(node.type.oid);
+  };
+  return (relation.kind == Relation::Kind::kInput &&
+          relation.source.kind == RowSource::Kind::kSystemRelation) ||
+         std::ranges::any_of(GetExpressions(relation), [&](const Expression* expression) {
+           return ContainsNode(*expression, is_object_id);
+         });
 }
 
 }  // namespace
@@ -161,6 +175,10 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
 
   Distributor distributor(context,
                           statement.write != nullptr || !statement.modifying_tables.empty());
+  // Simplification turns a cast of regtype to oid into a constant.
+  plan.reads_object_ids = std::ranges::any_of(roots, [](const Relation* root) {
+    return ContainsRelation(*root, ReadsObjectIds, /*enters_steps=*/true);
+  });
   for (Relation* root : roots) RETURN_IF_ERROR(SimplifyRelation(root, context));
   for (Relation* root : roots) PushDownConditions(root);
   RETURN_IF_ERROR(RestrictRoutineCalls(roots, context));
@@ -174,6 +192,7 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
                                    statement.catalog != nullptr &&
                                    AddIndexLookups(result, *statement.catalog, context, &plan);
   StepBuilder builder(context, &distributor, &plan);
+  if (template_parameters != nullptr) builder.template_parameters() = *template_parameters;
   for (const RelationPtr& write : statement.modifying_tables) {
     RETURN_IF_ERROR(RefuseFormerRules(*write, statement.has_former_triggers));
     RETURN_IF_ERROR(DescribeWrite(*write, statement, &builder, &plan));
@@ -209,6 +228,23 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   plan.is_unique_lookup = requires_unique_row && HasUniqueLookupSteps(plan);
   if (template_parameters != nullptr) *template_parameters = builder.template_parameters();
   return plan;
+}
+
+void AddFallback(const std::function<Result<BoundStatement>()>& bind, StatementContext* context,
+                 Plan* plan, ExpressionList* template_parameters) {
+  if (!std::exchange(context->needs_fallback, false)) return;
+  context->is_fallback = true;
+  context->user_code = {};
+  const Result<BoundStatement> bound = bind();
+  if (!bound.ok()) return;
+  Result<Plan> fallback = PlanStatement(*bound, context, template_parameters);
+  if (!fallback.ok()) return;
+  // It moves more rows only if it gathers the input of a set-returning call or of a subquery.
+  if (context->needs_fallback || fallback->steps.size() > plan->steps.size()) {
+    plan->fallback = std::make_shared<const Plan>(*std::move(fallback));
+  } else {
+    *plan = *std::move(fallback);
+  }
 }
 
 bool IsPlannable(const pg_query::Node& statement) {
@@ -250,9 +286,14 @@ Result<Plan> CompileCopyFrom(const ParsedStatement& statement, const Catalogs& c
 
 Result<Plan> CompileCopyTo(const ParsedStatement& statement, const Catalogs& catalogs) {
   StatementContext context;
-  Binder binder(MakeBinderOptions(statement, catalogs), &context);
-  ASSIGN_OR_RETURN(const BoundStatement bound, binder.BindCopyTo(statement.node->copy_stmt()));
-  return PlanStatement(bound, &context);
+  const BinderOptions options = MakeBinderOptions(statement, catalogs);
+  const auto bind = [&] {
+    return Binder(options, &context).BindCopyTo(statement.node->copy_stmt());
+  };
+  ASSIGN_OR_RETURN(const BoundStatement bound, bind());
+  ASSIGN_OR_RETURN(Plan plan, PlanStatement(bound, &context));
+  AddFallback(bind, &context, &plan);
+  return plan;
 }
 
 }  // namespace kintsugi::sql

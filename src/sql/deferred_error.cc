@@ -4,12 +4,15 @@
 
 namespace kintsugi::sql {
 
-bool DefersError(const Step& step, const Status& status) {
-  // The classes of errors that evaluating an expression raises.
+bool IsEvaluationError(const Status& status) {
   constexpr std::string_view kClasses[] = {"0A", "21", "22", "23", "3F", "42", "54000"};
-  return step.defers_error && std::ranges::any_of(kClasses, [&](std::string_view error_class) {
-           return status.error().sqlstate.starts_with(error_class);
-         });
+  return std::ranges::any_of(kClasses, [&](std::string_view error_class) {
+    return status.error().sqlstate.starts_with(error_class);
+  });
+}
+
+bool DefersError(const Step& step, const Status& status) {
+  return step.defers_error && IsEvaluationError(status);
 }
 
 types::ValueView GetErrorField(const Status& status, size_t field_index) {

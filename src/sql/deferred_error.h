@@ -13,6 +13,8 @@ namespace kintsugi::sql {
 // The SQLSTATE, the message and the detail.
 inline constexpr size_t kDeferredErrorFieldCount = 3;
 
+// Whether evaluating an expression may have raised the error `status`.
+bool IsEvaluationError(const Status& status);
 // Whether the plan continues after `step` failed with `status`.
 bool DefersError(const Step& step, const Status& status);
 

@@ -80,6 +80,8 @@ IndexMaintenance MakeMaintenance(const catalog::Catalog& catalog, const catalog:
                       Join(ddl::RenderColumns(column_ids)), RenderRowSet(-1, column_ids.size())))};
   maintenance.insertion.steps.back().is_splittable = true;
   maintenance.insertion.steps.back().is_replay_safe = true;
+  if (index.is_unique())
+    maintenance.insertion.steps.back().unique_checks = {{.table_id = entry_table.id()}};
   return maintenance;
 }
 

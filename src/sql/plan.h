@@ -162,6 +162,10 @@ struct Step {
   bool scans_shard_tables = false;
   uint32_t global_index_id = 0;  // The global index whose entries `sql` scans, or 0.
   std::vector<TableScan> scans;
+  // The rows whose absence a write's unique indexes check.
+  std::vector<TableScan> unique_checks;
+  // The foreign keys that a write treats as deferred, until the end of its statement.
+  std::vector<uint32_t> postponed_constraint_ids;
   // The reference tables that `sql` names. Foreign key triggers may read others.
   std::vector<TableId> reference_table_ids;
   ColumnMask reference_column_mask = kRowSetMask;  // What it reads of any of them.
@@ -286,6 +290,11 @@ struct Plan {
   // The last two steps read one entry of a unique global index and then only that entry's row, so
   // a result or a change proves that the entry was current. See plan_run_global_indexes.cc.
   bool is_unique_lookup = false;
+  // Its result or its writes may contain the OID of a schema object.
+  bool reads_object_ids = false;
+  // Set if the steps may evaluate calls for rows beyond a sorted LIMIT. This plan does not, but moves
+  // more rows, so it runs only after such an evaluation may have failed. It has the same parameters.
+  std::shared_ptr<const Plan> fallback;
   // Run in order, as one atomic statement. Never empty.
   std::vector<Step> steps;
   // The write step whose changed rows, summed over its shards, are the count in the command tag.

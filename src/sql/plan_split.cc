@@ -42,6 +42,7 @@ Plan EndWithStep(Plan plan, size_t last_index) {
                      [&](size_t& read_index) { read_index = new_indexes.at(read_index); });
   }
   plan.steps = std::move(steps);
+  plan.fallback = nullptr;
   return plan;
 }
 

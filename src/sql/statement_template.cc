@@ -103,6 +103,8 @@ Result<StatementTemplate> CompileTemplate(const ParsedStatement& statement, cons
   ASSIGN_OR_RETURN(const BoundStatement bound, binder.BindStatement(*statement.node));
   StatementTemplate result;
   ASSIGN_OR_RETURN(result.plan, PlanStatement(bound, &context, &result.constants));
+  AddFallback([&] { return Binder(options, &context).BindStatement(*statement.node); }, &context,
+              &result.plan, &result.constants);
   std::set<const Expression*> evaluated;
   for (const ExpressionPtr& parameter : result.constants) {
     const bool is_string = parameter->type.oid == types::oid::kUnknown;

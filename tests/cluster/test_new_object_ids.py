@@ -3,7 +3,6 @@
 import pytest
 
 from background_session import open_sessions
-from open_bugs import expect_fixed, mark_open_bug
 
 
 def render_objects(name):
@@ -29,11 +28,18 @@ def test_running_statement_keeps_its_objects(start_cluster, statement, expected_
     assert cluster.query("SELECT *, nextval('theirs_ids') FROM theirs") == [(1, 77, 91)]
 
 
-@mark_open_bug("migration-uses-foreign-objects", is_strict=True)
-def test_new_table_keeps_its_oid(module_cluster):
+@pytest.mark.parametrize("definition, query", [
+    ("TABLE mine (id int)", "SELECT 'mine'::regclass::oid"),
+    ("TABLE mine (id int)", "SELECT to_regclass('mine')::oid"),
+    ("TABLE mine (id int)", "SELECT oid FROM pg_class WHERE relname = 'mine'"),
+    ("TYPE mine AS ENUM ('a')", "SELECT 'mine'::regtype::oid")])
+def test_new_object_keeps_the_oid_that_was_read(module_cluster, definition, query):
     with open_sessions(module_cluster, 1) as [session]:
-        session.execute("BEGIN; CREATE TABLE mine (id int)")
-        [(oid,)] = session.execute("SELECT 'mine'::regclass::oid")
-        module_cluster.query("CREATE TABLE theirs (id int)")
-        rows = session.execute(f"SELECT relname FROM pg_class WHERE oid = {oid}")
-    expect_fixed(rows == [("mine",)], f"the OID names {rows}")
+        session.execute(f"BEGIN; CREATE {definition}")
+        [row] = session.execute(query)
+        module_cluster.query("DROP TABLE IF EXISTS theirs; CREATE TABLE theirs (id int)")
+        assert session.execute(query) == [row]
+        assert session.execute("COMMIT") == "COMMIT"
+        rows = session.execute(query)
+        session.execute(f"DROP {definition.split()[0]} mine")
+    assert rows == [row]

@@ -11,6 +11,7 @@
 #include "coordinator/execution/shard_requests.h"
 #include "coordinator/schema/schema_service.h"
 #include "rpc/deferred_checks.h"
+#include "sql/ddl/triggers.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -116,6 +117,37 @@ Task<Status> CheckDeferredConstraints(SessionState& session,
   Task<Status> visit = session.context.schema_service().VisitShards(
       std::move(shard_ids), [&](ShardId id) { return CheckShard(session, id, checks[id]); });
   co_return co_await visit;
+}
+
+void DeferPostponedKeys(const sql::Step& step, const catalog::Catalog& catalog,
+                        rpc::Statement& write) {
+  rpc::TransactionState* const state = write.mutable_transaction_state();
+  for (const catalog::ObjectId id : step.postponed_constraint_ids) {
+    const auto [child, key] = catalog.FindConstraint(id);
+    if (key == nullptr) continue;
+    state->add_deferred_constraint_ids(id);
+    if (!key->is_deferrable())
+      sql::ddl::DeferForeignKey(catalog, {catalog, *child, *key}, /*is_parent_write=*/true, state);
+  }
+}
+
+Task<Status> CheckPostponedKeys(SessionState& session, const sql::Plan& plan) {
+  const catalog::CatalogPtr catalog = session.GetCatalog();
+  const rpc::TransactionState& modes = session.constraint_modes != nullptr
+                                           ? *session.constraint_modes
+                                           : rpc::TransactionState::default_instance();
+  std::vector<catalog::ObjectId> ids;
+  for (const sql::Step& step : plan.steps) {
+    for (const catalog::ObjectId id : step.postponed_constraint_ids) {
+      const catalog::Constraint* key = catalog->FindConstraint(id).constraint;
+      if (key == nullptr || !key->is_deferrable() ||
+          !rpc::IsDeferred(modes, id, key->is_initially_deferred())) {
+        ids.push_back(id);
+      }
+    }
+  }
+  if (ids.empty()) co_return Status();
+  co_return co_await CheckDeferredConstraints(session, std::move(ids));
 }
 
 Task<Status> CheckStatementBatches(SessionState& session) {

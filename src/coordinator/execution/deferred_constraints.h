@@ -19,6 +19,13 @@ std::shared_ptr<const rpc::TransactionState> ChangeConstraintModes(
 Task<Status> CheckDeferredConstraints(SessionState& session,
                                       std::vector<catalog::ObjectId> constraint_ids);
 
+// Makes `write`, which is `step`, defer the keys of sql::Step::postponed_constraint_ids.
+void DeferPostponedKeys(const sql::Step& step, const catalog::Catalog& catalog,
+                        rpc::Statement& write);
+// Follows the last step. Fails with 23503 if a violation of such a key remains, unless the
+// transaction defers the key.
+Task<Status> CheckPostponedKeys(SessionState& session, const sql::Plan& plan);
+
 // Fails with 23503 if a violation remains that a batch of the current statement has reported.
 Task<Status> CheckStatementBatches(SessionState& session);
 

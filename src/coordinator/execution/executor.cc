@@ -7,10 +7,12 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/execution/deferred_constraints.h"
 #include "coordinator/execution/index_changes.h"
 #include "coordinator/execution/key_check_visibility.h"
 #include "coordinator/execution/online_index_build.h"
 #include "coordinator/execution/plan_run.h"
+#include "coordinator/execution/read_set.h"
 #include "coordinator/execution/row_spool.h"
 #include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/session_state.h"
@@ -319,6 +321,8 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   if (self.session.shard_transaction != nullptr) self.session.shard_transaction->BeginStatement();
   Status status = co_await run.RunAllSteps(rows_sink);
   if (run.has_written()) self.control.RetainTables();
+  if (status.ok() && plan.command == sql::Command::kMerge)
+    status = co_await CheckPostponedKeys(self.session, plan);
   if (status.ok() && (run.has_written() || run.changed_row_count() > 0)) {
     self.QueueChecks(plan, run, *GetCatalog());
   }
@@ -462,6 +466,8 @@ Task<Status> Executor::SetConstraints(std::vector<catalog::ObjectId> constraint_
                                       bool is_deferred) {
   TransactionControl& control = implementation_->control;
   const TransactionControl::StatementScope scope(control);
+  if (const auto& read_set = implementation_->session.read_set; read_set && !is_deferred)
+    read_set->RepeatDeferrableChecks();
   const Status status = co_await control.SetConstraints(constraint_ids, is_deferred);
   // That may have run cascades, which queue checks.
   if (!is_deferred) implementation_->session.queued_checks.Remove(constraint_ids, *GetCatalog());

@@ -6,7 +6,9 @@
 #include <limits>
 #include <utility>
 
+#include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "coordinator/execution/deferred_constraints.h"
 #include "coordinator/execution/large_buffer.h"
 #include "coordinator/execution/local_engine.h"
 #include "coordinator/execution/reference_visibility.h"
@@ -74,12 +76,31 @@ Task<Status> PlanRun::RunAllSteps(RowSink* sink) {
   const sql::Step& step = plan_.steps[0];
   const bool is_one_request =
       plan_.steps.size() == 1 && IsSingleShardStep(step) && step.reference_table_ids.empty();
+  if (plan_.fallback != nullptr) return RunWithFallback(sink);
   if ((is_one_request || plan_.is_unique_lookup) && !session_.UsesTransactionSnapshot() &&
       !NeedsSerializableSnapshot() &&
       session_.context.reference_visibility().FindUnconfirmedIndex(plan_.tables) == 0) {
     return is_one_request ? RunSingleShardStep(step, sink) : RunUniqueLookup(sink);
   }
   return RunWithRestarts(sink);
+}
+
+Task<Status> PlanRun::RunWithFallback(RowSink* sink) {
+  Status status = co_await RunWithRestarts(sink);
+  if (status.ok() || !sql::IsEvaluationError(status) || output_.has_forwarded_rows() ||
+      HasRunIrreversibleStep() || plan_.steps[results_.size()].IsWrite()) {
+    co_return status;
+  }
+  KINTSUGI_PROBE("coordinator.fallback_plan");
+  CO_RETURN_IF_ERROR(co_await PrepareRestart());
+  results_.clear();
+  PlanRun run(session_, *plan_.fallback, parameters_);
+  status = co_await run.RunAllSteps(sink);
+  changed_row_count_ = run.changed_row_count_;
+  has_written_ |= run.has_written_;
+  has_called_routine_ |= run.has_called_routine_;
+  captured_reference_rows_ = std::move(run.captured_reference_rows_);
+  co_return status;
 }
 
 Task<Status> PlanRun::RunLeadingSteps(size_t step_count) {
@@ -340,8 +361,13 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
       const bool only_inserts = plan_.command == sql::Command::kInsert &&
                                 step.conflict_action == sql::ConflictAction::kNone;
       DeferSubscribedKeys(catalog, step.written_table_id, only_inserts, statement);
+    } else {
+      for (const sql::RowChange& change : plan_.row_changes)
+        session_.queued_checks.TrackViolations(change.table_id, catalog, statement);
     }
   }
+  if (!step.postponed_constraint_ids.empty())
+    DeferPostponedKeys(step, *session_.GetCatalog(), statement);
   if (catalog_ != nullptr) RequestCapturedRows(plan_, step, *catalog_, statement);
   session_.FillContext(*statement.mutable_context());
   // A CHECK constraint must not see an earlier clock than the step that computed its row.

@@ -88,6 +88,7 @@ class PlanRun final : private SchemaGuard {
   };
 
   // plan_run.cc.
+  Task<Status> RunWithFallback(RowSink* sink);
   Task<Status> RunLeadingSteps(size_t step_count);
   // Returns the deferred error of a step that `step` requires.
   Status FindInheritedError(const sql::Step& step) const;

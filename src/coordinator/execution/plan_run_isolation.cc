@@ -61,6 +61,36 @@ void LockValues(TableId table_id, std::span<const ListedValue> values, const Sha
   }
 }
 
+// What some scans of a step read.
+class ScannedRows {
+ public:
+  // `scans` must outlive it.
+  ScannedRows(std::span<const sql::TableScan> scans,
+              absl::FunctionRef<types::ValueView(const sql::ValueSource&)> get_value)
+      : scans_(scans) {
+    for (const sql::TableScan& scan : scans) values_.push_back(ListValues(scan, get_value));
+  }
+
+  std::vector<ShardLock> MakeReadLocks(const ShardTarget& target) const {
+    storage::RowLockSet locks(kMaxListedValueCount);
+    for (size_t index = 0; index < scans_.size(); ++index) {
+      const TableId table_id = scans_[index].table_id;
+      if (const auto& values = values_[index]) {
+        LockValues(table_id, *values, target, locks);
+      } else if (KINTSUGI_SAFETY_RULE("lock_scanned_tables")) {
+        locks.LockKeys(table_id, target.key_hashes, lock_mode::kRead);
+      }
+    }
+    std::vector<ShardLock> read_locks = storage::MakeKeyLocks(target.key_hashes, lock_mode::kRead);
+    locks.AppendLocks(&read_locks);
+    return read_locks;
+  }
+
+ private:
+  const std::span<const sql::TableScan> scans_;
+  std::vector<std::optional<std::vector<ListedValue>>> values_;  // For each scan.
+};
+
 bool FindsOneRow(const sql::TableScan& scan) {
   return !scan.unique_key.empty() &&
          std::ranges::all_of(scan.unique_key, [](const sql::TableScan::Column& column) {
@@ -121,33 +151,24 @@ void PlanRun::AddReadLocks(const sql::Step& step, rpc::Request& request) {
 }
 
 void PlanRun::AddReadLocks(const sql::Step& step, std::span<ShardTarget> targets) {
+  const auto get_value = [this](const sql::ValueSource& source) { return GetValue(source); };
   if (session_.read_set != nullptr && step.IsWrite()) {
-    for (const ShardTarget& target : targets)
+    const ScannedRows checked_rows(step.unique_checks, get_value);
+    for (const ShardTarget& target : targets) {
       session_.read_set->RecordChecks(plan_, step, target.shard_id, target.key_hashes);
+      if (step.unique_checks.empty()) continue;
+      session_.read_set->RecordUniqueChecks(step.written_table_id, target.shard_id,
+                                            checked_rows.MakeReadLocks(target));
+    }
   }
   // Only an INSERT is known to find no rows without a scan: the steps of a global index list none.
   const bool is_insert = step.is_splittable || step.conflict_action != sql::ConflictAction::kNone;
   if (step.scans.empty() && !is_insert) return;
-  std::vector<std::optional<std::vector<ListedValue>>> scan_values;
-  scan_values.reserve(step.scans.size());
-  for (const sql::TableScan& scan : step.scans) {
-    scan_values.push_back(
-        ListValues(scan, [this](const auto& source) { return GetValue(source); }));
-  }
+  const ScannedRows scanned_rows(step.scans, get_value);
   for (ShardTarget& target : targets) {
     std::vector<ShardLock>& read_locks = target.read_locks.emplace();
     if (step.scans.empty()) continue;
-    storage::RowLockSet locks(kMaxListedValueCount);
-    for (size_t index = 0; index < step.scans.size(); ++index) {
-      const TableId table_id = step.scans[index].table_id;
-      if (const auto& values = scan_values[index]) {
-        LockValues(table_id, *values, target, locks);
-      } else if (KINTSUGI_SAFETY_RULE("lock_scanned_tables")) {
-        locks.LockKeys(table_id, target.key_hashes, lock_mode::kRead);
-      }
-    }
-    read_locks = storage::MakeKeyLocks(target.key_hashes, lock_mode::kRead);
-    locks.AppendLocks(&read_locks);
+    read_locks = scanned_rows.MakeReadLocks(target);
     if (session_.read_set != nullptr)
       session_.read_set->AddLocks(target.shard_id, step.scans, read_locks);
   }

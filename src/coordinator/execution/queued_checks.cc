@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "rpc/deferred_checks.h"
+#include "sql/ddl/triggers.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -94,7 +95,9 @@ void QueuedChecks::RecordEvents(std::span<const rpc::KeyEvent> events,
     const catalog::Table* table = catalog.FindTable(event.table_id());
     const catalog::TableConstraint key = catalog.FindConstraint(event.constraint_id());
     if (table == nullptr || key.table == nullptr) continue;
-    if (event.is_conditional()) {
+    if (event.lists_violations()) {
+      RecordViolations(event);
+    } else if (event.is_conditional()) {
       RecordUpdates(*table, key, event, modes);
     } else {
       Record(*table, key, modes);
@@ -102,7 +105,35 @@ void QueuedChecks::RecordEvents(std::span<const rpc::KeyEvent> events,
   }
   for (const rpc::KeyEvent& event : events) {
     const catalog::Table* table = catalog.FindTable(event.table_id());
-    if (table != nullptr && !event.new_row_hashes().empty()) AddWrittenRows(*table, event);
+    if (table != nullptr && event.is_conditional() && !event.new_row_hashes().empty())
+      AddWrittenRows(*table, event);
+  }
+}
+
+void QueuedChecks::RecordViolations(const rpc::KeyEvent& event) {
+  auto& rows = violating_rows_[event.constraint_id()];
+  std::vector<uint64_t> hashes = rows != nullptr ? *rows : std::vector<uint64_t>();
+  hashes.insert(hashes.end(), event.new_row_hashes().begin(), event.new_row_hashes().end());
+  hashes.resize(std::min<size_t>(hashes.size(), rpc::kMaxViolatingRowCount));
+  rows = std::make_shared<const std::vector<uint64_t>>(std::move(hashes));
+}
+
+void QueuedChecks::TrackViolations(TableId table_id, const catalog::Catalog& catalog,
+                                   rpc::Statement& write) const {
+  const catalog::Table* table = catalog.FindTable(table_id);
+  if (table == nullptr || std::ranges::count(write.transaction_state().unvalidated_keys(), table_id,
+                                             &rpc::UnvalidatedKey::table_id) != 0) {
+    return;
+  }
+  for (const catalog::Constraint& constraint : table->constraints()) {
+    if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY || !constraint.is_not_valid())
+      continue;
+    const sql::ddl::ForeignKey foreign_key(catalog, *table, constraint);
+    if (foreign_key.GetScope() == sql::ddl::ForeignKey::Scope::kUnenforceable) continue;
+    rpc::UnvalidatedKey& key = *write.mutable_transaction_state()->add_unvalidated_keys();
+    key = sql::ddl::DescribeUnvalidatedKey(foreign_key);
+    if (const auto rows = violating_rows_.find(constraint.id()); rows != violating_rows_.end())
+      key.mutable_updated_row_hashes()->Add(rows->second->begin(), rows->second->end());
   }
 }
 

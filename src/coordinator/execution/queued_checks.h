@@ -42,6 +42,10 @@ class QueuedChecks {
   // `runs_on_all_shards` reports an equal share from each.
   static void TrackRows(TableId table_id, const catalog::Catalog& catalog, bool runs_on_all_shards,
                         rpc::Statement& write);
+  // Such an update also checks the key, which only a row that violates a NOT VALID one can fail.
+  // This makes `write` report those rows of the table, and check the ones that were reported.
+  void TrackViolations(TableId table_id, const catalog::Catalog& catalog,
+                       rpc::Statement& write) const;
   // Counts all rows of the table as written.
   void RecordRewrite(const std::string& table_name) {
     written_tables_[table_name] = Extent::kAllRows;
@@ -75,6 +79,7 @@ class QueuedChecks {
   };
 
   void DiscardUndoneRows();
+  void RecordViolations(const rpc::KeyEvent& event);
   void RecordUpdates(const catalog::Table& table, catalog::TableConstraint key,
                      const rpc::KeyEvent& event, const rpc::TransactionState* modes);
   void AddWrittenRows(const catalog::Table& table, const rpc::KeyEvent& event);
@@ -90,6 +95,8 @@ class QueuedChecks {
   std::map<std::string, Extent> written_tables_;
   std::shared_ptr<WrittenRows> written_rows_;  // Null before the first event.
   size_t written_row_count_ = 0;
+  // The hashes of the updated rows that violate each NOT VALID key, by its id.
+  std::map<catalog::ObjectId, std::shared_ptr<const std::vector<uint64_t>>> violating_rows_;
 };
 
 }  // namespace kintsugi::coordinator

@@ -14,6 +14,25 @@ namespace {
 // More locks on one shard are replaced by those of whole tables.
 const ShrinkableLimit<size_t> kMaxLockCount("read_set.max_lock_count", 30'000, 8);
 
+// Returns the read locks on the table's rows under `key_hashes`, or on all if there are none.
+std::vector<ShardLock> MakeTableLocks(TableId table_id, std::span<const uint64_t> key_hashes) {
+  storage::RowLockSet row_locks(/*max_value_count=*/0);
+  row_locks.LockKeys(table_id, key_hashes, lock_mode::kRead);
+  std::vector<ShardLock> locks = storage::MakeKeyLocks(key_hashes, lock_mode::kRead);
+  row_locks.AppendLocks(&locks);
+  return locks;
+}
+
+// Whether the table is on either side of one.
+bool HasDeferrableKey(const catalog::Catalog& catalog, TableId table_id) {
+  const auto is_deferrable = [](catalog::TableConstraint key) {
+    return key.constraint->is_deferrable();
+  };
+  return std::ranges::any_of(catalog.FindTable(table_id)->constraints(),
+                             &catalog::Constraint::is_deferrable) ||
+         std::ranges::any_of(catalog.GetReferencingConstraints(table_id), is_deferrable);
+}
+
 }  // namespace
 
 Status CheckReferenceTables(const std::set<TableId>& table_ids, const metadata::Snapshot& old_state,
@@ -52,14 +71,10 @@ Status ReadSet::AddPlan(const sql::Plan& plan) {
 
 void ReadSet::RecordChecks(const sql::Plan& plan, const sql::Step& write, ShardId shard_id,
                            std::span<const uint64_t> key_hashes) {
-  constexpr size_t kMaxKeyCount = 1000;
   const metadata::Snapshot& state = snapshot_->metadata();
   const auto record = [&](TableId table_id, ShardId id) {
-    CheckedRows& rows = checked_rows_[{table_id, id}];
-    rows.last_check_number = ++check_count_;
-    rows.has_all_keys |=
-        key_hashes.empty() || rows.key_hashes.size() + key_hashes.size() > kMaxKeyCount;
-    if (!rows.has_all_keys) rows.key_hashes.insert(key_hashes.begin(), key_hashes.end());
+    RecordCheck(table_id, id, MakeTableLocks(table_id, key_hashes)).is_deferrable |=
+        HasDeferrableKey(*state.catalog, table_id);
   };
   for (const sql::LockedScan& scan : plan.locked_scans) {
     const catalog::Table* table = state.catalog->FindTable(scan.table_id);
@@ -75,6 +90,34 @@ void ReadSet::RecordChecks(const sql::Plan& plan, const sql::Step& write, ShardI
   }
 }
 
+void ReadSet::RecordUniqueChecks(TableId table_id, ShardId shard_id,
+                                 std::span<const ShardLock> locks) {
+  RecordCheck(table_id, shard_id, locks);
+}
+
+ReadSet::CheckedRows& ReadSet::RecordCheck(TableId table_id, ShardId shard_id,
+                                           std::span<const ShardLock> locks) {
+  constexpr size_t kMaxCheckLockCount = 3000;
+  CheckedRows& rows = checked_rows_[{table_id, shard_id}];
+  rows.last_check_number = ++check_count_;
+  rows.has_all_keys |= rows.locks.size() + locks.size() > kMaxCheckLockCount;
+  if (rows.has_all_keys) {
+    rows.locks.clear();
+  } else {
+    for (const ShardLock& lock : locks) rows.locks[lock.tag] |= lock.modes;
+  }
+  return rows;
+}
+
+void ReadSet::RepeatDeferrableChecks() {
+  for (auto& [table_id, number] : reference_check_numbers_) {
+    if (HasDeferrableKey(*snapshot_->metadata().catalog, table_id)) number = ++check_count_;
+  }
+  for (auto& [key, rows] : checked_rows_) {
+    if (rows.is_deferrable) rows.last_check_number = ++check_count_;
+  }
+}
+
 void ReadSet::RollBackChecks(uint64_t retained_count) {
   for (const auto& [table_id, number] : reference_check_numbers_) {
     if (number > retained_count) reference_table_ids_.insert(table_id);
@@ -83,12 +126,9 @@ void ReadSet::RollBackChecks(uint64_t retained_count) {
     const auto& [key, rows] = entry;
     if (rows.last_check_number <= retained_count) return false;
     const sql::TableScan scan{.table_id = key.first};
-    std::vector<uint64_t> key_hashes;
-    if (!rows.has_all_keys) key_hashes.assign(rows.key_hashes.begin(), rows.key_hashes.end());
-    storage::RowLockSet row_locks(/*max_value_count=*/0);
-    row_locks.LockKeys(scan.table_id, key_hashes, lock_mode::kRead);
-    std::vector<ShardLock> locks = storage::MakeKeyLocks(key_hashes, lock_mode::kRead);
-    row_locks.AppendLocks(&locks);
+    std::vector<ShardLock> locks;
+    if (rows.has_all_keys) locks = MakeTableLocks(scan.table_id, {});
+    for (const auto& [tag, modes] : rows.locks) locks.push_back({tag, modes});
     AddLocks(key.second, {&scan, 1}, locks);
     return true;
   });

@@ -34,10 +34,14 @@ class ReadSet {
   void AddLocks(ShardId shard_id, std::span<const sql::TableScan> scans,
                 std::span<const ShardLock> locks);
 
-  // The row locks of a write protect the outcome of its foreign key checks, until a rollback to a
-  // savepoint makes those reads. Empty `key_hashes` stand for the whole shard.
+  // The row locks of a write protect the outcome of its foreign key and uniqueness checks, until a
+  // rollback to a savepoint makes those reads. Empty `key_hashes` stand for the whole shard.
   void RecordChecks(const sql::Plan& plan, const sql::Step& write, ShardId shard_id,
                     std::span<const uint64_t> key_hashes);
+  // `locks` cover what sql::Step::unique_checks read on the shard.
+  void RecordUniqueChecks(TableId table_id, ShardId shard_id, std::span<const ShardLock> locks);
+  // For SET CONSTRAINTS, which shows the outcome of the checks that earlier writes have deferred.
+  void RepeatDeferrableChecks();
   uint64_t check_count() const { return check_count_; }
   // Adds the reads of the checks that were recorded after the first `retained_count`.
   void RollBackChecks(uint64_t retained_count);
@@ -50,10 +54,13 @@ class ReadSet {
 
  private:
   struct CheckedRows {
-    std::set<uint64_t> key_hashes;
+    std::map<uint64_t, LockModes> locks;  // By tag.
     bool has_all_keys = false;
+    bool is_deferrable = false;
     uint64_t last_check_number = 0;
   };
+
+  CheckedRows& RecordCheck(TableId table_id, ShardId shard_id, std::span<const ShardLock> locks);
 
   LoopContext& context_;
   const std::shared_ptr<const ClusterSnapshot> snapshot_;

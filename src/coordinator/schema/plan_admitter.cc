@@ -49,14 +49,14 @@ bool HasUniquenessTrigger(const catalog::Catalog& catalog, TableId table_id) {
   return false;
 }
 
-// Whether the plan may use an object whose id another session's commit can still take.
+// Whether the plan may use or show an object whose id another session's commit can still take.
 bool UsesUnpinnedIds(const sql::Plan& plan, const EditedCatalog* edited) {
   if (edited == nullptr) return false;
   const auto is_unpinned = [edited](catalog::ObjectId id) {
     return id > edited->base->data().last_object_id();
   };
   return is_unpinned(edited->result->data().last_object_id()) &&
-         (plan.user_code.is_run ||
+         (plan.user_code.is_run || plan.reads_object_ids ||
           std::ranges::any_of(plan.tables, is_unpinned, &sql::TableAccess::table_id) ||
           std::ranges::any_of(plan.checked_sequence_ids, is_unpinned) ||
           std::ranges::any_of(plan.steps, is_unpinned, &sql::Step::sequence_id));

@@ -56,7 +56,8 @@ class StepProfiler final : public RowSink {
 
   void FinishStep(size_t index, uint64_t row_count) {
     const int64_t now_us = session_.context.loop().GetMonotonicTimeUs();
-    StepProfile& step = steps_.at(index);
+    // Plan::fallback may have more steps.
+    StepProfile& step = steps_[std::min(index, steps_.size() - 1)];
     step.duration_us += now_us - std::exchange(step_end_time_us_, now_us);
     step.row_count = row_count;
     ++step.run_count;

@@ -25,9 +25,12 @@ std::vector<ExpressionPtr*> ListKeyValues(std::vector<ExpressionPtr*> values,
   return values;
 }
 
-// A correlated subquery above the LIMIT could not run on the shard of its row.
-bool IsVolatileWithoutSubquery(const Expression& value) {
-  return IsVolatile(value) && !ContainsSubquery(value);
+// Whether to evaluate the volatile `value` above a sorted LIMIT. A correlated subquery there cannot
+// run on the shard of its row, so only Plan::fallback moves one.
+bool MovesAboveLimit(const Expression& value, StatementContext* context) {
+  if (context->is_fallback || !ContainsSubquery(value)) return true;
+  context->needs_fallback = true;
+  return false;
 }
 
 // With ORDER BY, PostgreSQL applies DISTINCT ON before the set-returning and volatile calls of the
@@ -325,13 +328,14 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
         !deferred_values.empty() &&
         (ReadsSystemState(*target.value) || (order.uses_sequence && !order.precedes_call) ||
          (changes_setting && !ContainsSubquery(*target.value)));
-    const bool follows_sort = sorts_first && scope.step_calls.empty() &&
-                              IsVolatileWithoutSubquery(*target.value) &&
-                              !ContainsRelation(*relation, &Relation::is_locked);
     const bool is_key =
         std::ranges::count(clauses->order_keys, target.value, &OrderKey::expression) > 0;
+    const bool follows_sort = sorts_first && scope.step_calls.empty() && !is_key &&
+                              IsVolatile(*target.value) &&
+                              !ContainsRelation(*relation, &Relation::is_locked) &&
+                              MovesAboveLimit(*target.value, context_);
     const bool is_deferred =
-        defers_steps && (needs_step(target.value) || ((follows_step || follows_sort) && !is_key));
+        defers_steps && (needs_step(target.value) || (follows_step && !is_key) || follows_sort);
     // A subquery runs before or after all calls for all rows.
     const bool runs_last = is_deferred || !defers_steps;
     if ((order.precedes_call && runs_last) || (order.follows_call && !(runs_last && has_one_row)))

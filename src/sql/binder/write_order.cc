@@ -93,8 +93,7 @@ bool MayRestoreKey(const ddl::ForeignKey& key, const WriteEffect& earlier,
   const catalog::Constraint& constraint = key.constraint;
   return earlier.ChangesKey(Command::kDelete, key.parent, key.parent_column_ids()) &&
          later.MayAddKey(key.parent, key.parent_column_ids()) &&
-         (deletes ? constraint.on_delete() : constraint.on_update()) == catalog::ACTION_NO_ACTION &&
-         CanCheckOrphans(key, *earlier.write);
+         (deletes ? constraint.on_delete() : constraint.on_update()) == catalog::ACTION_NO_ACTION;
 }
 
 // Postpones the check of `key` if `earlier` may violate it and `later` may satisfy it again.
@@ -105,11 +104,18 @@ Status PostponeCheck(const ddl::ForeignKey& key, const WriteEffect& earlier,
   const bool precedes_child = earlier.MayRemoveKey(key.parent, key.parent_column_ids()) &&
                               later.MayRemoveKey(key.child, key.child_column_ids());
   // Actions run in the order of their writes, so a later one does not satisfy an earlier check.
-  const bool is_postponed = precedes_parent ||
-                            (precedes_child && later.write->table == &key.child) ||
-                            MayRestoreKey(key, earlier, later);
-  if (!is_postponed || key.GetScope() != ddl::ForeignKey::Scope::kLocal) return {};
+  const bool may_restore_child =
+      precedes_parent || (precedes_child && later.write->table == &key.child);
+  if ((!may_restore_child && !MayRestoreKey(key, earlier, later)) ||
+      key.GetScope() != ddl::ForeignKey::Scope::kLocal) {
+    return {};
+  }
   WriteAction& action = *earlier.write->write;
+  if (!may_restore_child && !CanCheckOrphans(key, *earlier.write)) {
+    if (std::ranges::count(action.postponed_constraint_ids, key.constraint.id()) == 0)
+      action.postponed_constraint_ids.push_back(key.constraint.id());
+    return {};
+  }
   ASSIGN_OR_RETURN(RelationPtr check, MakeOrphanCheck(key, earlier.write, context));
   // The check refers to the earlier write, so the later one owns it.
   later.write->write->final_checks.push_back(std::move(check));

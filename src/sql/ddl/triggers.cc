@@ -439,6 +439,23 @@ void DeferForeignKey(const catalog::Catalog& catalog, const ForeignKey& foreign_
   }
 }
 
+rpc::UnvalidatedKey DescribeUnvalidatedKey(const ForeignKey& foreign_key) {
+  const catalog::Table& parent = foreign_key.parent;
+  const std::string parent_rows = foreign_key.GetScope() == ForeignKey::Scope::kLocal
+                                      ? catalog::GetPhysicalTableName(parent.id())
+                                      : RenderRowSet(parent.id(), parent.last_column_id());
+  const Key names = RenderColumns(foreign_key.child_column_ids());
+  rpc::UnvalidatedKey key;
+  key.set_constraint_id(foreign_key.constraint.id());
+  key.set_table_id(foreign_key.child.id());
+  key.set_table_name(catalog::GetPhysicalTableName(foreign_key.child.id()));
+  key.mutable_column_names()->Add(names.begin(), names.end());
+  key.set_violation_sql("SELECT 1 WHERE " +
+                        foreign_key.RenderIsOrphan(parent_rows, RenderParameters(names.size())));
+  key.set_check_sql(RenderQueuedCheck(foreign_key, /*may_change_again=*/true));
+  return key;
+}
+
 SchemaObject MakeTrigger(std::string name, TableId table_id, std::string_view event,
                          const std::vector<std::string>& statements, const std::string& condition) {
   std::string sql =

@@ -37,6 +37,9 @@ void AddParentEvent(const ForeignKey& foreign_key, bool is_update, std::vector<s
 void DeferForeignKey(const catalog::Catalog& catalog, const ForeignKey& foreign_key,
                      bool is_parent_write, rpc::TransactionState* state);
 
+// The result has no `updated_row_hashes`. Requires an enforceable key.
+rpc::UnvalidatedKey DescribeUnvalidatedKey(const ForeignKey& foreign_key);
+
 // The triggers that enforce the table's constraints, and the foreign keys that reference it from
 // the same database.
 std::vector<SchemaObject> GenerateTriggers(const catalog::Catalog& catalog,

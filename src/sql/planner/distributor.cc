@@ -182,7 +182,7 @@ Status Distributor::ResolveLocation(Relation* relation) {
   if (is_resolved()) return {};
   if (relation->kind == Kind::kFilter) RETURN_IF_ERROR(SplitFilter(relation));
   if (relation->kind == Kind::kAggregate) SplitAggregation(relation);
-  if (relation->kind == Kind::kOrder) SplitOrder(relation);
+  if (relation->kind == Kind::kOrder) RETURN_IF_ERROR(SplitOrder(relation));
   RETURN_IF_ERROR(MoveOperandsOffShards(relation));
   if (is_resolved()) return {};
   return MakeError(sqlstate::kInternalError, "the planner found no location for an operator");

@@ -48,7 +48,7 @@ class Distributor {
   // split_operators.cc
   // These do nothing if the operator cannot be split.
   void SplitAggregation(Relation* aggregation);
-  void SplitOrder(Relation* order);
+  Status SplitOrder(Relation* order);
 
   // distribute_write.cc
   Status DistributeWrite(Relation* write);

@@ -28,7 +28,66 @@ bool IsKnownBeforeExecution(const ShardKey& key) {
          key.value->kind == Expression::Kind::kConstant;
 }
 
+// Returns the expressions that define `variable` in the rows of `source`, or none.
+std::vector<ShardKey> FindDefinitions(const Relation& source, VariableId variable) {
+  constexpr size_t kMaxRowCount = 100;
+  if (source.kind == Kind::kCompute) {
+    const auto definition = std::ranges::find(source.definitions, variable, &Definition::variable);
+    if (definition == source.definitions.end())
+      return FindDefinitions(*source.children[0], variable);
+    const ExpressionPtr value = StripHashPreservingCasts(definition->expression);
+    if (value->kind != Expression::Kind::kVariable) return {{.value = value}};
+    return FindDefinitions(*source.children[0], value->id);
+  }
+  const auto column = std::ranges::find(source.variables, variable);
+  if (source.kind != Kind::kValues || source.rows.size() > kMaxRowCount ||
+      column == source.variables.end()) {
+    return {};
+  }
+  std::vector<ShardKey> values;
+  values.reserve(source.rows.size());
+  for (const ExpressionList& row : source.rows)
+    values.push_back({.value = StripHashPreservingCasts(row[column - source.variables.begin()])});
+  return values;
+}
+
+bool AssignsIndexColumn(const Relation& write, const catalog::Index& index) {
+  std::vector<catalog::ColumnId> ids(index.predicate().column_ids().begin(),
+                                     index.predicate().column_ids().end());
+  for (const catalog::IndexKey& key : index.keys()) {
+    ids.push_back(key.column_id());
+    ids.insert(ids.end(), key.expression().column_ids().begin(),
+               key.expression().column_ids().end());
+  }
+  return AssignsAny(write, ids);
+}
+
 }  // namespace
+
+std::vector<const catalog::Index*> ListCheckedIndexes(const Relation& write) {
+  std::vector<const catalog::Index*> indexes;
+  for (const catalog::Index& index : write.table->indexes()) {
+    if (index.is_unique() &&
+        (write.write->command == Command::kInsert || AssignsIndexColumn(write, index))) {
+      indexes.push_back(&index);
+    }
+  }
+  return indexes;
+}
+
+std::map<uint32_t, std::vector<ShardKey>> FindWrittenValues(const Relation& write,
+                                                            const catalog::Index& index) {
+  const WriteAction& action = *write.write;
+  std::map<uint32_t, std::vector<ShardKey>> values;
+  if (action.conflict && AssignsIndexColumn(write, index)) return values;
+  for (const catalog::IndexKey& key : index.keys()) {
+    const auto variable = action.values.find(key.column_id());
+    if (variable == action.values.end()) continue;
+    std::vector<ShardKey> definitions = FindDefinitions(*write.children[0], variable->second);
+    if (!definitions.empty()) values[key.column_id()] = std::move(definitions);
+  }
+  return values;
+}
 
 std::vector<LockedScan> ListLockedScans(Relation* query, const std::vector<VariableId>& columns) {
   std::vector<LockedScan> scans;

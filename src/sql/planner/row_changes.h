@@ -25,4 +25,11 @@ std::map<uint32_t, std::vector<ShardKey>> FindChangedValues(const Relation& writ
 // The same for the rows that pass `filter`, which is null or the parent of a table's scan.
 std::map<uint32_t, std::vector<ShardKey>> FindListedValues(const Relation* filter);
 
+// The unique indexes in which `write` may find a duplicate on the shard of its row.
+std::vector<const catalog::Index*> ListCheckedIndexes(const Relation& write);
+// By column id: expressions of which each row of `write` stores one. It has only columns of
+// `index`, and only those whose source is a short list.
+std::map<uint32_t, std::vector<ShardKey>> FindWrittenValues(const Relation& write,
+                                                            const catalog::Index& index);
+
 }  // namespace kintsugi::sql

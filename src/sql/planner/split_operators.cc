@@ -23,6 +23,25 @@ RelationPtr PlaceOnShards(Relation partial) {
   return MakeRelation(std::move(partial));
 }
 
+// Returns the operators from `rows` down to the input of its innermost set-returning calls, or none
+// if it has no such calls, or if that input lacks one of `keys`.
+std::vector<Relation*> FindSetCallPath(Relation* rows, const std::vector<OrderKey>& keys) {
+  const bool has_set_calls = rows->kind == Relation::Kind::kInnerJoin && rows->conditions.empty() &&
+                             std::ranges::all_of(rows->children.begin() + 1, rows->children.end(),
+                                                 &Relation::is_inner_loop);
+  if (!has_set_calls && rows->kind != Relation::Kind::kCompute) return {};
+  Relation* const input = rows->children[0].get();
+  const VariableSet variables = GetOutputVariables(*input);
+  const auto is_input_key = [&](const OrderKey& key) {
+    return Includes(variables, GetFreeVariables(*key.expression));
+  };
+  if (!std::ranges::all_of(keys, is_input_key)) return {};
+  std::vector<Relation*> path = FindSetCallPath(input, keys);
+  if (path.empty() && has_set_calls) path = {input};
+  if (!path.empty()) path.insert(path.begin(), rows);
+  return path;
+}
+
 }  // namespace
 
 void Distributor::SplitAggregation(Relation* aggregation) {
@@ -77,14 +96,27 @@ void Distributor::SplitAggregation(Relation* aggregation) {
   aggregation->children = {PlaceOnShards(std::move(partial))};
 }
 
-void Distributor::SplitOrder(Relation* order) {
-  if (order->limit == nullptr || !CanRunOnShards(*order, locator_)) return;
+Status Distributor::SplitOrder(Relation* order) {
+  if (order->limit == nullptr) return {};
+  // Each shard would evaluate the calls for its own first rows.
+  const std::vector<Relation*> path = FindSetCallPath(order->children[0].get(), order->order_keys);
+  if (!path.empty() && !order->order_keys.empty() && !IsCorrelated(*order) &&
+      path.back()->location.kind == Location::Kind::kShards) {
+    context_->needs_fallback = true;
+    if (context_->is_fallback) {
+      for (Relation* node : path) node->is_located = node == path.back();
+      Gather(path.back());
+      return Distribute(path.front());
+    }
+  }
+  if (!CanRunOnShards(*order, locator_)) return {};
   order->children = {PlaceOnShards({.kind = Relation::Kind::kOrder,
                                     .children = order->children,
                                     .order_keys = order->order_keys,
                                     .limit = order->limit,
                                     .offset = order->offset,
                                     .keeps_offset_rows = true})};
+  return {};
 }
 
 }  // namespace kintsugi::sql

@@ -286,7 +286,9 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
                                                     std::vector<VariableId> columns) {
   const WriteAction& action = *write.write;
   if (columns.empty() && action.is_read) columns.push_back(0);
-  Step step{.written_table_id = write.table->id(), .is_splittable = IsSplittable(write)};
+  Step step{.written_table_id = write.table->id(),
+            .is_splittable = IsSplittable(write),
+            .postponed_constraint_ids = action.postponed_constraint_ids};
   if (action.conflict) {
     step.conflict_action = action.conflict->assignments.empty() ? ConflictAction::kDoNothing
                                                                 : ConflictAction::kDoUpdate;
@@ -311,6 +313,7 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
   ASSIGN_OR_RETURN(step.sql, generator.GenerateWrite(write, columns));
   RETURN_IF_ERROR(SetRoute(write, &step));
   RETURN_IF_ERROR(AddScans(write, environment, &step));
+  RETURN_IF_ERROR(AddUniqueChecks(write, &step));
   if (write.table->kind() == catalog::TABLE_REFERENCE) step.route = Route::kReferenceWrite;
   if (action.partitioned_rows != nullptr) {
     step.route = Route::kPartitionedInput;
@@ -345,24 +348,48 @@ Status StepBuilder::SetUniqueKey(const Relation& filter, TableScan* scan) {
   const catalog::Table& table = *filter.children[0]->table;
   const std::map<uint32_t, std::vector<ShardKey>> values = FindListedValues(&filter);
   for (const catalog::Index& index : table.indexes()) {
-    const std::set<catalog::ColumnId> ids = ListKeyColumns(index);
-    // The locks of a value are under its distribution key.
-    const bool has_key =
-        table.kind() != catalog::TABLE_DISTRIBUTED || ids.contains(table.distribution_column_id());
-    if (ids.empty() || !has_key ||
-        !std::ranges::all_of(ids, [&](auto id) { return values.contains(id); }))
-      continue;
-    for (const catalog::ColumnId id : ids) {
-      TableScan::Column column{
-          id, catalog::FindColumn(table, id)->type_oid(),
-          table.kind() == catalog::TABLE_DISTRIBUTED && id == table.distribution_column_id()};
-      for (const ShardKey& key : values.at(id)) {
-        ASSIGN_OR_RETURN(ValueSource source, GetValueSource(key.value));
-        column.values.push_back({std::move(source), key.is_array});
-      }
-      scan->unique_key.push_back(std::move(column));
+    if (scan->unique_key.empty()) RETURN_IF_ERROR(SetUniqueKey(table, index, values, scan));
+  }
+  return {};
+}
+
+Status StepBuilder::SetUniqueKey(const catalog::Table& table, const catalog::Index& index,
+                                 const std::map<uint32_t, std::vector<ShardKey>>& values,
+                                 TableScan* scan) {
+  const std::set<catalog::ColumnId> ids = ListKeyColumns(index);
+  // The locks of a value are under its distribution key.
+  const bool has_key =
+      table.kind() != catalog::TABLE_DISTRIBUTED || ids.contains(table.distribution_column_id());
+  if (!has_key || !std::ranges::all_of(ids, [&](auto id) { return values.contains(id); }))
+    return {};
+  for (const catalog::ColumnId id : ids) {
+    TableScan::Column column{
+        id, catalog::FindColumn(table, id)->type_oid(),
+        table.kind() == catalog::TABLE_DISTRIBUTED && id == table.distribution_column_id()};
+    for (const ShardKey& key : values.at(id)) {
+      ASSIGN_OR_RETURN(ValueSource source, GetValueSource(key.value));
+      column.values.push_back({std::move(source), key.is_array});
     }
-    break;
+    scan->unique_key.push_back(std::move(column));
+  }
+  return {};
+}
+
+Status StepBuilder::AddUniqueChecks(const Relation& write, Step* step) {
+  const catalog::Table& table = *write.table;
+  if (table.kind() == catalog::TABLE_REFERENCE) return {};
+  // No value may need a further step.
+  const auto is_available = [this](const ShardKey& key) {
+    return key.value->kind == Expression::Kind::kConstant ||
+           key.value->kind == Expression::Kind::kParameter || value_sources_.contains(key.value);
+  };
+  for (const catalog::Index* index : ListCheckedIndexes(write)) {
+    std::map<uint32_t, std::vector<ShardKey>> values = FindWrittenValues(write, *index);
+    std::erase_if(values, [&](const auto& column) {
+      return !std::ranges::all_of(column.second, is_available);
+    });
+    step->unique_checks.push_back({.table_id = table.id()});
+    RETURN_IF_ERROR(SetUniqueKey(table, *index, values, &step->unique_checks.back()));
   }
   return {};
 }

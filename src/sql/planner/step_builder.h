@@ -26,7 +26,7 @@ class StepBuilder {
   Result<ValueSource> GetValueSource(const ExpressionPtr& value);
 
   // The constants of a statement template that the plan takes as its parameters.
-  const ExpressionList& template_parameters() const { return template_parameters_; }
+  ExpressionList& template_parameters() { return template_parameters_; }
 
  private:
   class Environment;
@@ -51,6 +51,11 @@ class StepBuilder {
   // Sets the `scans` of the step of `relation`, after its SQL has been generated.
   Status AddScans(const Relation& relation, const Environment& environment, Step* step);
   Status SetUniqueKey(const Relation& filter, TableScan* scan);
+  // `values` has what the rows may hold in some of the table's columns, by id.
+  Status SetUniqueKey(const catalog::Table& table, const catalog::Index& index,
+                      const std::map<uint32_t, std::vector<ShardKey>>& values, TableScan* scan);
+  // Sets the step's `unique_checks`, after its SQL has been generated.
+  Status AddUniqueChecks(const Relation& write, Step* step);
   Result<Rows> AddCall(const Relation& call);
   Rows AppendStep(Step step, std::vector<VariableId> columns);
   Status SetRoute(const Relation& relation, Step* step);

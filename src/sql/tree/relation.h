@@ -92,6 +92,7 @@ struct WriteAction {
   bool is_counted = false;   // It is the statement itself, and not a WITH query.
   bool keeps_order = false;  // The order of its returned rows shows in the statement's result.
   std::string sql_prefix;    // Names the foreign keys whose checks it postpones.
+  std::vector<uint32_t> postponed_constraint_ids;  // See Step.
   // Queries that check, after the last write, the foreign keys that earlier writes postponed.
   std::vector<RelationPtr> final_checks;
   // The tables that its referential actions may change, by id.

@@ -75,6 +75,9 @@ class StatementContext {
   const ExpressionList& literal_checks() const { return literal_checks_; }
 
   UserCode user_code;
+  // See Plan::fallback.
+  bool needs_fallback = false;
+  bool is_fallback = false;
   // The keys and predicates of global indexes, over the scan that has this first variable.
   std::map<std::pair<VariableId, const catalog::Expression*>, ExpressionPtr> index_expressions;
 

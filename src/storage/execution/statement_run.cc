@@ -513,6 +513,14 @@ void StatementRun::AddWriteSetConsumers() {
       !state.captured_tables().empty()) {
     write_set_.AddConsumer(row_capture_.emplace(state, result_->captured_rows));
   }
+  if (const rpc::TransactionState& state = statement_.transaction_state();
+      !state.unvalidated_keys().empty()) {
+    write_set_.AddConsumer(violation_tracker_.emplace(
+        state, options_.random_salt, result_->key_events,
+        [this](std::string_view sql, std::string parameters) {
+          deferred_statements_.push_back({std::string(sql), std::move(parameters)});
+        }));
+  }
   if (lock_collector() != nullptr) write_set_.AddConsumer(*lock_collector());
   if (options_.is_logged && IsResolved(statement_)) AddChangeResolver();
 }

@@ -17,6 +17,7 @@
 #include "storage/execution/row_sources.h"
 #include "storage/execution/sqlite_connection.h"
 #include "storage/execution/statement_limits.h"
+#include "storage/execution/violation_tracker.h"
 #include "storage/execution/write_set.h"
 #include "types/row.h"
 
@@ -130,6 +131,7 @@ class StatementRun {
   WriteSet write_set_;
   std::optional<ChangeResolver> change_resolver_;
   std::optional<KeyEventCollector> key_event_collector_;
+  std::optional<ViolationTracker> violation_tracker_;
   std::optional<RowCapture> row_capture_;
   PostingWriter posting_writer_{connection_};
   bool is_writing_postings_ = false;  // Each placement derives these rows by itself.

@@ -47,6 +47,36 @@ SELECT n, generate_series(1, 2) FROM t ORDER BY n DESC FETCH FIRST 1 ROW WITH TI
 SELECT n, 60 / n + floor(random()) FROM t ORDER BY n DESC LIMIT 2 OFFSET 1 -- ordered
 SELECT n, n > 0 AND 60 / n > random(), n = 0 OR nullif(n, 2) < 0 OR 60 / n < random() OR n = 3 FROM t
 
+-- a select list ends with the last row of a sorted LIMIT over several shards
+CREATE TABLE t (k int PRIMARY KEY, n int)
+CREATE TABLE u (k int, n int)
+CREATE TABLE copies (k int, n int)
+INSERT INTO t SELECT k, greatest(k - 37, 0) FROM generate_series(1, 40) k
+INSERT INTO u SELECT k, n FROM t UNION ALL SELECT k, n FROM t WHERE n = 0
+SELECT generate_series(1, 3 / n) FROM t ORDER BY n DESC LIMIT 1
+SELECT k, generate_series(1, 3 / n) FROM t ORDER BY n DESC LIMIT 3 OFFSET 1 -- ordered
+SELECT k, generate_series(2, 3 / n) FROM t ORDER BY n DESC LIMIT 2 -- ordered
+SELECT k, generate_series(2, 3 / n) FROM t ORDER BY n DESC LIMIT 3 -- fails
+SELECT k, generate_series(1, generate_series(1, 6 / n)) + 1, generate_series(1, 2) FROM t ORDER BY -n LIMIT 5 -- ordered
+SELECT k, generate_series(1, (SELECT n FROM u WHERE u.k = t.k)) FROM t ORDER BY n DESC LIMIT 4 -- ordered
+SELECT t.k, generate_series(1, 3 / u.n) FROM t JOIN u USING (k) WHERE t.k > 5 ORDER BY t.n DESC LIMIT 2 -- ordered
+SELECT sum(s) FROM (SELECT generate_series(1, 3 / n) s FROM t ORDER BY n DESC LIMIT 4) first_rows
+SELECT (SELECT 1 / n) > random() + 1 FROM t ORDER BY n DESC LIMIT 1
+SELECT k, (SELECT n FROM u WHERE u.k = t.k) + floor(random()) FROM t ORDER BY n DESC LIMIT 3 -- ordered
+SELECT k, (SELECT n FROM u WHERE u.k = t.k) + floor(random()) FROM t ORDER BY n DESC LIMIT 4 -- fails
+SELECT k, (SELECT 6 / u.n + floor(random()) FROM u WHERE u.k = t.k LIMIT 1) FROM t ORDER BY n DESC LIMIT 2 -- ordered
+PREPARE first_rows (int, int) AS SELECT generate_series(1, $1 / n) FROM t ORDER BY n DESC LIMIT $2
+EXECUTE first_rows (6, 3)
+INSERT INTO copies SELECT k, generate_series(1, 3 / n) FROM t ORDER BY n DESC LIMIT 2
+BEGIN
+WITH added AS (INSERT INTO copies VALUES (1, 1) RETURNING n) SELECT generate_series(1, 3 / n), (TABLE added) a FROM t ORDER BY n DESC LIMIT 2
+COMMIT
+BEGIN ISOLATION LEVEL REPEATABLE READ
+DECLARE first_rows CURSOR FOR SELECT generate_series(1, 3 / n) FROM t ORDER BY n DESC LIMIT 2
+FETCH ALL first_rows
+COMMIT
+TABLE copies
+
 -- a key is not evaluated if a one-time condition skips it
 CREATE TABLE t (k int PRIMARY KEY, label text)
 CREATE TABLE u (k int PRIMARY KEY, serial_number int)

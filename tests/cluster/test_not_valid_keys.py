@@ -1,0 +1,41 @@
+"""A transaction's second update of a row checks its NOT VALID foreign keys, as in PostgreSQL."""
+
+import psycopg
+import pytest
+
+from sql_outcomes import distribute_table, get_outcome
+
+UPDATE = "UPDATE children SET n = n + 1"
+# Rows 1 and 2 have a parent, and rows 3 and 4 have none.
+TRANSACTIONS = [
+    [UPDATE, UPDATE],
+    [f"{UPDATE} WHERE id = 3", f"{UPDATE} WHERE id <> 3", f"{UPDATE} WHERE id < 3"],
+    [f"{UPDATE} WHERE id = 4", f"{UPDATE} WHERE id = 3", f"{UPDATE} WHERE id = 4"],
+    ["SAVEPOINT a", UPDATE, "ROLLBACK TO a", UPDATE, "SAVEPOINT b", UPDATE, "ROLLBACK TO b"],
+    [UPDATE, "INSERT INTO parents VALUES (3), (4)", UPDATE, "ROLLBACK"],
+    ["INSERT INTO children VALUES (3) ON CONFLICT (id) DO UPDATE SET n = 0", UPDATE],
+    ["SET CONSTRAINTS ALL DEFERRED", UPDATE, UPDATE],
+    ["SET CONSTRAINTS ALL DEFERRED", UPDATE, UPDATE, "DELETE FROM children WHERE id > 2"]]
+
+
+def list_outcomes(connection, kinds, options):
+    connection.execute("DROP TABLE IF EXISTS children, parents;"
+                       "CREATE TABLE parents (id int PRIMARY KEY);"
+                       "CREATE TABLE children (id int PRIMARY KEY, n int DEFAULT 0)")
+    for table, kind in zip(["parents", "children"], kinds):
+        distribute_table(connection, table, kind, "id")
+    connection.execute("INSERT INTO parents VALUES (1), (2)")
+    connection.execute("INSERT INTO children VALUES (1), (2), (3), (4)")
+    connection.execute(
+        f"ALTER TABLE children ADD FOREIGN KEY (id) REFERENCES parents {options} NOT VALID")
+    return [(statement, get_outcome(connection, statement)[0]) for transaction in TRANSACTIONS
+            for statement in ["BEGIN", *transaction, "COMMIT", "TABLE children"]]
+
+
+@pytest.mark.parametrize("kinds", ["pp", "cc", "rp", "rc", "rr"])
+@pytest.mark.parametrize("options", ["", "DEFERRABLE"])
+def test_second_update_has_the_outcome_of_postgres(module_cluster, postgres_url, kinds, options):
+    with module_cluster.connect() as kintsugi, \
+            psycopg.connect(postgres_url, autocommit=True) as postgres:
+        assert list_outcomes(kintsugi, kinds, options) == list_outcomes(postgres, "pp", options)
+    module_cluster.assert_placements_match()
