@@ -35,7 +35,10 @@ class Expander {
  public:
   // See CitextRecorder::GetMergedSubquery for `uses_merged_subqueries`.
   Expander(std::string_view query, const CitextRecorder& recorder, bool uses_merged_subqueries)
-      : query_(query), source_(query), tokens_(ReadTokens(query)), recorder_(recorder),
+      : query_(query),
+        source_(query),
+        tokens_(ReadTokens(query)),
+        recorder_(recorder),
         uses_merged_subqueries_(uses_merged_subqueries) {}
 
   std::string ExpandStatement(const Node& statement) {
@@ -173,8 +176,8 @@ class Expander {
   void NameTarget(const pg_query::ResTarget& target) {
     bool is_renamed = false;
     VisitNodes(target, [&](const Node& node) {
-      is_renamed |= node.has_column_ref() &&
-                    GetMergedText(node.column_ref()).find('(') != std::string::npos;
+      is_renamed |=
+          node.has_column_ref() && GetMergedText(node.column_ref()).find('(') != std::string::npos;
       return true;
     });
     if (!target.name().empty() || !is_renamed || target.val().has_sub_link()) return;
@@ -221,12 +224,14 @@ class Expander {
 };
 
 // Returns the expanded text.
-Result<std::string> BindAndExpand(const std::string& query, const Catalogs& catalogs, bool uses_merged_subqueries = false) {
+Result<std::string> BindAndExpand(const std::string& query, const Catalogs& catalogs,
+                                  bool uses_merged_subqueries = false) {
   ASSIGN_OR_RETURN(const std::vector<ParsedStatement> statements, ParseQuery(query));
   const types::EvaluationContext evaluation;
   RecordedStatement statement(statements.at(0), catalogs, evaluation);
   RETURN_IF_ERROR(statement.BindQuery().status());
-  return Expander(query, statement.citext_recorder(), uses_merged_subqueries).ExpandStatement(*statements[0].node);
+  return Expander(query, statement.citext_recorder(), uses_merged_subqueries)
+      .ExpandStatement(*statements[0].node);
 }
 
 }  // namespace

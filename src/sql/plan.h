@@ -292,8 +292,9 @@ struct Plan {
   bool is_unique_lookup = false;
   // Its result or its writes may contain the OID of a schema object.
   bool reads_object_ids = false;
-  // Set if the steps may evaluate calls for rows beyond a sorted LIMIT. This plan does not, but moves
-  // more rows, so it runs only after such an evaluation may have failed. It has the same parameters.
+  // Set if the steps may evaluate calls for rows beyond a sorted LIMIT. This plan does not, but
+  // moves more rows, so it runs only after such an evaluation may have failed. It has the same
+  // parameters.
   std::shared_ptr<const Plan> fallback;
   // Run in order, as one atomic statement. Never empty.
   std::vector<Step> steps;

@@ -62,7 +62,7 @@ class CitextRecorder {
   std::map<const pg_query::JoinExpr*, Join> joins_;
   std::map<const pg_query::JoinExpr*, std::string> subquery_starts_;
   std::map<std::pair<std::string, const Expression*>, MergedColumn> merged_columns_;
-  std::map<int, MergedColumn> merged_reads_;         // By location.
+  std::map<int, MergedColumn> merged_reads_;        // By location.
   std::map<int, std::vector<bool>> citext_fields_;  // By location.
 };
 
