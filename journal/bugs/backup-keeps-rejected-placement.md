@@ -13,3 +13,6 @@ A handover logs no entry, so two placements can have images of the same entry: t
 The right rows of a quarantined file must be written again by hand.
 
 **Tests.** `test_disputed_placements.py`.
+
+**Review.** A model that had not written it looked for a proof of what remains, and found none: it is open, without an attempt. Two active placements can be compared before a call removes one of them, for one more read of each.
+An inactive one has another log position, so it cannot be compared, but its file could be kept while there is space.

@@ -22,3 +22,5 @@ loses that row in the second. The [manual](../../docs/dump.md#expiry-after-an-in
 
 **Test.** `tests/cluster/test_expiry.py`, `test_partial_restore_keeps_an_active_expiry`. `test_a_referenced_table_that_is_restored_alone_expires` in
 `tests/cluster/test_dump_loading.py` is expected to fail.
+
+**Review.** A model that had not written it checked the argument, which holds: both restores send the same statements until the later one continues.

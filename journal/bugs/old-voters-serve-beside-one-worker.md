@@ -16,3 +16,7 @@ With two workers that were both up, one still suffices.
 **Cost.** After a restart of all coordinators, nothing serves while more than half of the workers are down, counting dead ones that were never removed.
 
 **Tests.** `test_one_worker_of_three_does_not_confirm_restarted_coordinators`. Expected to fail: `test_one_worker_of_two_does_not_confirm_old_disks`.
+
+**Review.** A model that had not written it checked the argument. It holds for half of the workers. Even if each metadata commit awaited a quorum of workers, the cluster would have to go on with either of two racks,
+and old disks may predate that rack's failure. It overstates the case of fewer absent workers: workers hear of an entry only after its commit, so a minority can be alone with it. An acknowledgment that waited for half of them would exclude that,
+at the cost of a round trip to them. That was not tried. An entry that no other node or backup has seen is never noticed.

@@ -30,3 +30,6 @@ The new random test also stalled in 6 of 150 seeds with five voters: an empty vo
 A learner that has applied an outdated leader's entries refuses the current one until it gets an image or is emptied.
 
 **Tests.** `former_voter_test.cc`, with three and five voters; the scenarios `reunite_empty_voters` and `reunite_old_voters`; `test_former_voters_with_empty_disks_wait_for_the_current_ones`.
+
+**Review.** A model that had not written it checked what remains. Former voters that reach no other node look like a cluster after a power loss, so that election cannot be prevented. But the outage is not proved necessary while the current voters run.
+The first rejection omits a wait with a timeout: recovery could ask the possible voters for a second, as a new primary waits for the workers, and follow a later configuration if one answers. That was not tried.

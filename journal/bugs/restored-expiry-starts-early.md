@@ -22,3 +22,5 @@ affects complete restores. But a rule that is off costs one statement, and a del
 **Cost.** After any restore of a dump of 0.4, such a rule must be set again.
 
 **Tests.** `test_restored_expiry_waits_for_the_keys_that_its_cascades_reach` and `test_expiry_of_a_legacy_dump_starts_only_if_no_key_can_be_missing` in `tests/cluster/test_expiry.py`.
+
+**Review.** A model that had not written it checked the second fix by reading, and it holds for keys. A trigger that is restored later cannot matter, since expiry that would fire one is refused.

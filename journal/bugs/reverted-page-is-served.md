@@ -37,3 +37,6 @@ Tests: `test_a_wrong_page_with_a_valid_checksum_is_not_served` and `ShardFileTes
 **A regression.** The checksum file doubled the descriptors of closed shards that wait for a checkpoint, while their quota still counted one for each.
 `test_closed_shards_with_changes_release_their_descriptors` then failed now and then: 28 other descriptors, 32 of open shards and up to 32 of closed
 ones exceed its 90. The quota now counts both.
+
+**Review.** A model that had not written it checked the argument. It shows that two files without a log do not tell which is right, but not that the difference must go unnoticed. The comparison that it rejects need not precede the start:
+one `verify_placements()` of each shard after its backfill would report the difference, and keep both files. Reads before that would still be wrong. It also omits a backup, which is a third copy. Neither was tried.

@@ -27,3 +27,6 @@ So an ordinary fault of the primary would stall all shards, to report a loss tha
 
 **Expected to fail.** `test_a_rollback_of_both_disks_is_detected_after_a_full_restart` in
 `tests/cluster/test_open_fault_issues.py`.
+
+**Review.** A model that had not written it checked the argument. It holds for this write path, and for every design only if all disks that hold the position are rolled back: the second attempt detected the case of two.
+Both attempts use Raft as the third disk. The acknowledging coordinator's own disk would need no primary, and still add a sync to each write. It would not help while that coordinator is cut off. That was not tried.

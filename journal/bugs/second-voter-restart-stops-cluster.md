@@ -24,3 +24,6 @@ The design notes called such a token safe. It is only with three further rules:
 **Review.** A model that had not made the change checked the argument for a crash, which holds. It kept the wait in `test_worker_that_votes_can_be_declared_lost`: that establishes the declaration's precondition, and the test still requires a recovering voter. `RandomRaftTest` had no stall and no violation in 100,000 seeds, each with three to five members, with and without stops.
 
 **Withdrawn.** Stop notices could [split the cluster](duplicate-voter.md), and were removed with their tests. Their last commit is 7e7f696.
+
+**Second review.** A model that had not written it checked the argument for a crash again, against the removal of stop notices. It holds for three voters, if B stops before A's vote has been replaced.
+It does not show that this must take 10 s: an earlier replacement would shorten that interval, and copy the metadata after more restarts. The workers' positions do not help, since they lag the commit.

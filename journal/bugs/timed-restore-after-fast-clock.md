@@ -31,3 +31,6 @@ refuse two seconds around each failure of one of 400. Recording the gaps instead
 
 **Test.** `tests/cluster/test_backup_coverage.py`, `test_time_at_which_a_clock_was_ahead_needs_confirmation`, and in `tests/simulator/backup_timing_test.cc`,
 `LeadThatEndsBetweenTwoReportsIsReported` and `LeadInALegacyBackupIsFoundInTheLog`.
+
+**Review.** A model that had not written it checked the argument for backups of 0.4. It shows that the lead cannot be measured, but not that the restore must be silent. The fourth fix requires `confirm` for a time without clock reports,
+and `GetClockEvidence` exempts the points that predate such reports. Without that exemption no write would be missing unannounced, and every timed restore of such a backup would need `confirm`.

@@ -56,3 +56,13 @@ A shard has one active placement, and no other worker accepts its entries. It ca
 reports it in `kintsugi_shards_without_witness`. The number of failed witnesses only decides how long it waits before that.
 
 The primary could use more candidates: it passes over draining and suspected workers. That was not tried.
+
+**Review.** A model that had not written it checked each argument.
+
+| wait | verdict |
+|---|---|
+| Three placements | It holds if the coordinators lose their memory too. While all keep running, they know the position of every acknowledged write, so that wait is [a choice](two-old-disks-outvote-third-placement.md). |
+| W's shards | It holds, given that a sole placement may serve without a witness. |
+| `nextval` | It holds only for a mark on one worker. A mark on two, whenever two are up, was not tried. |
+| The deciding shard | It holds only for a decision that one shard stores alone. It omits a protocol without Raft: every shard prepares, and the transaction has committed once all have, unless its coordinator has first stored an abort on one. A live coordinator then always frees P, so the wait needs its failure too. That costs D one more entry, and was not tried. |
+| No witness | It holds if no worker accepts the entries, but not for the candidates that the primary passes over. |
