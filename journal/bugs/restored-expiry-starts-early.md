@@ -24,3 +24,8 @@ affects complete restores. But a rule that is off costs one statement, and a del
 **Tests.** `test_restored_expiry_waits_for_the_keys_that_its_cascades_reach` and `test_expiry_of_a_legacy_dump_starts_only_if_no_key_can_be_missing` in `tests/cluster/test_expiry.py`.
 
 **Review.** A model that had not written it checked the second fix by reading, and it holds for keys. A trigger that is restored later cannot matter, since expiry that would fire one is refused.
+
+**Open: it omits referencing rows.** After `pg_restore --schema-only`, every key exists, so the rule runs. `pg_restore --data-only` then loads the referenced table first. With a million rows of a third table between the two,
+an old row expired before the row that references it arrived, and that table's `COPY` failed with `23503`. After `kintsugi.pause_expiry()`, the same restore kept both rows. The dump is unharmed.
+No fix was tried. A restored schema that an application then fills looks the same, but expiry could skip its deletes while a session of `pg_restore` is connected, which would cover one such command.
+`test_expiry_keeps_a_row_whose_referencing_rows_are_restored_later` in `tests/cluster/test_dump_loading.py` is expected to fail.

@@ -2,8 +2,9 @@
 
 import pytest
 
-from harness import POSTGRES_BINARIES, run_command
+from harness import LONG_TIMEOUTS, POSTGRES_BINARIES, run_command
 from open_bugs import expect_fixed, mark_open_bug
+from test_open_outages import does_hold_soon
 
 
 def copy_database(source_url, target):
@@ -73,3 +74,19 @@ def test_a_referenced_table_that_is_restored_alone_expires(start_cluster, tmp_pa
                 cluster.url, tmp_path / "dump")
     expect_fixed(cluster.query_value("SELECT expire_after IS NOT NULL FROM kintsugi.tables"),
                  "the rule waits for the foreign key")
+
+
+@mark_open_bug("restored-expiry-starts-early")
+def test_expiry_keeps_a_row_whose_referencing_rows_are_restored_later(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, **LONG_TIMEOUTS)
+    cluster.query("CREATE TABLE orders (id int PRIMARY KEY, at timestamptz) "
+                  "WITH (expire_column = at, expire_after = '1 minute')")
+    cluster.query("CREATE TABLE claims (order_id int REFERENCES orders)")
+    cluster.query("INSERT INTO orders VALUES (1, '2000-01-01'); INSERT INTO claims VALUES (1)")
+    run_command(POSTGRES_BINARIES / "pg_dump", "-Fc", "--file", tmp_path / "dump", cluster.url)
+    cluster.query("DROP TABLE orders, claims")
+    for options in [["--schema-only"], ["--data-only", "--table=orders"]]:
+        run_command(POSTGRES_BINARIES / "pg_restore", "--exit-on-error", *options, "--dbname",
+                    cluster.url, tmp_path / "dump")
+    expect_fixed(not does_hold_soon(lambda: cluster.query("TABLE orders") == []),
+                 "the order has expired before its claim is restored")
