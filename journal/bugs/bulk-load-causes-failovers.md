@@ -22,3 +22,11 @@ An observer now syncs its own log while a peer reports a stall, and both runs ha
 **Cost.** During a bulk load, a disk that really is slow is waited for until the stall timeout or those 4 s. A follower that stalls for longer is still removed, which aborts nothing.
 
 **Tests.** `SuspectedLeaderTest.SlowDiskRemovesNoPlacementUntilTenSecondsAfterABulkWrite`, `SuspectedLeaderTest.StallOfEveryDiskDeactivatesNoWorker` and `ArbiterTest.ConfirmsAStallOnlyIfItStaysSevere`.
+
+## Large rows hid a slow disk
+
+A model that tested failover found that this fix had no end: with syncs of 2 s, one row of 100 kB every few seconds kept the worker active, and other clients fell from 370 to 7 updates a second.
+The volume cannot tell the two apart: by estimate a worker of the load above logs 3 MB in 10 s, and one of that test 1 MB. So a worker stops renewing the 10 s once each of its syncs has taken `failure_timeout_ms`
+for that long. A slow disk is then waited for about 20 s. The load above was not measured again, and one that leaves no faster sync for 10 s can cause a failover again.
+The finder's script then had 8 and 36 updates a second in the first 20 s of two runs, and over 360 afterwards.
+`BulkWriteDetectorTest` covers the rule. Four attempts at a test in the simulator passed without the fix too.

@@ -242,6 +242,8 @@ class Raft {
   // raft_election.cc
   int GetCampaignRank(const PeerId& id, const PeerId& excluded_id = {}) const;
   void ResetElectionDeadline();
+  // Call it after voting, also for itself.
+  void AwaitElection();
   void ScheduleFastElection(const PeerId& excluded_id);
   void BecomeFollower(Term term, const PeerId& leader_id);
   void Campaign(bool is_pre_vote, bool is_transfer);
@@ -327,6 +329,7 @@ class Raft {
   Time election_deadline_;
   Time leader_heard_at_{};
   int fast_elections_left_ = 0;
+  int vote_count_ = 0;  // Since it last knew a leader.
   Time agreed_failure_expires_at_{};
   // The last pre-vote request that came while the leader seemed alive, and its time of arrival.
   std::optional<std::pair<Message, Time>> postponed_pre_vote_;

@@ -10,6 +10,7 @@ namespace {
 
 // The other follower may notice a reset later, and refuses pre-votes until then.
 constexpr int kFastElectionCount = 5;
+constexpr int kMaxTimeoutDoublings = 4;
 
 }  // namespace
 
@@ -18,6 +19,14 @@ void Raft::ResetElectionDeadline() {
   if (is_fast) --fast_elections_left_;
   Time timeout = is_fast ? 4 * options_.fast_election_interval : options_.election_timeout;
   election_deadline_ = now_ + timeout + Time(random_() % (timeout.count() / 2 + 1));
+}
+
+// An election waits for two disk writes. On a slow disk, each new term would discard the last vote.
+void Raft::AwaitElection() {
+  fast_elections_left_ = 0;
+  ResetElectionDeadline();
+  const int factor = 1 << std::min(vote_count_++, kMaxTimeoutDoublings);
+  election_deadline_ = now_ + factor * (election_deadline_ - now_);
 }
 
 // Voters campaign in the configuration's order, which avoids split votes. Standbys come last.
@@ -63,7 +72,7 @@ void Raft::BecomeFollower(Term term, const PeerId& leader_id) {
   }
   if (!leader_id.empty()) {
     leader_heard_at_ = now_;
-    fast_elections_left_ = 0;
+    fast_elections_left_ = vote_count_ = 0;
     agreed_failure_expires_at_ = {};
   }
   if (!leader_id.empty() || role_ == Role::kLeader) ResetElectionDeadline();
@@ -75,9 +84,7 @@ void Raft::BecomeFollower(Term term, const PeerId& leader_id) {
 
 void Raft::Campaign(bool is_pre_vote, bool is_transfer) {
   leader_id_.clear();
-  // A real election waits for two disk writes, so it always gets the full timeout.
-  if (!is_pre_vote) fast_elections_left_ = 0;
-  ResetElectionDeadline();
+  is_pre_vote ? ResetElectionDeadline() : AwaitElection();
   if (role_ == Role::kRecovering) return;
   if (!IsLogIntact()) return RepeatRecovery();
   if (!IsVoter(configuration(), options_.id) || (last_index() == 0 && !may_create_group_)) return;
@@ -147,8 +154,7 @@ void Raft::HandleVoteRequest(const Message& message) {
   }
   voted_for_ = message.from();
   is_vote_unwritten_ = true;
-  fast_elections_left_ = 0;
-  ResetElectionDeadline();
+  AwaitElection();
   AddIncarnationsForQuorum(reply);
   SendWhenDurable(std::move(reply));
 }
@@ -177,6 +183,7 @@ void Raft::CountVotes() {
 void Raft::BecomeLeader() {
   role_ = Role::kLeader;
   leader_id_ = options_.id;
+  vote_count_ = 0;
   term_start_ = last_index() + 1;
   // Differs between processes. A member wins each term at most once per process.
   term_id_ = options_.random_seed | 1;

@@ -23,6 +23,9 @@ constexpr int64_t kStallTimeoutFactor = 5;
 // Removing a follower gains nothing if the leader's own syncs are about as slow, as on a saturated
 // disk that both share. So it may also take this multiple of the leader's wait.
 constexpr int64_t kSyncWaitFactor = 4;
+// No request waits for a target before its cutover, and its stream takes several round trips to
+// open.
+constexpr int64_t kTargetOpenFactor = 4;
 constexpr int64_t kMaxProbeIntervalUs = 160 * kMicrosecondsPerMillisecond;
 
 // Commits wait while a new witness receives the earlier entries.
@@ -530,6 +533,7 @@ void Replicator::CheckProgress(Replica& replica, int64_t now_us) {
   }
   int64_t timeout_us =
       kStallTimeoutFactor * host_.config().failure_timeout_ms * kMicrosecondsPerMillisecond;
+  if (!replica.is_required && !replica.is_established) timeout_us *= kTargetOpenFactor;
   const bool is_in_cutover = replica.repair_id != 0 && replica.is_required;
   if (!is_in_cutover) {
     timeout_us = std::max(timeout_us, kSyncWaitFactor * host_.GetPeakSyncWaitUs());

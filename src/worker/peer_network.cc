@@ -17,6 +17,8 @@ constexpr int64_t kConnectTimeoutFactor = 3;
 constexpr int64_t kDownNodeTimeoutUs = kMicrosecondsPerSecond;
 constexpr int64_t kEarlyAppendTimeoutUs = 100 * kMicrosecondsPerMillisecond;
 const ShrinkableLimit<size_t> kMaxEarlyAppendBytes("peer.max_early_append_bytes", 8 << 20, 2 << 10);
+// As long as a cutover waits for a target that acknowledges nothing.
+constexpr int64_t kTargetTimeoutFactor = 5;
 
 }  // namespace
 
@@ -119,15 +121,31 @@ bool PeerNetwork::CheckAwaitedLinks(int64_t peer_timeout_us) {
     if (std::exchange(link.last_receive_time_us, receive_time_us) != receive_time_us) {
       link.silent_since_us = now_us;
     }
-    const int64_t timeout_ms = peer_timeout_us / kMicrosecondsPerMillisecond *
-                               (link.channel->was_opened() ? 1 : kConnectTimeoutFactor);
-    if (replication::HasPeerTimedOut(host_.loop(), now_us - link.silent_since_us,
-                                     timeout_ms * kMicrosecondsPerMillisecond)) {
-      KINTSUGI_PROBE("peer.silent");
-      FailLink(link, fmt::format("its worker was silent for {} ms", timeout_ms));
-    }
+    const int64_t factor = link.channel->was_opened() ? 1 : kConnectTimeoutFactor;
+    const int64_t silence_us = now_us - link.silent_since_us;
+    if (!replication::HasPeerTimedOut(host_.loop(), silence_us, factor * peer_timeout_us)) continue;
+    // A slow link must still carry a copy away from a sole placement.
+    const int64_t target_timeout_us =
+        kTargetTimeoutFactor * host_.config().failure_timeout_ms * kMicrosecondsPerMillisecond;
+    if (silence_us < factor * target_timeout_us && IsOnlyRepairTarget(node_id)) continue;
+    KINTSUGI_PROBE("peer.silent");
+    FailLink(link, fmt::format("its worker was silent for {} ms",
+                               silence_us / kMicrosecondsPerMillisecond));
   }
   return is_awaiting;
+}
+
+bool PeerNetwork::IsOnlyRepairTarget(NodeId node_id) {
+  bool is_target = false;
+  bool is_member = false;
+  placements_.VisitAll([&](shard::Placement& placement) {
+    if (!placement.is_active()) return false;
+    is_target |= placement.config().repair().target_node_id() == node_id;
+    is_member |=
+        placement.peers().IsActiveOn(node_id) || placement.members().witness().node_id == node_id;
+    return false;
+  });
+  return is_target && !is_member;
 }
 
 rpc::Append& PeerNetwork::AddAppend(NodeId node_id) {

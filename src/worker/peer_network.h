@@ -105,6 +105,8 @@ class PeerNetwork : public replication::PeerTransport {
 
   // Fails the links that have timed out, and returns whether an open one awaits a confirmation.
   bool CheckAwaitedLinks(int64_t peer_timeout_us);
+  // Whether that worker is the target of a repair from this one, and no peer or witness of it.
+  bool IsOnlyRepairTarget(NodeId node_id);
   Link& GetLinkForOutput(NodeId node_id);
   void AwaitConfirmation(Link& link);
   // Returns false if the link must wait before it reconnects.

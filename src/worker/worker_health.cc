@@ -7,10 +7,6 @@ namespace {
 
 constexpr int64_t kDiskTestIntervalUs = 5 * kMicrosecondsPerMillisecond;
 constexpr int64_t kTransactionHoldTimeoutUs = kMicrosecondsPerSecond;
-// So much new log in one iteration of the loop is a bulk write. Its checkpoints saturate the disks
-// of both placements for seconds, at different times, and a failover would only move that load.
-constexpr uint64_t kMinBulkWriteBytes = 64 << 10;
-constexpr int64_t kBulkWriteDurationUs = 10 * kMicrosecondsPerSecond;
 constexpr int64_t kBulkSyncWaitUs = kMicrosecondsPerSecond;
 constexpr const char* kSuspicionReason = "its worker is suspected";
 
@@ -36,15 +32,18 @@ WorkerHealth::WorkerHealth(replication::Host& host, EventLoop& probe_loop, PeerN
 
 void WorkerHealth::NoteActivity() {
   monitor_.NoteActivity();
-  const uint64_t size_bytes = host_.log().GetUnsyncedBytes();
-  if (size_bytes < std::exchange(unsynced_bytes_, size_bytes) + kMinBulkWriteBytes) return;
-  if (is_suspected_) return;  // Its stall came first, and it may only be catching up.
-  bulk_write_until_us_ = host_.loop().GetMonotonicTimeUs() + kBulkWriteDurationUs;
-  monitor_.SuppressStallsUntil(bulk_write_until_us_);
+  const storage::StatementLog& log = host_.log();
+  if (bulk_writes_.Step({.now_us = host_.loop().GetMonotonicTimeUs(),
+                         .unsynced_bytes = log.GetUnsyncedBytes(),
+                         .last_sequence = log.GetLastSequence(),
+                         .durable_sequence = log.GetDurableSequence(),
+                         .is_suspected = is_suspected_})) {
+    monitor_.SuppressStallsUntil(bulk_writes_.end_time_us());
+  }
 }
 
 int64_t WorkerHealth::GetBulkSyncWaitUs() const {
-  return host_.loop().GetMonotonicTimeUs() < bulk_write_until_us_ ? kBulkSyncWaitUs : 0;
+  return host_.loop().GetMonotonicTimeUs() < bulk_writes_.end_time_us() ? kBulkSyncWaitUs : 0;
 }
 
 void WorkerHealth::ApplyUpdate(const rpc::PrimaryMessage& update) {

@@ -5,6 +5,7 @@
 
 #include "health/monitor.h"
 #include "replication/host.h"
+#include "worker/bulk_write_detector.h"
 #include "worker/peer_network.h"
 #include "worker/placement_table.h"
 
@@ -50,8 +51,7 @@ class WorkerHealth {
   bool is_deactivated_ = false;
   bool is_suspected_ = false;
   int64_t peer_timeout_us_ = 0;
-  uint64_t unsynced_bytes_ = 0;  // In the previous iteration.
-  int64_t bulk_write_until_us_ = 0;
+  BulkWriteDetector bulk_writes_{host_.config().failure_timeout_ms * kMicrosecondsPerMillisecond};
   Timer hold_timer_;
   Timer disk_test_timer_;
 };

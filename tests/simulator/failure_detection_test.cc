@@ -143,6 +143,21 @@ TEST_F(FailureDetectionTest, RestartedWorkerRetriesAPrimaryThatIsNotInItsConfigu
   EXPECT_EQ(session_.QueryBlocking(is_up_sql).rows.at(0).at(0), "t");
 }
 
+TEST_F(FailureDetectionTest, FollowerThatReachesOnlyOtherVotersTakesOver) {
+  const std::string primary_name =
+      session_.QueryBlocking("SELECT node_name FROM kintsugi.nodes WHERE is_primary")
+          .rows.at(0)
+          .at(0);
+  cluster_.network().CutLink(follower_->name(), primary_name);
+  cluster_.network().CutLink(primary_name, follower_->name());
+  scheduler_.RunFor(20 * kMicrosecondsPerSecond);
+  leader_->HoldDown();
+  leader_->Crash(/*is_power_loss=*/false);
+  scheduler_.RunFor(20 * kMicrosecondsPerSecond);
+  EXPECT_THAT(ListActivePlacements().rows,
+              testing::Not(testing::Contains(testing::Contains(leader_->name()))));
+}
+
 // The shard's leader has an open transaction, and observers that report it within 100 ms.
 class SuspectedLeaderTest : public FailureDetectionTest {
  protected:

@@ -149,7 +149,7 @@ void Primary::SuperviseProgress() {
   if (!context_.log.TransferLeadership()) return;
   KINTSUGI_PROBE("metadata.isolated_primary_resigns");
   LOG_WARNING(
-      "handing over the primary's role, because most workers reach only other coordinators");
+      "handing over the primary's role, because needed workers reach only other coordinators");
 }
 
 void Primary::HandleRecovery(const std::vector<NodeId>& worker_ids) {

@@ -17,6 +17,20 @@ constexpr int64_t kMaxCountedIntervalUs = 2 * kUpdateIntervalUs;
 constexpr int64_t kMinRedirectDurationUs = kMicrosecondsPerSecond;
 // Between two redirects, a worker may wait for several silent coordinators.
 constexpr int64_t kMaxRedirectAgeUs = 5 * kMicrosecondsPerSecond;
+// The next primary may be cut off from another worker, so one worker causes no quick succession.
+constexpr int64_t kMinTermForOneWorkerUs = 10 * kMicrosecondsPerSecond;
+
+// Such a shard waits for a proposal of that worker, or for its stored position.
+bool HasShardWithoutConnectedPlacement(const PrimaryContext& context, NodeId node_id) {
+  const State& state = context.state();
+  return std::ranges::any_of(context.index.GetShardIds(node_id), [&](ShardId id) {
+    const Shard& shard = *state.FindShard(id);
+    return shard.IsActiveOn(node_id) &&
+           std::ranges::none_of(shard.members.placements(), [&](const Member& placement) {
+             return state.FindNode(placement.node_id)->is_up;
+           });
+  });
+}
 
 }  // namespace
 
@@ -125,7 +139,7 @@ bool ProgressTracker::IsPrimaryIsolated() const {
   if (redirects_.empty()) return false;
   const int64_t now_us = context_.GetTimeUs();
   int connected_count = 0;
-  int isolated_count = 0;
+  std::vector<NodeId> isolated_ids;
   context_.state().nodes.Visit([&](const Node& node) {
     if (node.role != NodeRole::kWorker || node.membership == REMOVED) return;
     const auto found = redirects_.find(node.id);
@@ -133,11 +147,17 @@ bool ProgressTracker::IsPrimaryIsolated() const {
       ++connected_count;
     } else if (found != redirects_.end()) {
       const auto [first_at_us, last_at_us] = found->second;
-      isolated_count += last_at_us - first_at_us >= kMinRedirectDurationUs &&
-                        now_us - last_at_us <= kMaxRedirectAgeUs;
+      if (last_at_us - first_at_us >= kMinRedirectDurationUs &&
+          now_us - last_at_us <= kMaxRedirectAgeUs) {
+        isolated_ids.push_back(node.id);
+      }
     }
   });
-  return isolated_count > connected_count;
+  if (std::ssize(isolated_ids) > connected_count) return true;
+  return now_us - context_.started_at_us >= kMinTermForOneWorkerUs &&
+         std::ranges::any_of(isolated_ids, [this](NodeId id) {
+           return HasShardWithoutConnectedPlacement(context_, id);
+         });
 }
 
 }  // namespace kintsugi::metadata

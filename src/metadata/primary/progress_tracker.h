@@ -32,7 +32,8 @@ class ProgressTracker {
   // Another voter has told the worker to connect to this primary.
   void HandleRedirect(NodeId worker_id);
   void HandleConnection(NodeId worker_id) { redirects_.erase(worker_id); }
-  // Whether more workers reach only other voters than reach this primary.
+  // Whether more workers reach only other voters than reach this primary, or a shard is unavailable
+  // because one does.
   bool IsPrimaryIsolated() const;
 
  private:

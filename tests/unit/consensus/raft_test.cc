@@ -43,6 +43,23 @@ TEST(RaftTest, ResetConnectionElectsNewLeaderWithoutTimeout) {
   EXPECT_NE(group.FindLeader(), "");
 }
 
+TEST(RaftTest, ElectionEndsIfWritesTakeLongerThanItsTimeout) {
+  for (const int slow_count : {1, 2}) {
+    SimulatedGroup group(3, 1);
+    group.RunFor(200ms);
+    PeerId id = group.FindLeader();
+    group.Crash(id);
+    for (int count = 0; count < slow_count; ++count) {
+      id = GetNext(id);
+      group.GetMember(id).extra_write_delay = 1s;
+    }
+    group.RunFor(20s);
+    group.Propose("entry");
+    group.RunFor(5s);
+    EXPECT_TRUE(group.HasApplied(id, "entry")) << slow_count;
+  }
+}
+
 TEST(RaftTest, FastElectionWaitsForNoTimer) {
   for (const bool is_first_candidate_behind : {false, true}) {
     SimulatedGroup group(3, 1, {.fast_election_interval = 50ms});

@@ -137,7 +137,8 @@ void SimulatedGroup::Service(const PeerId& id, Member& member) {
   }
   if (std::optional<PersistentState> write = raft.TakeWrite()) {
     member.write = std::move(write);
-    member.write_done_at = now_ + milliseconds(1 + Draw(faults.max_write_ms));
+    member.write_done_at =
+        now_ + member.extra_write_delay + milliseconds(1 + Draw(faults.max_write_ms));
   }
   for (const Message& message : raft.TakeMessages()) {
     if (Happens(faults.loss_probability)) continue;

@@ -29,6 +29,7 @@ class SimulatedGroup {
     PersistentState disk;
     std::optional<PersistentState> write;
     Time write_done_at{};
+    Time extra_write_delay{};
     std::string state;
     Index applied_index = 0;
   };
