@@ -20,6 +20,13 @@ Status MakeConcurrentUpdateError() {
                    "could not serialize access due to concurrent update");
 }
 
+// For a write that has locked rows, but changed none.
+std::vector<ShardLock> SelectUpdateLocks(std::vector<ShardLock> locks) {
+  for (ShardLock& lock : locks) lock.modes &= AddIntention(lock_mode::kUpdate);
+  std::erase_if(locks, [](ShardLock lock) { return lock.modes == 0; });
+  return locks;
+}
+
 // For a write outside a transaction.
 std::vector<ShardLock> ListWriteLocks(const PendingRequest& request) {
   if (request.request.write().lock_rules().empty())
@@ -150,13 +157,17 @@ bool ShardExecutor::MayOmitOwnWrites(const PendingRequest& request,
 }
 
 void ShardExecutor::LockTables(const PendingRequest& request, Transaction& transaction,
-                               bool has_changed_rows) {
+                               const storage::ExecuteResult& result) {
   const rpc::Write& write = request.request.write();
   if (request.request.statement().sql().empty()) return;
+  const bool has_changed_rows = result.effect_digest != 0;
   transaction.has_unlisted_tables |= !request.NamesItsTables();
   transaction.has_untracked_writes |= has_changed_rows && write.lock_rules().empty();
-  if (has_changed_rows || write.lock_rules().empty())
+  if (has_changed_rows || write.lock_rules().empty()) {
     transactions_.AddLocks(transaction, request.ListTableLocks());
+  } else if (result.has_locked_rows) {
+    transactions_.AddLocks(transaction, SelectUpdateLocks(request.ListTableLocks()));
+  }
 }
 
 storage::ExecuteOptions ShardExecutor::PrepareExecution(PendingRequest& request,
@@ -411,7 +422,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
       transaction != nullptr && result.effect_digest != 0 ? message.statement().ByteSizeLong() : 0;
   if (transaction != nullptr && message.has_write() && !transaction->has_ended &&
       !request.has_collected_locks) {
-    LockTables(request, *transaction, result.effect_digest != 0);
+    LockTables(request, *transaction, result);
   }
   storage::LoggedWrite write = storage::TakeLoggedWrite(message, result, request.is_long);
 

@@ -52,7 +52,8 @@ class ShardExecutor {
   // Whether the rows that `request` scans are known to have no write of `transaction`.
   bool MayOmitOwnWrites(const PendingRequest& request, const Transaction* transaction) const;
   // Gives a transaction the locks of whole tables, for a write that has collected none.
-  void LockTables(const PendingRequest& request, Transaction& transaction, bool has_changed_rows);
+  void LockTables(const PendingRequest& request, Transaction& transaction,
+                  const storage::ExecuteResult& result);
   void RepeatWithUndo(const RequestPointer& request, Transaction& transaction);
 
   Host& host_;

@@ -95,8 +95,7 @@ std::optional<Step> TransactionParticipant::JoinTransaction(
 bool TransactionParticipant::NeedsRowLocks(const PendingRequest& request,
                                            const Transaction* transaction) const {
   if (!request.LocksRows() || request.request.statement().sql().empty()) return false;
-  if (transaction != nullptr && !transaction->locks_shard) return true;
-  return transactions_.HasKeyHolders(transaction, request.GetReadKeys());
+  return transaction != nullptr || transactions_.HasKeyHolders(nullptr, request.GetReadKeys());
 }
 
 std::unique_ptr<storage::LockCollector> TransactionParticipant::MakeLockCollector(

@@ -102,6 +102,35 @@ def test_open_transaction_blocks_no_writer_of_another_table(cluster, name):
         assert not sleep.done()
 
 
+LOCK_WITHOUT_CHANGE = {
+    "upsert": "INSERT INTO invoices SELECT id, 0 FROM events WHERE {} "
+              "ON CONFLICT (id) DO UPDATE SET total = 1 WHERE false",
+    "for_update": "INSERT INTO parcels SELECT id FROM invoices WHERE {} FOR UPDATE "
+                  "ON CONFLICT DO NOTHING"}
+LOCK_INVOICE = "SELECT id FROM invoices WHERE id = {} FOR UPDATE SKIP LOCKED".format
+
+
+@pytest.mark.parametrize("name", LOCK_WITHOUT_CHANGE)
+def test_idle_transaction_keeps_the_rows_that_it_locked_without_a_change(cluster, name):
+    with open_sessions(cluster, 2) as (holder, other):
+        statement = LOCK_WITHOUT_CHANGE[name].format("id IN (SELECT id FROM events)")
+        assert holder.execute(f"BEGIN; {statement}") == "INSERT 0 0"
+        # This waits until the idle transaction has given up the tables that it only read.
+        assert other.execute("UPDATE events SET kind = 2") == "UPDATE 100"
+        assert other.execute(LOCK_INVOICE(1)) == []
+
+
+@pytest.mark.parametrize("name", LOCK_WITHOUT_CHANGE)
+def test_write_after_a_bulk_load_locks_exactly_its_rows(cluster, name):
+    with open_sessions(cluster, 2) as (holder, other):
+        holder.execute("BEGIN")
+        with holder.connection.cursor().copy("COPY events FROM STDIN") as copy:
+            copy.write("".join(f"{key}\t2\n" for key in range(1000, 300000)))
+        assert holder.execute(LOCK_WITHOUT_CHANGE[name].format("id = 1")) == "INSERT 0 0"
+        assert holder.execute(UPDATE_INVOICE(2)) == "UPDATE 1"
+        assert [other.execute(LOCK_INVOICE(key)) for key in (1, 2, 3)] == [[], [], [(3,)]]
+
+
 def test_copy_and_expiry_ignore_open_transactions_of_another_table(cluster):
     with open_sessions(cluster, 1) as [busy], cluster.connect() as connection:
         busy.execute(f"BEGIN; {UPDATE_FIRST_INVOICES}")

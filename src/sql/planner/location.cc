@@ -124,6 +124,10 @@ bool Locator::HaveSameShard(const Location& left, const Location& right) const {
          (left.is_plain || context_->AreEqual(*left.keys[0].value, *right.keys[0].value));
 }
 
+bool Locator::MayMissLockingQuery(const Location& step, const Location& operand) const {
+  return operand.has_locking_query && !step.keys.empty() && !HaveSameShard(step, operand);
+}
+
 Location Locator::LocateTable(const Relation& scan) const {
   const catalog::Table& table = *scan.table;
   Location location = GetTableLocation(table);
@@ -143,8 +147,10 @@ Location Locator::JoinShards(const Location& left, const Location& right,
   } else if (!FollowsRowsOf(right, left)) {
     if (!HasKeyEquality(left, right, conditions) && !HaveSameShard(left, right)) return {kNowhere};
     PreferKeys(right.keys, &result);
+    if (MayMissLockingQuery(result, right)) return {kNowhere};
     result.is_pinned |= right.is_pinned;
   }
+  result.has_locking_query = left.has_locking_query || right.has_locking_query;
   result.key_variables.insert(left.key_variables.begin(), left.key_variables.end());
   result.key_variables.insert(right.key_variables.begin(), right.key_variables.end());
   return result;
@@ -205,11 +211,13 @@ Location Locator::LocateOuterJoin(const Relation& join) const {
     left.is_pinned |= right.is_pinned;
   } else if (!FollowsRowsOf(right, left)) {
     if (left.colocation_id != right.colocation_id || right.is_pinned ||
-        !HasKeyEquality(left, right, join.conditions) || (is_full && left.is_pinned)) {
+        !HasKeyEquality(left, right, join.conditions) || (is_full && left.is_pinned) ||
+        MayMissLockingQuery(left, right)) {
       return {kNowhere};
     }
     if (is_full) left.keys.clear();
   }
+  left.has_locking_query |= right.has_locking_query;
   left.key_variables.merge(right.key_variables);
   return left;
 }
@@ -318,7 +326,7 @@ Location Locator::AddSubquery(Location source, const Relation& relation,
     if (source.key_variables.contains(GetHashedVariable(subquery.arguments[i])) &&
         inner.key_variables.contains(subquery.outputs[i])) {
       if (!IsCorrelated(*subquery.relation)) PreferKeys(inner.keys, &source);
-      return source;
+      return MayMissLockingQuery(source, inner) ? Location{kNowhere} : source;
     }
   }
   return {kNowhere};

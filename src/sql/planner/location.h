@@ -36,6 +36,8 @@ class Locator {
   std::vector<JoinComponent> FindComponents(const Relation& join) const;
 
   bool HaveSameShard(const Location& left, const Location& right) const;
+  // Whether `step` may run only on other shards than a locking query in `operand`.
+  bool MayMissLockingQuery(const Location& step, const Location& operand) const;
 
  private:
   Location LocateTable(const Relation& scan) const;

@@ -48,6 +48,12 @@ Relation* SkipSelectList(Relation* query) {
   return keeps_rows ? SkipSelectList(query->children[0].get()) : query;
 }
 
+// An INSERT runs on all keys of its source.
+Relation* GetSource(Relation* root) {
+  const bool is_insert = root->write && root->write->command == Command::kInsert;
+  return is_insert ? root->children[0].get() : root;
+}
+
 // Whether a step returns rows of one of these scans, which an operator up to `relation` may drop.
 bool LocksDroppedRows(const Relation& relation, const VariableSet& scan_ids,
                       bool may_drop_rows = false) {
@@ -142,12 +148,16 @@ Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& root
       RETURN_IF_ERROR(LockAfterReading(SplitOffset(query), scan_ids));
       query->is_located = false;
     }
-    // In the step of an enclosing query, a key search would not cover it.
-    const bool needs_key_search = !has_writes && !skips_locked_rows &&
-                                  IsOnAllShards(query->location) &&
-                                  query != SkipSelectList(roots.back());
-    if ((is_read_first || needs_key_search) && !query->IsStep()) InsertParent(Kind::kGather, query);
+    // The step of an enclosing query would run only on the keys that this needs, and a key search
+    // would not cover the locking query.
+    const bool needs_own_step = query->location.kind == Location::Kind::kShards &&
+                                !query->location.IsSingleShard() &&
+                                query != SkipSelectList(GetSource(roots.back()));
+    if ((is_read_first || needs_own_step) && !query->IsStep()) InsertParent(Kind::kGather, query);
     RETURN_IF_ERROR(distributor_->Distribute(query));
+    query->location.has_locking_query = query->location.IsSingleShard();
+    // Otherwise a write that joins these rows would read, and lock, its whole table.
+    if (needs_own_step && has_writes) query->location.is_large = false;
     if (is_read_first) reads->push_back(query->children[0]);
   }
   return {};

@@ -126,6 +126,7 @@ struct ExecuteResult {
   // Covers the old and new values of all changed rows, those of triggers too, but not their order.
   // Zero if no row changed.
   uint64_t effect_digest = 0;
+  bool has_locked_rows = false;  // By FOR UPDATE and the like, or by ON CONFLICT DO UPDATE.
   // Its triggers only checked rows, so the statement has the same effect without them.
   bool may_skip_triggers = false;
   // Ordered by table and row id.

@@ -1,0 +1,13 @@
+# Rows that a statement locked without changing them were not locked
+
+**Found by** a tester, a model, who read the code of [the table-scoped locks](../table-scoped-locks.md). Each case lost an update without a fault.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A write under key or shard locks, with `FOR UPDATE` or `ON CONFLICT DO UPDATE ... WHERE`, lost its row locks after 1 to 2 s of idleness on each shard where it had changed nothing. | An idle transaction gives up `kExclusive`, and keeps the table locks of its writes. A write without changes got none. | An execution reports whether it has locked a row, and the write then gets `kUpdate` on its tables. |
+| After a large `COPY`, such a write of another table locked nothing. A one-row write locked its whole table instead, which hid a queue's jobs. | A transaction with a shard lock collected no row locks, as if that lock still covered all tables. | Each write of a transaction that asks for row locks collects them. |
+| `WITH s AS (SELECT ... FOR UPDATE)` on several keys locked only the keys that the enclosing statement needed. | The query was part of the enclosing step, which routing and the key search narrow. | A locking query on several keys is a step of its own, unless it is the whole statement or the source of an `INSERT`. One on a single key shares only a step that runs on that key, so a queue keeps its one round trip. |
+
+**Cost.** One more round trip for such a subquery, whose rows pass through the coordinator.
+
+**Tests.** `test_idle_transaction_keeps_the_rows_that_it_locked_without_a_change`, `test_write_after_a_bulk_load_locks_exactly_its_rows` and `test_the_keys_of_an_enclosing_statement_do_not_narrow_a_locking_query`.
