@@ -92,6 +92,15 @@ def test_reset_clears_every_application_parameter(module_cluster, reset):
                                 "SHOW transaction_context.user_id") == [[b""]]
 
 
+def test_later_error_of_a_pipeline_does_not_undo_discard_all(module_cluster):
+    with module_cluster.connect() as connection:
+        connection.execute("SET app.tenant = 'first'")
+        with pytest.raises(errors.InvalidTextRepresentation), connection.pipeline():
+            connection.execute("DISCARD ALL")
+            connection.execute("SELECT 'x'::int")
+        assert get_last_outcome(connection, "SHOW app.tenant") == [[b""]]
+
+
 def test_read_beside_set_config_is_right_or_refused(module_cluster, postgres_url):
     setup = """
         CREATE TABLE tenants (name text); INSERT INTO tenants VALUES ('old'), ('new');

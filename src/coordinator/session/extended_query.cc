@@ -286,6 +286,11 @@ Task<Status> Session::HandleExecute(std::string_view payload) {
     RecordStatement(*prepared.compiled, *tag);
     if (!writer.has_reached_limit()) {
       SendCommandTag(*tag);
+      if (state_.transaction.state() == TransactionBlock::State::kNone &&
+          prepared.compiled->kind == CompiledStatement::Kind::kUtility &&
+          MustCommitByItself(*prepared.compiled)) {
+        state_.transaction.EndAutocommit();
+      }
       co_return Status();
     }
     const sql::Plan& plan = prepared.compiled->plan();
