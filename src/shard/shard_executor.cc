@@ -22,7 +22,8 @@ Status MakeConcurrentUpdateError() {
 
 // For a write that has locked rows, but changed none.
 std::vector<ShardLock> SelectUpdateLocks(std::vector<ShardLock> locks) {
-  for (ShardLock& lock : locks) lock.modes &= AddIntention(lock_mode::kUpdate);
+  for (ShardLock& lock : locks)
+    lock.modes &= (lock_mode::kUpdate | GetIntention(lock_mode::kUpdate));
   std::erase_if(locks, [](ShardLock lock) { return lock.modes == 0; });
   return locks;
 }

@@ -159,7 +159,8 @@ def test_a_statement_locks_the_rows_that_postgres_locks(comparison, statement):
 
 
 @pytest.mark.parametrize("policy", ["", "SKIP LOCKED"])
-@pytest.mark.parametrize("condition", ["rank > 1", "tenant IN (0, 1, 2)", "tenant = 2", "tenant = 0"])
+@pytest.mark.parametrize("condition",
+                         ["rank > 1", "tenant IN (0, 1, 2)", "tenant = 2", "tenant = 0"])
 def test_the_keys_of_an_enclosing_statement_do_not_narrow_a_locking_query(comparison, condition,
                                                                           policy):
     query = f"WITH s AS MATERIALIZED (SELECT * FROM jobs WHERE {condition} FOR UPDATE {policy})"
@@ -169,7 +170,7 @@ def test_the_keys_of_an_enclosing_statement_do_not_narrow_a_locking_query(compar
                       f"SELECT s.id FROM logs l LEFT JOIN s ON {join} WHERE l.tenant = 1",
                       "SELECT id FROM logs WHERE tenant = 1 AND (tenant, id) NOT IN "
                       "(SELECT tenant, id FROM s)",
-                      "SELECT id FROM logs WHERE tenant = 1 AND (tenant, id) IN "
+                      "SELECT id FROM logs WHERE tenant = 1 AND (tenant, -id) IN "
                       "(SELECT tenant, id FROM s)",
                       "INSERT INTO logs SELECT * FROM s WHERE tenant = 1",
                       f"UPDATE logs l SET rank = 9 FROM s WHERE {join} AND l.id + s.rank = 6",

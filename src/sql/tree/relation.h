@@ -54,8 +54,8 @@ struct Location {
   ColocationId colocation_id = 0;
   types::Type key_type;
   bool is_plain = false;
-  std::vector<ShardKey> keys;  // Empty means all shards.
-  bool is_pinned = false;      // On any but its one shard it would return spurious rows.
+  std::vector<ShardKey> keys;      // Empty means all shards.
+  bool is_pinned = false;          // On any but its one shard it would return spurious rows.
   bool has_locking_query = false;  // It must run on its one shard even if nothing uses its rows.
   // Variables whose value, if not NULL, is the key of the row's shard. The mapped value is false if
   // an outer join makes the variable NULL on other shards than that of the NULL key.

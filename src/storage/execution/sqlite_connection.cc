@@ -81,10 +81,12 @@ void ReportUpsert(sqlite3_context* call, int /*argument_count*/, sqlite3_value**
                      GetConnection(sqlite3_user_data(call)).current_run()->IsUpsert() ? 1 : 0);
 }
 
+// Without a collector, no other transaction has a lock on the statement's rows.
 void LockRow(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
-  GetConnection(sqlite3_user_data(call))
-      .current_run()
-      ->LockRow({arguments, static_cast<size_t>(argument_count)});
+  StatementRun& run = *GetConnection(sqlite3_user_data(call)).current_run();
+  run.NoteLockedRow();
+  LockCollector* collector = run.lock_collector();
+  if (collector != nullptr) collector->LockRow({arguments, static_cast<size_t>(argument_count)});
   sqlite3_result_int(call, 1);
 }
 

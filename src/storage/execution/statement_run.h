@@ -53,6 +53,7 @@ class StatementRun {
   void HandleRowChange(RowChange& change);
   LockCollector* lock_collector() const { return options_.lock_collector; }
   bool ignores_triggers() const { return ignores_triggers_; }
+  void NoteLockedRow() { result_->has_locked_rows = true; }
   // Implements kintsugi_next_row_id().
   std::optional<int64_t> AllocateRowId();
   // Implements kintsugi_defer(sql, parameters...), which runs a statement after the current one.
