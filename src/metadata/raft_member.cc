@@ -145,10 +145,13 @@ void RaftMember::ConnectToPeers() {
       }
     }
   }
-  // A coordinator that has left its configured address connects to this member itself.
+  // A coordinator that has left its configured address connects only to the members.
   for (auto& [name, addresses] : peers) {
     const auto configured = configured_addresses_.find(name);
-    if (configured != configured_addresses_.end()) addresses = {configured->second};
+    if (configured != configured_addresses_.end()) {
+      std::erase(addresses, configured->second);
+      addresses.insert(addresses.begin(), configured->second);
+    }
     network_.KeepConnected(name, addresses);
   }
 }

@@ -178,6 +178,22 @@ def test_workers_follow_a_coordinator_to_its_new_address(start_cluster):
                                               read_log(cluster, name))[-1] == "coordinator-2", 30)
 
 
+def test_a_worker_becomes_a_voter_beside_a_coordinator_at_a_new_address(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.terminate("coordinator-3")
+    with SpareNode(cluster, "coordinator-3", is_new_machine=True) as replacement:
+        replacement.wait_for_log("session opened")
+
+        def list_voters():
+            with replacement.connect() as connection:
+                return connection.execute("SELECT node_name FROM kintsugi.nodes "
+                                          "WHERE is_voter AND is_up").fetchall()
+
+        wait_until(lambda: ("coordinator-3",) in list_voters())
+        cluster.kill(min({"coordinator-1", "coordinator-2"} - {cluster.get_primary_name()}))
+        wait_until(lambda: ("worker-1",) in list_voters())
+
+
 def test_an_awaited_voting_worker_is_found_at_a_new_address(start_cluster):
     cluster = start_cluster(coordinators=2, workers=3)
     create_tables(cluster)
