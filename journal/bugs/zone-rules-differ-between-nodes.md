@@ -15,6 +15,6 @@ spans the activation uses the same rules on all nodes. This replaces the per-loo
 
 **Cost.** Nine bytes in each request, none in the log. The primary lists the zone directory every 5 s.
 
-**Not fixed.** A unique index on a changed zone still refuses writes until it is rebuilt. Building it between distribution and activation would end that.
+Writes [wait for the rebuild](stale-unique-index-refuses-writes.md) of a unique index on a changed zone.
 
 **Tests.** `test_nodes_with_different_files_give_one_answer` and `test_a_statement_keeps_its_rules_through_an_update` in `tests/cluster/test_time_zone_files.py`.

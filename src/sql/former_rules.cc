@@ -55,7 +55,8 @@ std::optional<catalog::Expression> RecompileIfStale(const catalog::Table& table,
   if (!may_depend_on_rules && CompileCatalogExpression(**tree, options).ok()) return std::nullopt;
   options.is_stored = true;
   Result<catalog::Expression> compiled = CompileCatalogExpression(**tree, options);
-  if (!compiled.ok() || compiled->sql() == expression.sql()) return std::nullopt;
+  if (!compiled.ok() || (compiled->sql() == expression.sql() && !expression.has_former_rules()))
+    return std::nullopt;
   return std::move(*compiled);
 }
 
@@ -68,8 +69,14 @@ bool AdoptCurrentRules(catalog::Table* table) {
     constraint.mutable_check()->set_trigger_sql(current->trigger_sql());
     has_changed = true;
   }
+  return MarkStaleUniqueIndexes(table) || has_changed;
+}
+
+bool MarkStaleUniqueIndexes(catalog::Table* table, const catalog::NameResolver& names) {
+  bool has_changed = false;
   const auto mark_if_stale = [&](catalog::Expression* expression, TableExpressionKind kind) {
-    if (!MayDependOnRules(*expression) || !RecompileIfStale(*table, *expression, kind)) return;
+    if (!MayDependOnRules(*expression) || !RecompileIfStale(*table, *expression, kind, names))
+      return;
     expression->set_has_former_rules(true);
     has_changed = true;
   };
@@ -96,8 +103,9 @@ Status RefuseFormerRules(const Relation& write, bool has_former_triggers) {
     if (!HasFormerRules(*entry.index)) continue;
     return Error{
         .sqlstate = std::string(sqlstate::kObjectNotInPrerequisiteState),
-        .message = fmt::format("unique index \"{}\" was built with the rules of an earlier version",
-                               entry.index->name()),
+        .message = fmt::format(
+            "unique index \"{}\" was built with former rules of a time zone or a function",
+            entry.index->name()),
         .hint =
             "Retry when the primary coordinator has rebuilt it. That needs the deletion of any "
             "duplicates that its log names."};

@@ -17,6 +17,9 @@ std::optional<catalog::Expression> RecompileIfStale(const catalog::Table& table,
                                                     TableExpressionKind kind,
                                                     const catalog::NameResolver& names = {});
 
+// Sets has_former_rules in the table's stale unique indexes. Returns whether it has any.
+bool MarkStaleUniqueIndexes(catalog::Table* table, const catalog::NameResolver& names = {});
+
 // Gives the triggers of the table's stale checks the current rules, and sets has_former_rules in
 // its unique indexes. Returns whether it has changed anything.
 bool AdoptCurrentRules(catalog::Table* table);

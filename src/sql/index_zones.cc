@@ -80,13 +80,9 @@ void AddIndexZones(const Relation& write, const catalog::NameResolver& names,
 Status CheckIndexZones(const Plan& plan) {
   for (const IndexZone& zone : plan.index_zones) {
     if (zone.expression_sql.find(RenderZoneRules(zone.zone_name)) != std::string::npos) continue;
-    return Error{
-        .sqlstate = std::string(sqlstate::kObjectNotInPrerequisiteState),
-        .message = fmt::format("unique index \"{}\" was built with other rules of time zone \"{}\"",
-                               zone.index_name, zone.zone_name),
-        .hint =
-            "Retry when the primary coordinator has rebuilt it. That needs the same tzdata on "
-            "all nodes, and the deletion of any duplicates that the primary's log names."};
+    return MakeError(sqlstate::kSerializationFailure,
+                     "unique index \"{}\" is being rebuilt with the new rules of time zone \"{}\"",
+                     zone.index_name, zone.zone_name);
   }
   return {};
 }

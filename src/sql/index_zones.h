@@ -20,7 +20,8 @@ std::vector<catalog::TableIndex> ListExtendedUniqueIndexes(const Relation& write
 void AddIndexZones(const Relation& write, const catalog::NameResolver& names,
                    std::vector<IndexZone>* zones);
 
-// Fails with 55000 if this machine has other rules for one of plan.index_zones than its index.
+// Fails with 40001 if the cluster has other rules for one of plan.index_zones than its index. If
+// the rows prevent the rebuild, the index gets has_former_rules: see RefuseFormerRules.
 Status CheckIndexZones(const Plan& plan);
 
 }  // namespace kintsugi::sql

@@ -3,12 +3,15 @@
 import os
 import resource
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from psycopg import errors
 
-from harness import wait_until
+from background_session import open_sessions
+from harness import LONG_TIMEOUTS, wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import get_outcome
 
 
@@ -121,6 +124,35 @@ def test_unique_index_is_rebuilt_with_the_new_rules(install_zone, start_cluster)
     cluster.assert_placements_match()
 
 
+def test_writes_wait_for_the_rebuild_of_a_unique_index(install_zone, start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, request_timeout_ms=120_000,
+                            **LONG_TIMEOUTS)
+    cluster.query("CREATE TABLE reports (at timestamptz)")
+    cluster.query("INSERT INTO reports VALUES ('2026-01-01 22:30Z')")
+    cluster.query("CREATE UNIQUE INDEX ON reports (((at AT TIME ZONE 'Europe/Berlin')::date))")
+
+    def copy_row():
+        with cluster.connect() as connection, \
+                connection.cursor().copy("COPY reports FROM STDIN") as copy:
+            copy.write_row(["2026-02-01 12:00Z"])
+
+    with open_sessions(cluster, 4) as (holder, *writers), ThreadPoolExecutor(1) as pool:
+        holder.execute("BEGIN; LOCK reports IN ROW EXCLUSIVE MODE")
+        holder.start_statement("SELECT pg_sleep(600)")
+        install_zone("Europe/Helsinki")
+        wait_for_berlin_hour(cluster, 14)
+        copy = pool.submit(copy_row)
+        results = [writer.start_statement(sql) for writer, sql in zip(writers, [
+            "INSERT INTO reports VALUES ('2026-01-01 12:00Z')",
+            "BEGIN; INSERT INTO reports VALUES ('2026-01-02 12:00Z')",
+            "SET statement_timeout = 200; INSERT INTO reports VALUES (now())"])]
+        assert results.pop().result(20) == "57014"
+        holder.connection.cancel()
+        holder.execute("ROLLBACK")
+        assert [result.result(120) for result in results] == ["INSERT 0 1", "23505"]
+        copy.result(120)
+
+
 def test_unique_index_with_duplicates_under_new_rules_admits_no_more(install_zone, start_cluster):
     cluster = start_cluster(coordinators=1, workers=1, racks=1)
     log_file = Path(cluster.get_node("coordinator-1")["log_file"])
@@ -145,6 +177,19 @@ def test_unique_index_with_duplicates_under_new_rules_admits_no_more(install_zon
         connection.execute("DELETE FROM reports WHERE at = '2026-01-02 12:00Z'")
         wait_until(lambda: get_outcome(connection, insert % "'2026-02-02 12:00Z'")[0] == b"23505")
         connection.execute(insert, ["2026-02-01 12:00Z"], prepare=True)
+
+
+@mark_open_bug("stale-unique-index-refuses-writes", is_strict=True)
+def test_duplicates_under_new_rules_stop_no_other_insert(install_zone, start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    cluster.query("CREATE TABLE reports (at timestamptz)")
+    cluster.query("INSERT INTO reports VALUES ('2026-01-01 22:30Z'), ('2026-01-02 12:00Z')")
+    cluster.query("CREATE UNIQUE INDEX ON reports (((at AT TIME ZONE 'Europe/Berlin')::date))")
+    install_zone("Europe/Helsinki")
+    wait_for_berlin_hour(cluster, 14)
+    with cluster.connect() as connection:
+        _, message = get_outcome(connection, "INSERT INTO reports VALUES ('2026-03-01 12:00Z')")
+    expect_fixed(not message, message)
 
 
 def test_checks_and_reads_follow_new_rules_that_old_rows_violate(install_zone, start_cluster):

@@ -16,13 +16,15 @@
 #include "sql/ddl/triggers.h"
 #include "sql/former_rules.h"
 #include "types/io.h"
+#include "types/zone_database.h"
 
 namespace kintsugi::coordinator {
 namespace {
 
 constexpr int64_t kCheckIntervalUs = 5 * kMicrosecondsPerSecond;
-// An attempt that the table's rows refuse has scanned them. After a duplicate, writes are refused
-// until the next attempt, so that follows after this multiple of the last one's duration.
+// An attempt that the table's rows refuse has scanned them. After a duplicate or a lock timeout,
+// writes are refused or wait until the next attempt, so that follows after this multiple of the
+// last one's duration.
 constexpr int64_t kDuplicateRetryFactor = 10;
 constexpr int64_t kViolationRetryIntervalUs = 3600 * kMicrosecondsPerSecond;
 // Other statements on the table queue behind a schema change that waits for its lock.
@@ -79,6 +81,7 @@ Task<> DefinitionRefresher::WatchCatalog() {
       co_await context_.metadata().WaitForChange(kCheckIntervalUs);
       continue;
     }
+    const uint64_t zone_database_id = types::GetCurrentZoneDatabase();
     if (const Status status = co_await RefreshTriggers(); !status.ok()) {
       LOG_WARNING("cannot replace the triggers of an earlier version", "error", status.ToString());
     }
@@ -93,7 +96,16 @@ Task<> DefinitionRefresher::WatchCatalog() {
       co_await RefreshExpressions(table.id());
       if (++table_count % kTablesPerYield == 0) co_await Sleep(context_.loop(), 0);
     }
-    co_await Sleep(context_.loop(), kCheckIntervalUs);
+    co_await WaitForNextPass(zone_database_id);
+  }
+}
+
+Task<> DefinitionRefresher::WaitForNextPass(uint64_t zone_database_id) {
+  EventLoop& loop = context_.loop();
+  const int64_t end_time_us = loop.GetMonotonicTimeUs() + kCheckIntervalUs;
+  while (loop.GetMonotonicTimeUs() < end_time_us &&
+         types::GetCurrentZoneDatabase() == zone_database_id) {
+    co_await context_.metadata().WaitForChange(end_time_us - loop.GetMonotonicTimeUs());
   }
 }
 
@@ -198,21 +210,38 @@ DefinitionRefresher::StaleExpressions DefinitionRefresher::FindStaleExpressions(
   return stale;
 }
 
-Task<Status> DefinitionRefresher::InvalidateCheck(catalog::Table table, std::string check_name) {
+Task<Status> DefinitionRefresher::InvalidateCheck(const catalog::Table& table,
+                                                  std::string check_name) {
+  catalog::Table edited = table;
+  for (catalog::Constraint& constraint : *edited.mutable_constraints()) {
+    if (constraint.name() == check_name) constraint.set_is_not_valid(true);
+  }
+  co_return co_await ReplaceTable(table, edited);
+}
+
+Task<Status> DefinitionRefresher::MarkUnbuildableIndexes(const catalog::Table& table) {
+  const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
+  const catalog::SearchPath path =
+      catalog::MakeSchemaSearchPath(catalog->data(), table.schema_id());
+  catalog::Table edited = table;
+  sql::MarkStaleUniqueIndexes(&edited, {catalog->definitions(), path});
+  if (edited.SerializeAsString() == table.SerializeAsString()) co_return Status();
+  co_return co_await ReplaceTable(table, edited);
+}
+
+Task<Status> DefinitionRefresher::ReplaceTable(const catalog::Table& table,
+                                               const catalog::Table& edited) {
   const catalog::CatalogPtr catalog = context_.snapshot()->catalog;
   const catalog::Table* current = catalog->FindTable(table.id());
   if (current == nullptr || current->SerializeAsString() != table.SerializeAsString() ||
       !catalog->data().schema_jobs().empty()) {
     co_return Status();
   }
-  for (catalog::Constraint& constraint : *table.mutable_constraints()) {
-    if (constraint.name() == check_name) constraint.set_is_not_valid(true);
-  }
   metadata::Command command;
   metadata::SchemaChange& change = *command.mutable_schema_change();
   change.set_expected_catalog_version(catalog->version());
   *change.mutable_catalog() = catalog->data();
-  sql::ddl::PutTable(table, change.mutable_catalog()->mutable_tables());
+  sql::ddl::PutTable(edited, change.mutable_catalog()->mutable_tables());
   const Result<metadata::CommandResult> result =
       co_await context_.metadata().Propose(std::move(command));
   co_return result.status();
@@ -227,6 +256,8 @@ Task<> DefinitionRefresher::RefreshExpressions(TableId table_id) {
   Attempt& attempt = attempts_[table_id];
   if (attempt.new_sql == stale.new_sql &&
       context_.loop().GetMonotonicTimeUs() < attempt.retry_time_us) {
+    // A schema change may have prevented that after the attempt.
+    if (attempt.is_violated) (void)co_await MarkUnbuildableIndexes(*table);
     co_return;
   }
   LOG_INFO("rebuilding indexes and checks whose rules have changed", "table", table->name());
@@ -242,12 +273,18 @@ Task<> DefinitionRefresher::RefreshExpressions(TableId table_id) {
   }
   const bool is_violation = !status.ok() && status.error().sqlstate.starts_with("2");
   const int64_t end_time_us = context_.loop().GetMonotonicTimeUs();
+  const auto is_unique_on_expression = [](const catalog::Index& index) {
+    return index.is_unique() && (index.has_predicate() || sql::ddl::HasExpressions(index));
+  };
   int64_t interval_us = is_violation ? kViolationRetryIntervalUs : kRetryIntervalUs;
-  if (status.HasCode(sqlstate::kUniqueViolation)) {
+  if (status.HasCode(sqlstate::kUniqueViolation) ||
+      (status.HasCode(sqlstate::kLockNotAvailable) &&
+       std::ranges::any_of(table->indexes(), is_unique_on_expression))) {
     interval_us = std::min(interval_us, kDuplicateRetryFactor * (end_time_us - start_time_us));
   }
-  attempt = {std::move(stale.new_sql), end_time_us + interval_us};
+  attempt = {std::move(stale.new_sql), end_time_us + interval_us, is_violation};
   if (status.ok()) co_return;
+  if (is_violation) (void)co_await MarkUnbuildableIndexes(*table);
   LOG_WARNING("indexes or checks keep their former rules", "table", table->name(), "error",
               status.ToString());
 }

@@ -27,6 +27,7 @@ class DefinitionRefresher {
   struct Attempt {
     std::string new_sql;
     int64_t retry_time_us = 0;
+    bool is_violated = false;  // By the table's rows.
   };
 
   StaleExpressions FindStaleExpressions(const catalog::Table& table);
@@ -35,8 +36,13 @@ class DefinitionRefresher {
   Task<Status> RefreshTriggers();
   Task<Status> AdvanceSequences();
   Task<> DropUnfinishedIndexes();
-  // Marks the check NOT VALID, unless the table has changed or a schema change is in progress.
-  Task<Status> InvalidateCheck(catalog::Table table, std::string check_name);
+  // Changes only the catalog, unless `table` has changed or a schema change is in progress.
+  Task<Status> ReplaceTable(const catalog::Table& table, const catalog::Table& edited);
+  Task<Status> InvalidateCheck(const catalog::Table& table, std::string check_name);
+  // Makes the writes that wait for the table's unique indexes fail.
+  Task<Status> MarkUnbuildableIndexes(const catalog::Table& table);
+  // Ends early if the time zone rules are no longer those of `zone_database_id`.
+  Task<> WaitForNextPass(uint64_t zone_database_id);
   Task<> RefreshExpressions(TableId table_id);
 
   LoopContext& context_;

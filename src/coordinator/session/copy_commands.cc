@@ -240,6 +240,7 @@ Task<Result<CompiledStatementPtr>> CompileCopyForSession(SessionContext& session
 
 Task<Result<uint64_t>> CopyFromClient(SessionContext& session, const CompiledStatement& statement,
                                       pgwire::CopyOptions options) {
+  CO_RETURN_IF_ERROR(co_await WaitForIndexRebuild(session, statement));
   if (statement.plan().user_code.is_run) session.transaction.BeginImplicit();
   CO_RETURN_IF_ERROR(
       co_await session.executor.BeginCopy(statement.plan(), statement.catalog_version));

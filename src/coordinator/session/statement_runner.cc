@@ -18,6 +18,7 @@
 #include "coordinator/session/transaction_commands.h"
 #include "coordinator/system/setting_definitions.h"
 #include "sql/ddl/statement.h"
+#include "sql/index_zones.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -28,6 +29,8 @@ Task<Result<CommandTag>> RunPlan(SessionContext& session, const CompiledStatemen
                                  std::span<const types::Value> parameters, ResultWriter& writer) {
   const sql::Plan& plan = statement.plan();
   CO_RETURN_IF_ERROR(AuthorizePlan(session, statement));
+  if (!plan.index_zones.empty())
+    CO_RETURN_IF_ERROR(co_await WaitForIndexRebuild(session, statement));
   if (plan.returns_rows) {
     const bool has_no_effect = statement.write_name.empty() && !statement.calls_routine;
     CO_RETURN_IF_ERROR(writer.Start(plan.result_columns, has_no_effect));
@@ -270,6 +273,38 @@ Status AuthorizePlan(SessionContext& session, const CompiledStatement& statement
   session.transaction.MarkQueryRun();
   session.sequence_locks.Acquire(statement.plan());
   return CheckPrivileges(statement, *session.catalog, session.role_id());
+}
+
+Task<Status> WaitForIndexRebuild(SessionContext& session, const CompiledStatement& statement) {
+  constexpr int64_t kPollIntervalUs = 10 * kMicrosecondsPerMillisecond;
+  Executor& executor = session.executor;
+  Status status = sql::CheckIndexZones(statement.plan());
+  // The rebuild would wait for the tables that the transaction holds.
+  if (status.ok() || session.call_depth > 0 || executor.HasWrites() || executor.RetainsMetadata())
+    co_return Status();
+  EventLoop& loop = session.context.loop();
+  const int64_t lock_timeout_ms = session.settings.effective().lock_timeout_ms;
+  const int64_t timeout_ms =
+      lock_timeout_ms != 0 ? lock_timeout_ms : session.context.config().request_timeout_ms;
+  const int64_t deadline_us = loop.GetMonotonicTimeUs() + timeout_ms * kMicrosecondsPerMillisecond;
+  const Timer timeout = session.StartPreparationTimeout();
+  // A change of another table must not use up the statement's attempts.
+  const auto has_changed = [&](const sql::TableAccess& access) {
+    const catalog::Table* compiled = session.catalog->FindTable(access.table_id);
+    const catalog::Table* current = executor.GetCatalog()->FindTable(access.table_id);
+    return compiled == nullptr || current == nullptr ||
+           compiled->SerializeAsString() != current->SerializeAsString();
+  };
+  for (uint64_t version = statement.catalog_version; loop.GetMonotonicTimeUs() < deadline_us;) {
+    if (const uint64_t previous_version = std::exchange(version, executor.GetCatalogVersion());
+        previous_version != version && std::ranges::any_of(statement.plan().tables, has_changed)) {
+      co_return MakeError(kCatalogChanged, "the catalog has changed");
+    }
+    const Promise<> never_set(loop);
+    CO_RETURN_IF_ERROR(
+        co_await WaitForSignal(never_set, &session.preparation_cancellation, kPollIntervalUs));
+  }
+  co_return status;
 }
 
 Status CheckNoParameters(const CompiledStatement& statement) {

@@ -20,6 +20,10 @@ CommandTag MakePlanTag(sql::Command command, uint64_t row_count);
 
 // Checks privileges and READ ONLY for a statement that has a plan.
 Status AuthorizePlan(SessionContext& session, const CompiledStatement& statement);
+// Waits while a unique index to which the statement adds entries has the former rules of a time
+// zone, and then fails with kCatalogChanged, or after lock_timeout with 40001. See
+// sql/index_zones.h.
+Task<Status> WaitForIndexRebuild(SessionContext& session, const CompiledStatement& statement);
 
 // Fails with 42P02 if a statement that gets no parameters refers to some.
 Status CheckNoParameters(const CompiledStatement& statement);
