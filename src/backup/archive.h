@@ -76,6 +76,8 @@ class Archive {
   // Returns paths in the order of the file names. No `node_ids` means all nodes.
   Result<std::vector<std::string>> ListFiles(BackupId backup_id, Section section,
                                              std::vector<NodeId> node_ids = {}) const;
+  // Creates what RemoveBackupsThrough() could not create on a full volume.
+  Status PrepareRemoval() const { return file_system_->CreateDirectories(GetMarkerDirectory()); }
   // Removes every backup whose id is at most `last_id`. Fails with 55006 while a restore has the
   // lock or a pin.
   Status RemoveBackupsThrough(BackupId last_id) const;

@@ -64,6 +64,53 @@ Result<ArchiveEnd> ReadArchiveEnd(const Archive& archive) {
   return end;
 }
 
+// The latest restorable point that any coordinator has recorded, and its segment.
+struct ArchivedPoint {
+  ArchiveProgress progress;
+  std::string segment_path;
+};
+
+// Returns zero if the intact part of the segment lacks that point.
+Result<int64_t> FindPointTimeUs(const Archive& archive, const std::string& path, uint64_t index) {
+  ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive.file_system(), path));
+  for (MetadataPoint point; point.index() <= index;) {
+    const Result<bool> has_point = reader.ReadNext(point);
+    if (has_point.status().HasCode(sqlstate::kDataCorrupted)) break;
+    RETURN_IF_ERROR(has_point.status());
+    if (!*has_point) break;
+    if (point.index() == index) return point.time_us();
+  }
+  return int64_t{0};
+}
+
+// The result is empty unless a backup is complete.
+Result<ArchivedPoint> ReadArchivedPoint(const Archive& archive) {
+  ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, archive.ListBackups());
+  ArchiveProgress progress;
+  for (const BackupId id : backup_ids) {
+    ASSIGN_OR_RETURN(const auto paths, archive.ListFiles(id, Archive::Section::kProgress));
+    for (const std::string& path : paths) {
+      ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive.file_system(), path));
+      MetadataPoint point;
+      if (!reader.ReadAt(0, point).ok()) continue;
+      progress.restorable_index = std::max(progress.restorable_index, point.restorable_index());
+      progress.complete_backup_id =
+          std::max(progress.complete_backup_id, point.complete_backup_id());
+    }
+  }
+  const auto later_id = std::ranges::upper_bound(backup_ids, progress.restorable_index);
+  if (later_id == backup_ids.begin() || progress.complete_backup_id < backup_ids.front()) {
+    return ArchivedPoint();
+  }
+  ASSIGN_OR_RETURN(const auto paths, archive.ListFiles(later_id[-1], Archive::Section::kMetadata));
+  for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
+    ASSIGN_OR_RETURN(progress.restorable_time_us,
+                     FindPointTimeUs(archive, *path, progress.restorable_index));
+    if (progress.restorable_time_us != 0) return ArchivedPoint{progress, *path};
+  }
+  return ArchivedPoint();
+}
+
 // Whether the archive cannot restore the point at `index`, which this coordinator has written to
 // the segment at `path`.
 Result<bool> IsPointLost(const Archive& archive, uint64_t index, const std::string& path) {
@@ -427,6 +474,18 @@ void MetadataArchiver::RecordSegment(uint64_t index, const std::string& path) {
   if (later != paths.begin()) paths.erase(paths.begin(), std::prev(later));
 }
 
+void MetadataArchiver::AdoptArchivedPoint(const ArchiveProgress& archived,
+                                          const std::string& path) {
+  ArchiveProgress& progress = state_.progress;
+  if (progress.restorable_index != 0) return;
+  progress.complete_backup_id = std::max(progress.complete_backup_id, archived.complete_backup_id);
+  progress.restorable_index = archived.restorable_index;
+  progress.restorable_time_us = archived.restorable_time_us;
+  auto& paths = state_.segment_paths;
+  paths.erase(paths.begin(), paths.lower_bound(archived.restorable_index));
+  paths[archived.restorable_index] = path;
+}
+
 // While a shard holds the restorable point back, that point needs an earlier segment.
 Task<Status> MetadataArchiver::CheckRestorablePoint() {
   const uint64_t index = state_.progress.restorable_index;
@@ -445,6 +504,11 @@ Task<Status> MetadataArchiver::CheckRestorablePoint() {
 // The restorable point relies on the last complete backup, and on the one that is being written.
 Task<> MetadataArchiver::CheckFiles() {
   const auto checker = std::make_shared<InventoryChecker>(GetArchive());
+  // After a restart, no point becomes restorable until every shard has reported.
+  auto read_point = [archive = GetArchive()] { return ReadArchivedPoint(archive); };
+  const Result<ArchivedPoint> stored =
+      co_await RunArchiveJob(loop_, std::move(read_point), state_.check_status);
+  ArchivedPoint archived = stored.ok() ? *stored : ArchivedPoint();
   for (int64_t due_time_us = 0;; co_await Sleep(loop_, kPollIntervalUs)) {
     const int64_t start_time_us = loop_.GetMonotonicTimeUs();
     const bool is_requested = state_.check_status.ok() && shared_progress_.IsCheckRequested();
@@ -455,9 +519,16 @@ Task<> MetadataArchiver::CheckFiles() {
     if (const BackupId id = shared_progress_.Get().complete_backup_id; id != 0) {
       backup_ids.insert(id);
     }
+    if (const BackupId id = archived.progress.complete_backup_id;
+        id >= std::max<BackupId>(settings.min_intact_backup_id(), 1))
+      backup_ids.insert(id);
     auto check = [checker, backup_ids] { return checker->CheckShardFiles(backup_ids); };
     Status status = co_await RunArchiveJob(loop_, std::move(check), state_.check_status);
     const bool is_shard_file_lost = status.HasCode(sqlstate::kDataCorrupted);
+    if (status.ok() && !archived.segment_path.empty()) {
+      AdoptArchivedPoint(archived.progress, archived.segment_path);
+    }
+    if (status.ok() || is_shard_file_lost) archived = {};
     if (status.ok()) status = co_await CheckRestorablePoint();
     if (status.ok()) {
       // No later point needs a metadata segment, so its loss matters only in the latest backup.
@@ -503,10 +574,14 @@ Task<> MetadataArchiver::RunSchedule() {
       const auto removal = RunInBackground(loop_, Lane::kArchive, std::move(remove));
       const Status status = co_await removal;
       // After another failure, the next backup tries again.
-      if (!status.HasCode(sqlstate::kObjectInUse)) cleaned_state = current_state;
+      if (!status.HasCode(sqlstate::kObjectInUse) && !status.HasCode(sqlstate::kDiskFull))
+        cleaned_state = current_state;
       if (!status.ok()) LOG_WARNING("cannot remove old backups", "error", status.ToString());
+      if (status.HasCode(sqlstate::kDiskFull)) co_await Sleep(loop_, kMinCheckPauseUs);
     }
-    if (is_complete &&
+    // The backup's age is known once this process has written a point.
+    if (is_complete && state_.backup_start_time_us != 0 &&
+        settings.backup_id() == GetSettings().backup_id() &&
         loop_.GetMonotonicTimeUs() - state_.backup_start_time_us >= settings.interval_us()) {
       metadata::Command command;
       *command.mutable_backup_settings() = settings;

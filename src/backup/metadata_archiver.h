@@ -43,6 +43,7 @@ class MetadataArchiver {
   void PublishProgress();
   Task<> WritePoints();
   void RecordSegment(uint64_t index, const std::string& path);
+  void AdoptArchivedPoint(const ArchiveProgress& archived, const std::string& path);
   Task<> CheckFiles();
   Task<Status> CheckRestorablePoint();
   Task<> RunSchedule();

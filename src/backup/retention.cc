@@ -29,6 +29,7 @@ Result<BackupId> FindLastIntactBackup(const Archive& archive, const MetadataHist
 
 Status Retention::RemoveOldBackups(size_t retained_count, int64_t now_us) {
   RETURN_IF_ERROR(archive_.CheckIdentity());
+  RETURN_IF_ERROR(archive_.PrepareRemoval());
   RETURN_IF_ERROR(RemoveExpiredPins(now_us));
   RETURN_IF_ERROR(archive_.LockForRemoval().status());
   ASSIGN_OR_RETURN(const MetadataHistory history, MetadataHistory::Load(archive_));

@@ -158,6 +158,17 @@ def test_restorable_point_is_withdrawn_with_the_last_copy_of_its_metadata(start_
     wait_until(lambda: all(list_restorable_times()))
 
 
+def test_restarted_coordinator_shows_the_backup_while_a_shard_is_unavailable(start_cluster,
+                                                                             tmp_path):
+    source = start_cluster(coordinators=3, workers=1, racks=1)
+    create_notes(source)
+    restorable_time = start_backup(source, tmp_path)
+    source.kill("worker-1")
+    source.restart("coordinator-1")
+    assert wait_until(lambda: get_status(source)["restorable_until"]) >= restorable_time
+    assert get_status(source)["is_complete"]
+
+
 def test_damaged_identity_file_begins_no_backup(start_cluster, tmp_path):
     source = start_cluster(**SMALL)
     create_notes(source)
