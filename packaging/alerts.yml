@@ -30,6 +30,16 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No coordinator is the primary."}
+      - alert: KintsugiNoCoordinatorServes
+        expr: max(kintsugi_ready and kintsugi_is_primary >= 0) == 0  # Only coordinators have both.
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No coordinator serves. Their /health says what they wait for."}
+      - alert: KintsugiMetadataLogFailing
+        expr: kintsugi_raft_write_failing > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot write its metadata log."}
       - alert: KintsugiNodeDown
         expr: up{job="kintsugi"} == 0 or kintsugi_ready == 0
         for: 2m
@@ -40,6 +50,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} will run out of disk space in 6 hours."}
+      - alert: KintsugiDiskNearlyFull
+        expr: kintsugi_worker_free_disk_bytes < 2 * 268435456  # Twice min_free_disk_bytes.
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is about to refuse inserts, or does."}
       - alert: KintsugiExpiryPaused
         expr: max(kintsugi_expiry_paused) > 0
         for: 1h

@@ -14,3 +14,8 @@ Refusing every login without a lease was rejected: each change of the primary wo
 A login just before the end of a long outage is refused, where it had waited. The tests' harness retries that one refusal for its former 10 s.
 
 **Tests.** `test_a_waiting_coordinator_refuses_logins_and_names_the_cause` and `test_init_creates_a_cluster_once` in `tests/cluster/test_init.py`.
+
+**Other silent waits.** A model that followed the runbooks found that no tool named the cause of a longer outage: a superuser gets in without a lease, and then `kintsugi status` timed out. Such a login now gets the cause as a warning,
+which the status prints. `/health` and the log have it too, and an alert pages if no coordinator serves (`test_health_reports_a_coordinator_without_a_majority` in `test_commands.py`).
+
+The same model moved a sole coordinator to a new address. Neither it nor the workers can know the other's address, and the error suggested `kintsugi init`. The error and the runbook now name the workers' setting.

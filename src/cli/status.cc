@@ -8,6 +8,7 @@
 #include "cli/cluster_state.h"
 #include "cli/failure_tolerance.h"
 #include "cli/polling.h"
+#include "common/config.h"
 
 namespace kintsugi::cli {
 namespace {
@@ -51,8 +52,9 @@ Result<Observation> Observe(SqlClient& client) {
   Observation observation;
   ASSIGN_OR_RETURN(
       observation.nodes,
-      client.Read("SELECT node_name, role, rack, is_up, is_primary, membership, is_voter "
-                  "FROM kintsugi.nodes ORDER BY role, length(node_name), node_name"));
+      client.Read(
+          "SELECT node_name, role, rack, is_up, is_primary, membership, is_voter, free_disk_bytes "
+          "FROM kintsugi.nodes ORDER BY role, length(node_name), node_name"));
   ASSIGN_OR_RETURN(
       observation.placement_counts,
       client.Read("SELECT node_name, count(*), count(*) FILTER (WHERE is_leader) "
@@ -110,6 +112,22 @@ std::string FormatNodes(const Observation& observation) {
                         is_worker ? std::to_string(leader_count) : "");
   }
   if (hidden_count > 0) text += fmt::format("and {} workers that are up\n", hidden_count);
+  return text;
+}
+
+// The cluster does not show its min_free_disk_bytes, so this takes the default.
+std::string FormatLowDiskSpace(const Response& nodes) {
+  std::string text;
+  size_t count = 0;
+  for (size_t row = 0; row < nodes.row_count(); ++row) {
+    const int64_t free_bytes = nodes.GetInteger(row, 7);
+    if (free_bytes < 0 || free_bytes >= 2 * NodeConfig().min_free_disk_bytes ||
+        nodes.GetText(row, 3) != "t" || ++count > kMaxRowCount) {
+      continue;
+    }
+    text += fmt::format("LOW DISK SPACE: {} has {} free\n", nodes.GetText(row, 0),
+                        FormatBytes(free_bytes));
+  }
   return text;
 }
 
@@ -182,9 +200,10 @@ std::string FormatRedundancy(const Observation& observation) {
 
 std::string FormatStatus(const Observation& current, const Observation& previous) {
   return fmt::format(
-      "{}\nRedundancy: {}\n{}Data: {}\n{}{}{}{}", FormatNodes(current), FormatRedundancy(current),
+      "{}\nRedundancy: {}\n{}Data: {}\n{}{}{}{}{}", FormatNodes(current), FormatRedundancy(current),
       current.failure_tolerance,
-      FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)), current.backup_state,
+      FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)),
+      FormatLowDiskSpace(current.nodes), current.backup_state,
       current.are_repairs_paused ? "Repairs are PAUSED until kintsugi.resume_repairs()\n" : "",
       current.is_expiry_paused ? "Expiry is PAUSED until kintsugi.resume_expiry()\n" : "",
       FormatRepairs(current, previous));

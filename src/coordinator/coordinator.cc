@@ -112,6 +112,8 @@ class Coordinator::Implementation {
     return snapshot == nullptr ? "" : FormatClusterMetrics(*snapshot);
   }
 
+  std::string GetUnavailabilityReason() const { return metadata_.GetUnavailabilityReason(); }
+
  private:
   const NodeConfig config_;
   EventLoop& control_loop_;
@@ -147,5 +149,9 @@ Status Coordinator::Start() { return implementation_->Start(); }
 void Coordinator::Shutdown(Callback done) { implementation_->Shutdown(std::move(done)); }
 
 std::string Coordinator::FormatMetrics() const { return implementation_->FormatMetrics(); }
+
+std::string Coordinator::GetUnavailabilityReason() const {
+  return implementation_->GetUnavailabilityReason();
+}
 
 }  // namespace kintsugi::coordinator

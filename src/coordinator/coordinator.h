@@ -30,6 +30,8 @@ class Coordinator {
   void Shutdown(Callback done);
   // See FormatClusterMetrics. Thread-safe.
   std::string FormatMetrics() const;
+  // What it waits for, if it is not serving. Thread-safe.
+  std::string GetUnavailabilityReason() const;
 
  private:
   class Implementation;

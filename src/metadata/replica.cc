@@ -46,6 +46,9 @@ Replica::Replica(EventLoop& loop, EventLoop& probe_loop, const NodeConfig& confi
                                                     "The last applied metadata entry.")),
       is_recovering_metric_(loop.metrics().AddGauge(
           "kintsugi_raft_is_recovering", "1 from a start until the coordinator may vote.")),
+      is_write_failing_metric_(loop.metrics().AddGauge(
+          "kintsugi_raft_write_failing", "1 while the coordinator cannot write its metadata log.")),
+      ready_at_us_(loop.GetMonotonicTimeUs()),
       snapshot_(shared_state.publication.snapshot) {}
 
 Status Replica::Listen(const rpc::Credentials& credentials) {
@@ -137,6 +140,12 @@ void Replica::Tick(bool is_heartbeat_due) {
   }
   loop_.metrics().set_awaited_step(awaited_step);
   is_recovering_metric_.Set(is_recovering && !member_->IsAwaitingInit());
+  is_write_failing_metric_.Set(log_->write_status().ok() ? 0 : 1);
+  if (loop_.metrics().is_ready()) ready_at_us_ = loop_.GetMonotonicTimeUs();
+  if (is_heartbeat_due && loop_.GetMonotonicTimeUs() - ready_at_us_ >
+                              2 * config_.session_lease_ms * kMicrosecondsPerMillisecond) {
+    LOG_WARNING("this coordinator is not serving", "reason", DescribeUnavailability());
+  }
 }
 
 // Not while another voter has answered: an operator would then restart that one too.
@@ -452,6 +461,10 @@ std::string Replica::DescribeUnavailability() const {
     return "all coordinators have restarted, and no worker has confirmed that their metadata is "
            "current; start a worker, with an empty data_directory if all disks are gone";
   }
+  if (!log_->write_status().ok()) {
+    return fmt::format("it cannot write its metadata log: {}",
+                       log_->write_status().error().message);
+  }
   const consensus::Raft& raft = log_->raft();
   const uint64_t cluster_id = member_->network().cluster().id();
   if (raft.IsAwaitingLog() && cluster_id != 0) {
@@ -462,8 +475,8 @@ std::string Replica::DescribeUnavailability() const {
         cluster_id);
   }
   if (member_->IsAwaitingInit()) {
-    return "its data_directory is empty; start the cluster's other nodes, or to create a new "
-           "cluster, run kintsugi init";
+    return "its data_directory is empty; start the cluster's other nodes with this one's address "
+           "in their coordinators setting, or to create a new cluster, run kintsugi init";
   }
   const Node* node = snapshot_->FindNode(session_->node_id());
   if (node != nullptr && node->is_up && session_->session_id() == 0 && !raft.leader_id().empty()) {

@@ -75,6 +75,8 @@ class Replica {
   Metric& term_metric_;
   Metric& applied_index_metric_;
   Metric& is_recovering_metric_;
+  Metric& is_write_failing_metric_;
+  int64_t ready_at_us_;  // When it last served, or started.
 
   std::unique_ptr<RaftMember> member_;
   ReplicatedLog* log_ = nullptr;  // Owned by member_.

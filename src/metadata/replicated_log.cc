@@ -311,13 +311,19 @@ bool ReplicatedLog::TakeLargeCommits() {
 void ReplicatedLog::StartWrite(std::shared_ptr<const consensus::PersistentState> write) {
   auto status = std::make_shared<Status>();
   auto finish = [this, write, status] {
+    write_status_ = *status;
     if (status->ok()) {
       raft_.OnWriteDurable();
       return ScheduleWork();
     }
     KINTSUGI_PROBE("metadata.log_write_failed");
     LOG_ERROR("cannot write the metadata log", "error", status->ToString());
-    TransferLeadership();
+    // The other voters commit without this disk, whereas no statement runs while a worker leads.
+    const auto is_other_coordinator = [this](const consensus::Member& member) {
+      return !member.is_standby() && member.id() != raft_.leader_id();
+    };
+    if (std::ranges::any_of(ListMembers(raft_.configuration()), is_other_coordinator))
+      TransferLeadership();
     write_retry_timer_.Start(kWriteRetryIntervalUs, [this, write] { StartWrite(write); });
   };
   size_t size_bytes = write->image.data ? write->image.data->size() : 0;

@@ -51,6 +51,8 @@ class ReplicatedLog {
   void Append(Command command);
   // Whether so much is waiting that commands that their senders repeat should be dropped.
   bool IsBacklogged() const;
+  // Of the last write of the file.
+  const Status& write_status() const { return write_status_; }
 
   void Tick();
   void Receive(const consensus::Message& message);
@@ -108,6 +110,7 @@ class ReplicatedLog {
   size_t applied_bytes_ = 0;  // Since the last image.
   bool is_compacting_ = false;
   Timer write_retry_timer_;
+  Status write_status_;
   Lifetime lifetime_;
 };
 

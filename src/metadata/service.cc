@@ -26,6 +26,11 @@ Status Service::Start(const rpc::Credentials& credentials) { return replica_->St
 
 void Service::Shutdown(Callback done) { replica_->Shutdown(std::move(done)); }
 
+std::string Service::GetUnavailabilityReason() const {
+  const std::lock_guard lock(shared_state_->mutex);
+  return shared_state_->publication.unavailability_reason;
+}
+
 rpc::ChannelServer& Service::GetChannelServer() { return replica_->channel_server(); }
 
 void Service::NotifyClients() {

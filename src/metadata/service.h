@@ -33,6 +33,8 @@ class Service {
 
   // The client of sql_loops[loop_index]. Valid from construction on.
   Client& GetClient(size_t loop_index) { return *clients_[loop_index]; }
+  // What the coordinator waits for, if it has no lease. Thread-safe.
+  std::string GetUnavailabilityReason() const;
   // The node port. Requires a successful Start().
   rpc::ChannelServer& GetChannelServer();
 

@@ -265,7 +265,7 @@ void WorkerNode::SendHeartbeat() {
   for (const NodeId node_id : cluster_.down_node_ids()) peers_.HandleDownNode(node_id);
   control_.RepeatProposals();
   rpc::WorkerMessage& message = control_.GetMessage();
-  message.set_free_disk_bytes(free_disk_bytes_.value());
+  message.set_free_disk_bytes(std::max<int64_t>(free_disk_bytes_.value(), 1));  // 0 is no report.
   message.set_wall_time_us(loop_.GetWallTimeUs());
   reservations_.FillMessage(message);
   if (is_confirming_shards_) placements_.FillInventory(*message.mutable_inventory());

@@ -2,11 +2,13 @@
 //
 //   DISK_FAULTS_SHORT_READS     if set, preadv2 returns 0, as Linux 5.9 and 5.10 may
 //   DISK_FAULTS_DIRECTORY       a directory that behaves like a volume of DISK_FAULTS_VOLUME_BYTES
+//   DISK_FAULTS_MKDIR_MARKER    a file during whose existence mkdir finds no space
 //
 // An unlinked file counts while the process has it open.
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <ftw.h>
 #include <pthread.h>
 #include <stdlib.h>
@@ -78,4 +80,13 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
 ssize_t preadv2(int descriptor, const struct iovec* ranges, int count, off_t offset, int flags) {
   if (getenv("DISK_FAULTS_SHORT_READS") != NULL) return 0;
   return syscall(SYS_preadv2, descriptor, ranges, count, offset, 0, flags);
+}
+
+int mkdir(const char* path, mode_t mode) {
+  const char* marker = getenv("DISK_FAULTS_MKDIR_MARKER");
+  if (marker == NULL || access(marker, F_OK) != 0 || access(path, F_OK) == 0) {
+    return mkdirat(AT_FDCWD, path, mode);
+  }
+  errno = ENOSPC;
+  return -1;
 }

@@ -162,6 +162,11 @@ def test_health_reports_a_coordinator_without_a_majority(cluster):
     assert cluster.get_metrics("worker-1")["kintsugi_ready"] == 1
     cluster.kill("coordinator-2", "coordinator-3")
     wait_until(lambda: not is_healthy("coordinator-1"), description="status 503")
+    cause = "no session lease from a majority"
+    assert cause in cluster.fetch_health("coordinator-1")[1]
+    wait_until(lambda: cause in run_kintsugi(
+        "status", "--url", cluster.url, check=False).stderr, description="the cause in the status")
+    assert cause in Path(cluster.get_node("coordinator-1")["log_file"]).read_text()
 
 
 def test_demo_repairs_a_rack_and_cleans_up(tmp_path):

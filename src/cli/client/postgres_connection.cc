@@ -25,6 +25,12 @@ Status ConvertErrorResult(const PGresult* result) {
                .detail = detail != nullptr ? detail : ""};
 }
 
+// `text` is a std::string.
+void RecordOutageWarning(void* text, const PGresult* notice) {
+  const Status warning = ConvertErrorResult(notice);
+  if (warning.HasCode("57P03")) *static_cast<std::string*>(text) = warning.error().message;
+}
+
 bool SendCopyData(PGconn* connection, std::string_view data) {
   for (size_t offset = 0; offset < data.size(); offset += kCopyChunkSizeBytes) {
     const std::string_view chunk = data.substr(offset, kCopyChunkSizeBytes);
@@ -75,12 +81,11 @@ PostgresConnection::PostgresConnection(SystemEventLoop& loop, const DatabaseUrl&
   keywords.push_back(nullptr);
   values.push_back(nullptr);
   connection_.reset(PQconnectStartParams(keywords.data(), values.data(), /*expand_dbname=*/0),
-                    PQfinish);
+                    [warning = outage_warning_](PGconn* connection) { PQfinish(connection); });
   KINTSUGI_CHECK(connection_ != nullptr);
   // Only the verbose text has the SQLSTATE of a refused login.
   PQsetErrorVerbosity(connection_.get(), PQERRORS_VERBOSE);
-  PQsetNoticeProcessor(
-      connection_.get(), [](void*, const char*) {}, nullptr);
+  PQsetNoticeReceiver(connection_.get(), RecordOutageWarning, outage_warning_.get());
   PQstatus(connection_.get()) == CONNECTION_BAD ? CloseLater() : WatchSocket(EPOLLOUT);
 }
 

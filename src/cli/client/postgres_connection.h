@@ -58,6 +58,8 @@ class PostgresConnection final : private Poller::Handler {
   // Fails the outstanding requests.
   void Close(const Status& reason);
 
+  // The server's last warning that it is not serving, or "".
+  std::string GetOutageWarning() const { return is_ready_ ? *outage_warning_ : ""; }
   bool is_closed() const { return connection_ == nullptr; }
   size_t pending_count() const { return handlers_.size(); }
 
@@ -83,6 +85,7 @@ class PostgresConnection final : private Poller::Handler {
   SystemEventLoop& loop_;
   Poller& poller_;
   Timer close_timer_;
+  const std::shared_ptr<std::string> outage_warning_ = std::make_shared<std::string>();
   std::shared_ptr<pg_conn> connection_;  // A step of the login uses it on another thread.
   uint32_t watched_events_ = 0;
   bool is_ready_ = false;

@@ -103,10 +103,9 @@ std::string MetricsServer::BuildResponse(std::string_view request) const {
   }
   if (request.starts_with("GET /health ")) {
     if (registry.is_ready()) return FormatHttpResponse("200 OK", "ready\n");
-    const char* step = registry.awaited_step();
-    return FormatHttpResponse("503 Service Unavailable", step != nullptr
-                                                             ? fmt::format("waiting for {}\n", step)
-                                                             : "not ready\n");
+    std::string text = get_reason_ ? "not ready: " + get_reason_() : "not ready";
+    if (const char* step = registry.awaited_step()) text = fmt::format("waiting for {}", step);
+    return FormatHttpResponse("503 Service Unavailable", text + "\n");
   }
   return FormatHttpResponse("404 Not Found", "expected GET /metrics or GET /health\n");
 }

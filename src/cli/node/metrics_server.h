@@ -20,6 +20,10 @@ class MetricsServer {
   void AddClusterMetrics(std::function<std::string()> format) {
     format_cluster_metrics_ = std::move(format);
   }
+  // Its text follows `not ready` in /health.
+  void SetReasonProvider(std::function<std::string()> get_reason) {
+    get_reason_ = std::move(get_reason);
+  }
   std::string GetAddress() const { return listener_->GetAddress(); }
 
  private:
@@ -34,6 +38,7 @@ class MetricsServer {
 
   EventLoop& loop_;
   std::function<std::string()> format_cluster_metrics_;
+  std::function<std::string()> get_reason_;
   std::map<uint64_t, Client> clients_;  // In accept order.
   uint64_t accept_count_ = 0;
   std::unique_ptr<Listener> listener_;

@@ -284,6 +284,7 @@ Status RunNode(NodeConfig config) {
   for (size_t i = 1; i < loops.size(); ++i) sql_loops.push_back(loops[i].get());
   coordinator::Coordinator node(config, *loops[0], sql_loops, *probe_loop, file_system);
   metrics_server.AddClusterMetrics([&node] { return node.FormatMetrics(); });
+  metrics_server.SetReasonProvider([&node] { return node.GetUnavailabilityReason(); });
   StartAndServe(config, loops, *probe_loop, node);
 }
 

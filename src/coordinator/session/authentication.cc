@@ -118,11 +118,15 @@ const catalog::Role* FindRole(const LoopContext& context, std::string_view name)
 
 // A login waits through a failover. In a longer outage it is refused at once, because the client's
 // connect_timeout would hide what the coordinator waits for.
+int64_t GetRemainingWaitUs(LoopContext& context, int64_t lease_end_us) {
+  return lease_end_us +
+         (context.config().session_lease_ms + kRecoveryMarginMs) * kMicrosecondsPerMillisecond -
+         context.loop().GetMonotonicTimeUs();
+}
+
 Task<Status> WaitForLease(LoopContext& context, int64_t lease_end_us) {
   const NodeConfig& config = context.config();
-  const int64_t remaining_us =
-      lease_end_us + (config.session_lease_ms + kRecoveryMarginMs) * kMicrosecondsPerMillisecond -
-      context.loop().GetMonotonicTimeUs();
+  const int64_t remaining_us = GetRemainingWaitUs(context, lease_end_us);
   const int64_t request_timeout_us = config.request_timeout_ms * kMicrosecondsPerMillisecond;
   const Status status =
       co_await context.metadata().WaitForLease(std::min(remaining_us, request_timeout_us));
@@ -241,6 +245,12 @@ Task<Result<Login>> Authenticate(ClientStream& stream, LoopContext& context, con
   if (!catalog.HasPrivileges(login.role.id(), database->access(), catalog::PRIVILEGE_CONNECT)) {
     co_return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for database \"{}\"",
                         request.database_name);
+  }
+  // The superuser's statements will wait for the lease.
+  if (GetRemainingWaitUs(context, lease_end_us) <= 0) {
+    const Status outage = co_await WaitForLease(context, lease_end_us);
+    if (!outage.ok())
+      pgwire::AppendDiagnostic(pgwire::Severity::kWarning, outage.error(), stream.output());
   }
   login.database_id = database->id();
   stream.set_phase(ClientStream::Phase::kSession);

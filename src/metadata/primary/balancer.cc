@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <utility>
 
 #include "common/log.h"
 #include "common/probe.h"
@@ -162,9 +163,16 @@ bool Balancer::IsSettled(const Shard& shard) const {
   return std::ranges::all_of(shard.members.placements(), is_serving);
 }
 
+bool Balancer::IsDiskFull(NodeId id) const {
+  constexpr int64_t kReserveDivisor = 32;  // See DiskBudget::CheckReceivedEntry.
+  const Observations::FreeDisk* disk = context_.state().observations.free_disk.Find(id);
+  return disk != nullptr &&
+         std::cmp_less(disk->free_bytes, context_.config.min_free_disk_bytes / kReserveDivisor);
+}
+
 bool Balancer::MayLead(NodeId id) const {
-  return !context_.suspects.contains(id) && !context_.partly_unreachable_ids.contains(id) &&
-         !context_.unreachable_ids.contains(id);
+  return !IsDiskFull(id) && !context_.suspects.contains(id) &&
+         !context_.partly_unreachable_ids.contains(id) && !context_.unreachable_ids.contains(id);
 }
 
 NodeId Balancer::ChooseSuccessor(const Shard& shard) {
@@ -574,6 +582,10 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   promotion_counts_.clear();
   RecordAbsentWorkers();
   for (const NodeId id : context_.partly_unreachable_ids) MoveLeadershipsAway(id);
+  // A full leader refuses every write before it reaches the log, so no peer would replace it.
+  for (const NodeId id : ListUsableWorkers()) {
+    if (IsDiskFull(id)) MoveLeadershipsAway(id);
+  }
   // A swap needs no copy, so it relieves a slow worker long before its drain ends.
   for (const auto& [id, verdict] : context_.suspects) {
     if (verdict.is_chronic) MoveLeadershipsAway(id);
@@ -581,7 +593,8 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   RemoveSurplusPlacements();
   for (bool swaps_leaders : {false, true}) {
     state.nodes.Visit([&](const Node& node) {
-      if (node.membership == DRAINING || context_.GetVerdict(node.id).is_chronic) {
+      if (node.membership == DRAINING || context_.GetVerdict(node.id).is_chronic ||
+          (node.is_up && IsDiskFull(node.id))) {
         MoveAway(node.id, kAnyDifference, swaps_leaders);
       }
     });

@@ -10,12 +10,12 @@
 
 namespace kintsugi::metadata {
 
-// Requests moves and leader swaps, a few per worker at a time. It empties draining and chronically
-// slow workers, gives returned workers their displaced placements back, removes surplus placements,
-// separates placements that share a zone, a rack or a machine, evens out placement counts while a
-// rebalance lasts, and evens out leader counts. It starts a rebalance itself if a returned worker
-// stays short of placements. It moves leaderships away from overloaded workers. All but that and
-// draining wait until repairs have finished.
+// Requests moves and leader swaps, a few per worker at a time. It empties draining, full and
+// chronically slow workers, gives returned workers their displaced placements back, removes surplus
+// placements, separates placements that share a zone, a rack or a machine, evens out placement
+// counts while a rebalance lasts, and evens out leader counts. It starts a rebalance itself if a
+// returned worker stays short of placements. It moves leaderships away from overloaded workers. All
+// but that and draining wait until repairs have finished.
 class Balancer {
  public:
   explicit Balancer(PrimaryContext& context) : context_(context) {}
@@ -64,6 +64,8 @@ class Balancer {
   bool IsMovable(const Shard& shard) const {
     return shard.GetActiveCount() == shard.placement_count && IsSettled(shard);
   }
+  // Whether it is so short of space that, as a follower, it would be deactivated.
+  bool IsDiskFull(NodeId id) const;
   // Whether nothing is known against making the worker a leader.
   bool MayLead(NodeId id) const;
   bool HasDeclinedSwap(const Shard& shard) const { return declined_at_us_.contains(shard.id); }
