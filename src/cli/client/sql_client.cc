@@ -49,10 +49,11 @@ Result<Response> SqlClient::Call(Sender send, int64_t timeout_us) {
   std::optional<Response> result;
   send(*connection_, [&](Response& response) { result = std::move(response); });
   if (!loop_->RunUntil([&] { return result.has_value(); }, timeout_us)) {
-    const std::string warning = connection_->GetOutageWarning();
-    connection_->Close(MakeError(sqlstate::kConnectionFailure, "no answer within {} ms{}{}",
-                                 timeout_us / kMicrosecondsPerMillisecond,
-                                 warning.empty() ? "" : ": ", warning));
+    std::string cause = connection_->GetOutageWarning();
+    if (cause.empty()) {
+      cause = fmt::format("no answer within {} ms", timeout_us / kMicrosecondsPerMillisecond);
+    }
+    connection_->Close(MakeError(sqlstate::kConnectionFailure, "{}", cause));
   }
   if (!result->status.ok()) return result->status;
   return *std::move(result);
