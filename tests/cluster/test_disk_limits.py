@@ -241,8 +241,10 @@ def test_an_inactive_placement_keeps_its_entries_without_pinning_the_log(start_c
     overwrite_row(cluster, "items", 6 * MIB)
     wait_until(lambda: cluster.get_metrics(name)["kintsugi_worker_log_bytes"] < 3 * MIB, timeout=20,
                description="a trimmed log")
+    old_processes = list_worker_processes(cluster, [name])
     cluster.kill(source, name)
     cluster.start_node(name)
+    wait_until(lambda: old_processes.isdisjoint(list_worker_processes(cluster, [name])))
     wait_until(lambda: not cluster.query_value(
         "SELECT is_up FROM kintsugi.nodes WHERE node_name = %s", [source]))
     cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)", [shard_id, name])
