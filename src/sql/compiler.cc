@@ -239,7 +239,7 @@ void AddFallback(const std::function<Result<BoundStatement>()>& bind, StatementC
   if (!bound.ok()) return;
   Result<Plan> fallback = PlanStatement(*bound, context, template_parameters);
   if (!fallback.ok()) return;
-  // It moves more rows only if it gathers the input of a set-returning call or of a subquery.
+  // Without a further step, and unless a pass has objected, it is as good in every run.
   if (context->needs_fallback || fallback->steps.size() > plan->steps.size()) {
     plan->fallback = std::make_shared<const Plan>(*std::move(fallback));
   } else {

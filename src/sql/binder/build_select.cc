@@ -26,11 +26,12 @@ std::vector<ExpressionPtr*> ListKeyValues(std::vector<ExpressionPtr*> values,
 }
 
 // Whether to evaluate the volatile `value` above a sorted LIMIT. A correlated subquery there cannot
-// run on the shard of its row, so only Plan::fallback moves one.
-bool MovesAboveLimit(const Expression& value, StatementContext* context) {
-  if (context->is_fallback || !ContainsSubquery(value)) return true;
+// run on the shard of its row, so only Plan::fallback moves one. It alone also moves a value past
+// the query's other calls or its row locks.
+bool MovesAboveLimit(const Expression& value, bool passes_effects, StatementContext* context) {
+  if (!passes_effects && (context->is_fallback || !ContainsSubquery(value))) return true;
   context->needs_fallback = true;
-  return false;
+  return context->is_fallback;
 }
 
 // With ORDER BY, PostgreSQL applies DISTINCT ON before the set-returning and volatile calls of the
@@ -330,10 +331,12 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
          (changes_setting && !ContainsSubquery(*target.value)));
     const bool is_key =
         std::ranges::count(clauses->order_keys, target.value, &OrderKey::expression) > 0;
-    const bool follows_sort = sorts_first && scope.step_calls.empty() && !is_key &&
+    const bool follows_sort = sorts_first && defers_steps && !is_key && !needs_step(target.value) &&
                               IsVolatile(*target.value) &&
-                              !ContainsRelation(*relation, &Relation::is_locked) &&
-                              MovesAboveLimit(*target.value, context_);
+                              MovesAboveLimit(*target.value,
+                                              !scope.step_calls.empty() ||
+                                                  ContainsRelation(*relation, &Relation::is_locked),
+                                              context_);
     const bool is_deferred =
         defers_steps && (needs_step(target.value) || (follows_step && !is_key) || follows_sort);
     // A subquery runs before or after all calls for all rows.

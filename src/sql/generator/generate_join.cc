@@ -37,6 +37,19 @@ bool IsInnerLoop(const Relation& relation) {
   return (relation.kind == Kind::kFilter ? *relation.children[0] : relation).is_inner_loop;
 }
 
+bool IsUnlimitedSort(const Relation& relation) {
+  if (relation.kind == Kind::kCompute) return IsUnlimitedSort(*relation.children[0]);
+  return relation.kind == Kind::kOrder && !relation.order_keys.empty() && !relation.limit &&
+         !relation.offset;
+}
+
+// Whether `join` applies the set-returning calls of a select list to a sorted subquery.
+bool HasSortedSetInput(const Relation& join) {
+  return IsUnlimitedSort(*join.children[0]) &&
+         std::all_of(join.children.begin() + 1, join.children.end(),
+                     [](const RelationPtr& child) { return IsInnerLoop(*child); });
+}
+
 // Counts the calls down to the first operator that has other operands.
 size_t CountWindowCalls(const Relation& relation) {
   if (relation.common_table != nullptr) return CountWindowCalls(*relation.common_table->body);
@@ -187,7 +200,15 @@ SqlGenerator::Block SqlGenerator::BuildInnerJoin(const Relation& join) {
         std::ranges::find(loops, i, &JoinLoop::child_index)->path == AccessPath::kTemporaryIndex;
     has_fixed_order |=
         IsInnerLoop(*child) || Intersects(GetFreeVariables(*child), preceding_variables);
-    Block block = BuildJoinOperand(*child, preceding_variables, needs_index, &conditions);
+    Block block;
+    if (i == 0 && HasSortedSetInput(join)) {
+      // SQLite would sort after the calls, also for the rows that no parent reads.
+      block = Build(*child);
+      AddFence(&block.limit);
+      block = Wrap(block, child->used_variables);
+    } else {
+      block = BuildJoinOperand(*child, preceding_variables, needs_index, &conditions);
+    }
     if (block.table_count > 1 && result.table_count + block.table_count > kMaxMergedTableCount) {
       block = Wrap(block, child->used_variables);
     }

@@ -65,6 +65,9 @@ SELECT (SELECT 1 / n) > random() + 1 FROM t ORDER BY n DESC LIMIT 1
 SELECT k, (SELECT n FROM u WHERE u.k = t.k) + floor(random()) FROM t ORDER BY n DESC LIMIT 3 -- ordered
 SELECT k, (SELECT n FROM u WHERE u.k = t.k) + floor(random()) FROM t ORDER BY n DESC LIMIT 4 -- fails
 SELECT k, (SELECT 6 / u.n + floor(random()) FROM u WHERE u.k = t.k LIMIT 1) FROM t ORDER BY n DESC LIMIT 2 -- ordered
+SELECT k, pg_sleep(0), 1 / n > random() + 1, (SELECT 1 / n) > random() + 1 FROM t ORDER BY n DESC LIMIT 2 -- ordered
+SELECT k, generate_series(1, 3 / n) FROM (SELECT * FROM t ORDER BY n DESC) sorted LIMIT 3 -- ordered
+SELECT k, generate_series(1, 2) FROM (SELECT * FROM t ORDER BY k % 7, k) sorted WHERE k < 9 -- ordered
 PREPARE first_rows (int, int) AS SELECT generate_series(1, $1 / n) FROM t ORDER BY n DESC LIMIT $2
 EXECUTE first_rows (6, 3)
 INSERT INTO copies SELECT k, generate_series(1, 3 / n) FROM t ORDER BY n DESC LIMIT 2
@@ -76,6 +79,17 @@ DECLARE first_rows CURSOR FOR SELECT generate_series(1, 3 / n) FROM t ORDER BY n
 FETCH ALL first_rows
 COMMIT
 TABLE copies
+
+-- a volatile value of a locking query ends with the last row of a sorted LIMIT
+CREATE TABLE unused (k int)
+CREATE TABLE t (k int PRIMARY KEY, n int)
+INSERT INTO t SELECT k, greatest(k - 37, 0) FROM generate_series(1, 40) k
+SELECT k, 3 / n + floor(random()) FROM t ORDER BY n DESC LIMIT 2 FOR UPDATE -- ordered
+BEGIN
+UPDATE t SET n = 9 WHERE k = 1
+SELECT k, (SELECT 9 / n) + floor(random()) FROM t ORDER BY n DESC LIMIT 2 FOR UPDATE -- ordered
+COMMIT
+SELECT sum(n) FROM t
 
 -- a key is not evaluated if a one-time condition skips it
 CREATE TABLE t (k int PRIMARY KEY, label text)
