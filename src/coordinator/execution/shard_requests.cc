@@ -94,7 +94,7 @@ class RunnerTransaction final : public ShardRunner::Transaction {
     rpc::Request request =
         MakeWriteRequest(context_, shard_id, std::move(statement), std::move(scope));
     co_return co_await CallShardInTransaction(context_, *transaction_, std::move(request),
-                                              options_.process_id);
+                                              options_.process_id, !options_.waits_through_outage);
   }
 
   Task<Status> RunDeferredChecks(ShardId shard_id, const rpc::TransactionState& modes,
@@ -182,14 +182,15 @@ class LoopShardRunner final : public ShardRunner {
 };
 
 Task<Result<std::string>> RunWrite(LoopContext& context, ShardTransaction& transaction,
-                                   rpc::Request request, int32_t process_id,
+                                   rpc::Request request, int32_t process_id, bool fails_fast,
                                    std::shared_ptr<Cancellation> cancellation) {
   ShardCall call(context.shard_client());
   FillMissingContext(context.loop(), request);
   call.request() = std::move(request);
   CO_RETURN_IF_ERROR(transaction.AttachWrite(call.request()));
-  call.Start(
-      {.cancellation = cancellation.get(), .process_id = process_id, .waits_through_outage = true});
+  call.Start({.cancellation = cancellation.get(),
+              .process_id = process_id,
+              .waits_through_outage = !fails_fast});
   const Status status = co_await call.Wait();
   transaction.RecordWrite(call);
   CO_RETURN_IF_ERROR(status);
@@ -222,7 +223,8 @@ rpc::Request MakeWriteRequest(LoopContext& context, ShardId shard_id, rpc::State
 
 Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
                                                  ShardTransaction& transaction,
-                                                 rpc::Request request, int32_t process_id) {
+                                                 rpc::Request request, int32_t process_id,
+                                                 bool fails_fast) {
   // A write without a recorded outcome would end the transaction, so destroying this task only
   // cancels it.
   const auto cancellation = std::make_shared<Cancellation>();
@@ -232,7 +234,8 @@ Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
   const std::unique_ptr<Cancellation, decltype(cancel)> guard(cancellation.get(), cancel);
   const Promise<Result<std::string>> result(context.loop());
   transaction.SpawnWrite(ForwardResult(
-      RunWrite(context, transaction, std::move(request), process_id, cancellation), result));
+      RunWrite(context, transaction, std::move(request), process_id, fails_fast, cancellation),
+      result));
   const Future<Result<std::string>> future = result.GetFuture();
   co_return co_await future;
 }
@@ -254,10 +257,12 @@ void FillMissingContext(EventLoop& loop, rpc::Request& request) {
 }
 
 Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,
-                                      Cancellation* cancellation, int32_t process_id) {
-  return RunCall(
-      context, std::move(request),
-      {.cancellation = cancellation, .process_id = process_id, .waits_through_outage = true});
+                                      Cancellation* cancellation, int32_t process_id,
+                                      bool fails_fast) {
+  return RunCall(context, std::move(request),
+                 {.cancellation = cancellation,
+                  .process_id = process_id,
+                  .waits_through_outage = !fails_fast});
 }
 
 Task<Status> CallShards(LoopContext& context, std::vector<ShardId> shard_ids, rpc::Request request,

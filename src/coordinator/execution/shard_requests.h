@@ -37,14 +37,16 @@ rpc::Request MakeWriteRequest(LoopContext& context, ShardId shard_id, rpc::State
 void SeedRandomValues(EventLoop& loop, rpc::StatementContext& context);
 void FillMissingContext(EventLoop& loop, rpc::Request& request);
 
-// Runs a WRITE of `transaction`, and returns its rows.
+// Runs a WRITE of `transaction`, and returns its rows. See MakeShardRunner() for `fails_fast`.
 Task<Result<std::string>> CallShardInTransaction(LoopContext& context,
                                                  ShardTransaction& transaction,
-                                                 rpc::Request request, int32_t process_id);
+                                                 rpc::Request request, int32_t process_id,
+                                                 bool fails_fast);
 
 // Runs a READ, a VERIFY, or a WRITE that commits by itself, on request.shard_id().
 Task<Result<rpc::Response>> CallShard(LoopContext& context, rpc::Request request,
-                                      Cancellation* cancellation = nullptr, int32_t process_id = 0);
+                                      Cancellation* cancellation = nullptr, int32_t process_id = 0,
+                                      bool fails_fast = false);
 
 // Runs `request` on each of `shard_ids`, a bounded number at a time. WRITEs commit separately.
 // Returns the first error, after which some shards may not have been called. `on_response` may be

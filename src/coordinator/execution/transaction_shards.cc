@@ -9,9 +9,13 @@
 namespace kintsugi::coordinator {
 
 // Unlike a schema change, a reference write is cheap to repeat, and other writers wait for it.
-ShardRunner& TransactionShards::GetLoopRunner() const {
+bool TransactionShards::FailsFast() const {
   const SchemaTransaction& transaction = session_.schema_transaction;
-  const bool fails_fast = transaction.is_active() && transaction.GetPrivateCatalog() == nullptr;
+  return removes_keys_ || (transaction.is_active() && transaction.GetPrivateCatalog() == nullptr);
+}
+
+ShardRunner& TransactionShards::GetLoopRunner() const {
+  const bool fails_fast = FailsFast();
   std::unique_ptr<ShardRunner>& runner = fails_fast ? fail_fast_runner_ : waiting_runner_;
   if (runner == nullptr) runner = MakeShardRunner(session_.context, GetProcessId(), fails_fast);
   return *runner;
@@ -33,8 +37,11 @@ Task<Result<std::string>> TransactionShards::Read(ShardId shard_id, rpc::Stateme
 
 Task<Result<std::string>> TransactionShards::ReadInTransaction(rpc::Request request) {
   session_.shard_transaction->AttachRead(request);
-  CO_ASSIGN_OR_RETURN(rpc::Response response,
-                      co_await CallShard(session_.context, std::move(request)));
+  const bool fails_fast = FailsFast();
+  Task<Result<rpc::Response>> read =
+      CallShard(session_.context, std::move(request),
+                fails_fast ? &session_.statement.cancellation() : nullptr, 0, fails_fast);
+  CO_ASSIGN_OR_RETURN(rpc::Response response, co_await read);
   co_return std::move(*response.mutable_rows());
 }
 
@@ -73,7 +80,7 @@ Task<Result<std::string>> TransactionShards::WriteInTransaction(ShardId shard_id
       MakeWriteRequest(session_.context, shard_id, std::move(statement), std::move(scope));
   request.mutable_write()->set_lock_timeout_ms(session_.GetLockTimeoutMs());
   return CallShardInTransaction(session_.context, session_.GetShardTransaction(),
-                                std::move(request), GetProcessId());
+                                std::move(request), GetProcessId(), FailsFast());
 }
 
 Task<Status> TransactionShards::MigrateParticipant(ShardId shard_id) {

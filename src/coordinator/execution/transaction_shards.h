@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "coordinator/schema/session_shards.h"
 
 namespace kintsugi::coordinator {
@@ -42,11 +44,15 @@ class TransactionShards final : public SessionShards {
   void AdmitRowChanges() override;
   int32_t GetProcessId() const override;
   ShardRunner& GetLoopRunner() const override;
+  bool SetRemovesKeys(bool removes_keys) override {
+    return std::exchange(removes_keys_, removes_keys);
+  }
   void SetAwaitedJobs(JobFilter filter) override { awaited_jobs_ = std::move(filter); }
 
   const JobFilter& awaited_jobs() const { return awaited_jobs_; }
 
  private:
+  bool FailsFast() const;
   Task<Result<std::string>> ReadInTransaction(rpc::Request request);
 
   SessionState& session_;
@@ -55,6 +61,7 @@ class TransactionShards final : public SessionShards {
   mutable std::unique_ptr<ShardRunner> waiting_runner_;
   mutable std::unique_ptr<ShardRunner> fail_fast_runner_;
   JobFilter awaited_jobs_;
+  bool removes_keys_ = false;
 };
 
 }  // namespace kintsugi::coordinator

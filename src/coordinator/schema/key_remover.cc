@@ -1,5 +1,7 @@
 #include "coordinator/schema/key_remover.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -27,6 +29,13 @@ bool MayQueueCheck(const catalog::Catalog& catalog, const KeyRemoval& removal,
     }
   }
   return false;
+}
+
+// The other writers of the reference table wait for a removal, so it waits for no outage.
+auto FailFast(SessionShards& shards) {
+  return absl::Cleanup([&shards, removed_keys = shards.SetRemovesKeys(true)] {
+    shards.SetRemovesKeys(removed_keys);
+  });
 }
 
 Task<Status> RunRemovalOnShard(SessionShards* shards, const RemovalStatements* statements,
@@ -115,6 +124,7 @@ Task<Status> KeyRemover::ApplyRemovals() {
 }
 
 Task<Status> KeyRemover::RunRemovals(size_t first_index, RemovalFilter filter) {
+  const auto scope = FailFast(context_.shards);
   const size_t effect_count = metadata_.GetState().effect_count;
   for (size_t index = first_index; index < effect_count; ++index) {
     std::vector<KeyRemoval> removals;

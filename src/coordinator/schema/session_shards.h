@@ -62,6 +62,9 @@ class SessionShards : public ShardRunner {
   virtual int32_t GetProcessId() const = 0;
   // For the session's requests outside its transaction.
   virtual ShardRunner& GetLoopRunner() const = 0;
+  // While this is set, an unavailable shard gives an early 55000 even in a schema change. Returns
+  // the previous value.
+  virtual bool SetRemovesKeys(bool removes_keys) = 0;
   // Records that the session waits for the end of these jobs. Null clears that.
   virtual void SetAwaitedJobs(JobFilter filter) = 0;
 };
