@@ -11,6 +11,9 @@ namespace kintsugi::rpc {
 // because each would evict the other.
 inline constexpr TableId kBulkLoadTableId = TableId{1} << 31;
 
+// A write takes kKeyShare on it if its rules do not tell which reference keys it uses.
+inline constexpr TableId kAnyReferenceTableId = 0;
+
 // For a decision record or a staged table, by the id of its job or its table.
 constexpr TableId GetJobTableId(uint64_t id) { return static_cast<TableId>(id) | kBulkLoadTableId; }
 

@@ -191,11 +191,18 @@ std::vector<std::shared_ptr<Transaction>> ListFencedTransactions(
   const auto& table_ids = state.fenced_table_ids();
   const auto writers = FindWriters({table_ids.data(), static_cast<size_t>(table_ids.size())},
                                    transactions, state.fences_only_prepared());
+  const std::vector<Transaction*> holder_list =
+      transactions.FindBlockers(nullptr, storage::ParseLocks(state.fenced_locks()));
+  const absl::flat_hash_set<const Transaction*> holders(holder_list.begin(), holder_list.end());
   std::vector<std::shared_ptr<Transaction>> fenced_transactions;
   for (const auto& [key, open] : transactions.transactions()) {
     if (state.fences_only_prepared() && !open->is_prepared) continue;
+    // An earlier version may have prepared it, without locks on reference keys.
+    const bool may_use_keys =
+        !state.has_fenced_locks() || open->is_prepared || holders.contains(open.get());
     if (table_ids.empty() || !AreWritesKnown(*open) ||
-        (writers.contains(open.get()) && KINTSUGI_SAFETY_RULE("fence_awaits_table_writers"))) {
+        (writers.contains(open.get()) && may_use_keys &&
+         KINTSUGI_SAFETY_RULE("fence_awaits_table_writers"))) {
       fenced_transactions.push_back(open);
     }
   }

@@ -120,6 +120,7 @@ std::optional<std::string> CompileLockRules(const catalog::Catalog& catalog,
   Rules rules;
   Rules::Table& description = *rules.add_tables();
   description.set_id(table.id());
+  description.set_lists_reference_keys(true);
   if (table.kind() == catalog::TABLE_DISTRIBUTED) {
     *description.mutable_distribution_column() =
         DescribeColumn(table, table.distribution_column_id());
@@ -130,8 +131,16 @@ std::optional<std::string> CompileLockRules(const catalog::Catalog& catalog,
   for (const catalog::Constraint& constraint : table.constraints()) {
     if (constraint.kind() != catalog::CONSTRAINT_FOREIGN_KEY) continue;
     const ddl::ForeignKey key(catalog, table, constraint);
-    if (key.GetScope() != ddl::ForeignKey::Scope::kLocal) continue;
+    if (key.GetScope() == ddl::ForeignKey::Scope::kUnenforceable) continue;
     std::optional<Rules::ForeignKey> foreign_key = DescribeForeignKey(key);
+    if (key.GetScope() == ddl::ForeignKey::Scope::kReference) {
+      if (foreign_key) {
+        *description.add_reference_keys() = *std::move(foreign_key);
+      } else {
+        description.set_lists_reference_keys(false);
+      }
+      continue;
+    }
     if (!foreign_key) return std::nullopt;
     *description.add_foreign_keys() = *std::move(foreign_key);
   }

@@ -16,6 +16,8 @@ def test_a_waiting_reference_delete_lets_later_transactions_pass(cluster):
     with ThreadPoolExecutor(1) as pool, cluster.connect(0, autocommit=False) as earlier, \
             cluster.connect(1, autocommit=False) as later:
         add_to_balance(earlier, 1, 1)
+        earlier.execute("UPDATE accounts SET depot_id = 2 WHERE id = 1")
+        earlier.execute("UPDATE accounts SET depot_id = 1 WHERE id = 1")
         deletion = pool.submit(cluster.query, "DELETE FROM depots WHERE depot_id = 2")
         time.sleep(0.5)
         add_to_balance(later, 2, 1)

@@ -13,6 +13,8 @@ from harness import wait_until
 from schema_scripts import drop_all_objects
 
 UPDATE = "UPDATE accounts SET balance = balance + 1 WHERE id IN ({})".format
+# A removal of branch 2 waits for this before it locks any row.
+REFERENCE_BRANCH = "INSERT INTO accounts (id, balance, branch_id) VALUES (100, 0, 2)"
 # Longer than the 5 s after which a waiter aborts an idle holder.
 IDLE_SECONDS = 7
 
@@ -55,7 +57,7 @@ def test_overlapping_transactions_do_not_starve_a_wider_lock(cluster, sql, expec
 def test_a_cascade_obeys_lock_timeout(cluster):
     create_branches(cluster, shard_count=1)
     with open_sessions(cluster, 3) as (early, deleter, late):
-        early.execute(f"BEGIN; {UPDATE(1)}")
+        early.execute(f"BEGIN; {REFERENCE_BRANCH}")
         deleter.execute("SET lock_timeout = 2000")
         deletion = deleter.start_statement("DELETE FROM branches WHERE id = 2")
         late.execute(f"BEGIN; {UPDATE(22)}")
@@ -69,7 +71,7 @@ def test_a_cascade_does_not_deadlock_with_a_single_statement(cluster):
     account_ids = find_accounts_on_distinct_shards(cluster, 4)
     with open_sessions(cluster, 4) as (early, deleter, late, single):
         # `early` delays the cascade until `single` holds its first shard and waits for `late`.
-        early.execute(f"BEGIN; {UPDATE(account_ids[3])}")
+        early.execute(f"BEGIN; {REFERENCE_BRANCH}")
         deletion = deleter.start_statement("DELETE FROM branches WHERE id = 2")
         late.execute(f"BEGIN; {UPDATE(account_ids[1])}")
         update = single.start_statement(UPDATE(", ".join(map(str, account_ids[:3]))))

@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/check.h"
+#include "rpc/pseudo_tables.h"
 #include "sql/ddl/foreign_key.h"
 #include "sql/ddl/sqlite_text.h"
+#include "types/hash.h"
 #include "types/row.h"
 
 namespace kintsugi::coordinator {
@@ -130,6 +133,30 @@ bool IsCascading(const catalog::Catalog& catalog, const KeyRemoval& removal) {
 
 bool WritesNewKeys(const catalog::Catalog& catalog, const KeyRemoval& removal) {
   return removal.is_update && GetAction(catalog, removal) == catalog::ACTION_CASCADE;
+}
+
+void LockRemovedKeys(const catalog::Catalog& catalog, const KeyRemoval& removal,
+                     storage::RowLockSet* locks) {
+  const auto [child, constraint] = catalog.FindConstraint(removal.constraint_id);
+  const ddl::ForeignKey key(catalog, *child, *constraint);
+  locks->LockKeys(rpc::kAnyReferenceTableId, {}, lock_mode::kUpdate);
+  std::vector<const catalog::Column*> columns;
+  for (size_t index = 0; index < key.column_count(); ++index) {
+    columns.push_back(catalog::FindColumn(key.parent, key.parent_column_ids()[index]));
+    const catalog::Column& child_column =
+        *catalog::FindColumn(*child, key.child_column_ids()[index]);
+    if (!types::AreHashCompatible(child_column.type_oid(), columns.back()->type_oid()))
+      return locks->LockKeys(key.parent.id(), {}, lock_mode::kUpdate);
+  }
+  std::vector<types::ValueView> values(removal.keys.column_count());
+  for (types::RowReader reader(removal.keys.rows()); !reader.at_end();) {
+    KINTSUGI_CHECK(reader.ReadRow(values));
+    storage::ValueHasher hasher;
+    for (size_t index = 0; index < columns.size(); ++index)
+      hasher.AddColumn(columns[index]->id(), columns[index]->type_oid(), values[index]);
+    if (const std::optional<uint64_t> hash = hasher.GetHash())
+      locks->LockValue({key.parent.id(), 0, *hash}, lock_mode::kUpdate);
+  }
 }
 
 std::map<ColocationId, RemovalStatements> CompileRemovals(const catalog::Catalog& catalog,

@@ -11,6 +11,7 @@
 #include "catalog/catalog.h"
 #include "common/memory_account.h"
 #include "rpc/data.pb.h"
+#include "storage/execution/row_lock_set.h"
 
 namespace kintsugi::coordinator {
 
@@ -55,6 +56,11 @@ catalog::ReferentialAction GetAction(const catalog::Catalog& catalog, const KeyR
 bool IsCascading(const catalog::Catalog& catalog, const KeyRemoval& removal);
 // Whether the referential action gives rows keys that are not published yet.
 bool WritesNewKeys(const catalog::Catalog& catalog, const KeyRemoval& removal);
+
+// Adds the locks that conflict with those of the writes that may have added or removed a reference
+// to the removal's keys.
+void LockRemovedKeys(const catalog::Catalog& catalog, const KeyRemoval& removal,
+                     storage::RowLockSet* locks);
 
 // `reference_change` holds the uncommitted rows that the statements see.
 std::map<ColocationId, RemovalStatements> CompileRemovals(const catalog::Catalog& catalog,

@@ -16,6 +16,9 @@
 namespace kintsugi::coordinator {
 namespace {
 
+// Beyond this, a fence waits for the writes that reference any key of the table.
+constexpr size_t kMaxFencedKeyCount = 100;
+
 using RowMap = std::map<std::pair<TableId, uint64_t>, const storage::RowView*>;
 
 void AddRow(const storage::RowView* row, RowMap* rows) {
@@ -132,6 +135,7 @@ class ReferenceCommit final : public JobDriver {
     std::set<catalog::ObjectId> constraint_ids;
     RowMap retiring_rows;
     fenced_table_ids_.clear();
+    storage::RowLockSet key_locks(kMaxFencedKeyCount);
     for (const ReferenceEffect& effect : effects_) {
       for (const KeyRemoval& removal : effect.removals) {
         const catalog::Constraint& constraint =
@@ -146,10 +150,15 @@ class ReferenceCommit final : public JobDriver {
         }
         if (!IsReferenced(catalog, removal)) continue;
         fenced_table_ids_.insert(catalog.FindConstraint(removal.constraint_id).table->id());
+        LockRemovedKeys(catalog, removal, &key_locks);
         if (IsCascading(catalog, removal)) cascading_ids.insert(removal.constraint_id);
         writes_new_keys_ |= WritesNewKeys(catalog, removal);
       }
     }
+    std::vector<ShardLock> fenced_locks;
+    key_locks.AppendLocks(&fenced_locks);
+    fenced_locks_.Clear();
+    storage::SerializeLocks(fenced_locks, &fenced_locks_);
     // Every retiring row is among the changed ones, so the commit clears the marks too.
     std::string marks;
     for (const auto& entry : retiring_rows) {
@@ -179,7 +188,8 @@ class ReferenceCommit final : public JobDriver {
   // Leaves the cascade, if any, in `transaction_`.
   Task<Status> ApplyActions() {
     for (const ColocationId group_id : actions_->ListGroups()) {
-      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id, fenced_table_ids_));
+      CO_RETURN_IF_ERROR(co_await locks_.FenceGroup(group_id, fenced_table_ids_, FenceScope::kAll,
+                                                    &fenced_locks_));
       CO_RETURN_IF_ERROR(co_await actions_->SearchGroup(locks_.loop_runner(), group_id));
     }
     const std::vector<ShardId> shard_ids = actions_->ListReferencingShards();
@@ -211,6 +221,7 @@ class ReferenceCommit final : public JobDriver {
   bool writes_new_keys_ = false;
   std::optional<ReferentialActions> actions_;
   std::set<TableId> fenced_table_ids_;  // The referencing tables.
+  rpc::LockList fenced_locks_;          // On the removed keys.
   std::unique_ptr<ShardRunner::Transaction> transaction_;
 };
 

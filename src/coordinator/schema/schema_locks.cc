@@ -146,10 +146,11 @@ Task<Status> SchemaLocks::WaitForJobs(JobFilter filter) {
 }
 
 Task<Status> SchemaLocks::FenceGroup(ColocationId group_id, std::set<TableId> table_ids,
-                                     FenceScope fence_scope) {
+                                     FenceScope fence_scope, const rpc::LockList* locks) {
   // On a participant, `shards_` would wait for unprepared transactions too.
   ShardRunner& runner = fence_scope == FenceScope::kPrepared ? loop_runner() : shards_;
-  co_return co_await RunWithTimeout(service_.FenceGroup(runner, group_id, table_ids, fence_scope));
+  co_return co_await RunWithTimeout(
+      service_.FenceGroup(runner, group_id, table_ids, fence_scope, locks));
 }
 
 Task<Status> SchemaLocks::WaitForCoordinators() {

@@ -79,7 +79,8 @@ class SchemaLocks {
   Task<Status> WaitForCommits();
   // SchemaService::FenceGroup, which waits for the locks of open transactions.
   Task<Status> FenceGroup(ColocationId group_id, std::set<TableId> table_ids,
-                          FenceScope fence_scope = FenceScope::kAll);
+                          FenceScope fence_scope = FenceScope::kAll,
+                          const rpc::LockList* locks = nullptr);
 
   // Makes `change` fail unless all the locks are still held and, if `releases`, release them.
   void AddTo(metadata::SchemaChange* change, bool releases) const;

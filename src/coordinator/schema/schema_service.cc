@@ -156,8 +156,10 @@ std::vector<ShardId> SchemaService::ListShards(ColocationId group_id) const {
 }
 
 Task<Status> SchemaService::FenceGroup(ShardRunner& runner, ColocationId group_id,
-                                       const std::set<TableId>& table_ids, FenceScope scope) {
+                                       const std::set<TableId>& table_ids, FenceScope scope,
+                                       const rpc::LockList* locks) {
   rpc::Statement fence;
+  if (locks != nullptr) *fence.mutable_transaction_state()->mutable_fenced_locks() = *locks;
   if (scope == FenceScope::kPrepared)
     fence.mutable_transaction_state()->set_fences_only_prepared(true);
   for (const TableId id : table_ids) fence.mutable_transaction_state()->add_fenced_table_ids(id);

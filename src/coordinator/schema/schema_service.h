@@ -57,9 +57,10 @@ class SchemaService {
   std::vector<ShardId> ListShards(ColocationId group_id) const;
   // Ends when every shard of the group has the current schema version, so that it refuses older
   // requests, and has ended the open transactions that had changed rows of `table_ids`, directly
-  // or by a cascade.
+  // or by a cascade. With `locks`, it skips those whose locks do not conflict with these.
   Task<Status> FenceGroup(ShardRunner& runner, ColocationId group_id,
-                          const std::set<TableId>& table_ids, FenceScope scope);
+                          const std::set<TableId>& table_ids, FenceScope scope,
+                          const rpc::LockList* locks = nullptr);
   Task<Status> FenceShards(ShardRunner& runner, std::vector<ShardId> shard_ids,
                            const rpc::Statement& fence);
 

@@ -198,6 +198,7 @@ Status LockCollector::AddChange(const RowChange& change) {
     locks_.AddIntentions(table->id(), row.HashDistributionKey(*table), lock_mode::kWrite);
   }
   if (KINTSUGI_SAFETY_RULE("lock_referenced_rows")) LockParents(*table, old_row, new_row);
+  LockReferenceKeys(*table, old_row, new_row);
   return LockUniqueKeys(*table, change, old_row, new_row);
 }
 
@@ -246,6 +247,21 @@ void LockCollector::LockParents(const Table& table, const RowValues& old_row,
     new_row.LockValue(
         table, key.parent_table_id(), parent_hash,
         DefersLock(request_, key) ? lock_mode::kDeferredReference : lock_mode::kKeyShare, locks_);
+  }
+}
+
+// A removal of the old key waits too, because the row may no longer refuse it.
+void LockCollector::LockReferenceKeys(const Table& table, const RowValues& old_row,
+                                      const RowValues& new_row) {
+  if (!table.lists_reference_keys())
+    locks_.LockKeys(rpc::kAnyReferenceTableId, {}, lock_mode::kKeyShare);
+  for (const rpc::LockRules::ForeignKey& key : table.reference_keys()) {
+    if (old_row.HasSameValues(new_row, key.columns())) continue;
+    for (const RowValues* row : {&old_row, &new_row}) {
+      const std::optional<uint64_t> hash = row->HashColumns(key.columns());
+      if (hash && KINTSUGI_SAFETY_RULE("lock_reference_keys"))
+        locks_.LockValue({key.parent_table_id(), 0, *hash}, lock_mode::kKeyShare);
+    }
   }
 }
 
@@ -329,6 +345,8 @@ void LockCollector::LockTables() {
     for (const rpc::LockRules::ForeignKey& key : table.foreign_keys()) {
       locks_.LockKeys(key.parent_table_id(), key_hashes, kKeyShare | kDereference);
     }
+    if (!table.lists_reference_keys() || !table.reference_keys().empty())
+      locks_.LockKeys(rpc::kAnyReferenceTableId, {}, kKeyShare);
   }
   for (const TableId id : request_.write().table_use().locked_table_ids()) {
     locks_.LockKeys(id, GetKeyHashes(request_), kUpdate);

@@ -67,6 +67,7 @@ class LockCollector final : public RowChangeConsumer {
   Status LockUniqueKeys(const Table& table, const RowChange& change, const RowValues& old_row,
                         const RowValues& new_row);
   void LockParents(const Table& table, const RowValues& old_row, const RowValues& new_row);
+  void LockReferenceKeys(const Table& table, const RowValues& old_row, const RowValues& new_row);
   // Returns false if `note` is not that of a table of the rules.
   bool AwaitNotedValues(std::string_view note);
   // For the last proposed row, unless it was inserted.
