@@ -9,7 +9,7 @@ On 400 workers a write took 70 to 85 ms, so with four a second, joins and insert
 ## Design
 
 1. The writer takes a `LOCK_ANNOUNCEMENT` that names the tables and the changed columns, and waits until every SQL loop with a session has applied it.
-2. It commits the rows. That command requires the lock, and releases it. The client gets its answer once every loop has applied it; no other statement waits for that.
+2. It commits the rows. That command requires the lock, and releases it. The client then gets its answer.
 
 So a loop with a lease has each committed write or its announcement. A statement that an announced write could affect waits until the announcement has ended, or
 until a barrier that was proposed after its start has been applied. It then has every write that anybody could have seen, and needs no wait at its end. The barrier
@@ -65,7 +65,7 @@ instead of 323 to 375. Each further worker adds one message, which no statement 
 
 - **Two waits for all coordinators.** The first version also waited for them after the commit, and withdrew after 100 ms. On 400 saturated workers a write then took 330 to 550 ms instead
   of 85 to 200, and four a second fell behind. Beside the distant coordinator it took 143 to 210 ms. So the withdrawal was delayed to 250 ms, and the second wait removed; the measurements above are of that version.
-- **One wait for all coordinators.** [A later shard write could then overtake the acknowledged write](bugs/shard-write-overtakes-reference-write.md), so the second wait is back. Its cost on 400 workers, with the later withdrawal, is not measured.
+- **One wait for all coordinators.** [A later shard write could then overtake the acknowledged write](bugs/shard-write-overtakes-reference-write.md), so the second wait came back. Now joins and snapshots keep that order, and it is gone again. That is not measured on 400 workers.
 - **Barriers were ordinary commands.** Those keep their session's order, so readers on a large write's own coordinator waited behind its fragments: for 2.9 s in the simulator if a coordinator fell silent meanwhile.
   Renewals bypass that queue. A learner's wait up to 25 ms to share an entry.
 
@@ -73,6 +73,6 @@ instead of 323 to 375. Each further worker adds one message, which no statement 
 
 | what | how long | when |
 |---|---|---|
-| Statements on the tables of a schema change, a mixed commit or a cascade | its lease | Only if it falls silent during that commit's last steps. |
+| Statements on the tables of a schema change, a mixed commit or a cascade that writes new keys | its lease | Only if it falls silent during that commit's last steps. |
 | Readers of a table that has just been created, and of the system catalogs | its lease | As before. |
 | Writers of a row that one of its open transactions has locked | 5 s | A shorter timeout would abort the transactions of coordinators that are merely starved. The main job has no such transactions. |

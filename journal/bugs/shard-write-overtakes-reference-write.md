@@ -9,9 +9,7 @@ It needs a coordinator and a worker that lag behind the primary. No release has 
 **Cause.** A shard write follows the reference writes that its coordinator has applied: its timestamp and `sender_reference_version` say so. To save a round trip, an
 [announced](../reference-announcements.md) write was acknowledged before the other coordinators had applied it. The announcement delays only the statements that use the reference table, and this insert does not.
 
-**Fix.** The write waits for all coordinators again before it is acknowledged. It holds no lock meanwhile, and no other statement waits.
-
-**Cost.** One round trip to the slowest coordinator for each reference write, or the lease of one that falls silent after the announcement.
+**First fix.** The write waited for all coordinators again before it was acknowledged. That cost one round trip to the slowest coordinator for each reference write, or the lease of one that falls silent after the announcement.
 `bench/scale/reference_writes.py --coordinators 9 --workers 4`, mean ms of three alternating runs at load averages of 15 to 91. The other statements' times did not change.
 
 | the reference write | before | after |
@@ -19,15 +17,29 @@ It needs a coordinator and a worker that lag behind the primary. No release has 
 | at a round trip of 2 ms | 24 / 26 / 25 | 28 / 28 / 27 |
 | with one coordinator 30 ms further away | 81 / 84 / 83 | 143 / 143 / 144 |
 
-**Still open.** A client can read a reference row whose writer is still in that wait. If it then writes a shard through another coordinator, which lags, the same anomaly is possible. Two writes of different shards through
-different connections are not ordered either, but up to e8f966f this case was. These designs would close it, and none was built:
+A client could still read the row during that wait, and then write a shard through a coordinator that lagged. So the wait is gone again, and readers keep the order.
 
-| design | obstacle |
+**Invariant.** A statement that sees a shard write also sees each reference write that had committed before that write, or its `PREPARE` or `COMMIT`, was sent.
+The sender has a lease, so it has applied that reference write or its announcement.
+
+| the write's sender | a join without a snapshot | a snapshot |
+|---|---|---|
+| had applied the reference write | waits for that version on the worker | has a later metadata index, or excludes the write by its timestamp |
+| had an announcement that the reader lacks | is refused by the leader, and takes a snapshot | excludes the write by its timestamp |
+| had an announcement that is open for the reader too | is not sent, if the announcement concerns it | first excludes later writes on the leaders, and then passes a barrier. If the announced write has committed by then, it takes a later timestamp. |
+
+A leader that misses the exclusion refuses that snapshot. A snapshot that has been overtaken keeps its loop from confirming new announcements, so it ends after those that are open.
+
+| design that was not built | obstacle |
 |---|---|
 | Whoever has seen the row waits for all coordinators, as before. | That is the [stall beside a silent coordinator](reference-write-stalls-all-traffic.md), for readers of the changed columns. |
 | Every shard write waits for any announcement. | All writers wait for a third of the time on 400 workers. |
-| A write carries its coordinator's last announcement, and a leader refuses a later join that carries an earlier one. A snapshot beside an announcement excludes later writes, and then passes a barrier. | It needs a new request field, and two more round trips for those snapshots. It would replace the second wait too. |
+| A leader refuses only a join that carries an earlier announcement, which then passes a barrier and returns. | It is wrong: the reference write can commit, and the shard write arrive, between that barrier and the join. |
+| A join passes its barrier after it has read. | That is too late for a write that commits by itself. |
 
-We kept the announcements, because the old bug was worse: each loss of a coordinator stopped all traffic for 3 s. This one needs a lagging coordinator and worker, two connections and no foreign key. The third design is the next to try.
+The same mistake was in transactions: only a `WRITE` told the leader its sender's reference version, so a join could see a `COMMIT` without an earlier reference write.
 
-**Tests.** `DelayedWriteTest.PrecedesALaterShardWrite...` in `simulator_test`. `AReadOfItPrecedesALaterShardWrite` is the expected failure of the open case.
+**Cost.** While a write is announced, a join of its columns takes a snapshot and a second barrier, and so does a `REPEATABLE READ` snapshot. A join whose coordinator lags behind a writer's is repeated with a snapshot.
+
+**Tests.** `DelayedWriteTest` and `OverlappingReferenceWritesDoNotStarveASnapshot` in `simulator_test`. The scenario `overtake_announced_write` catches the removal of each of six rules.
+The new barrier also hid the removal of two older rules, so `hide_reference_write` has gained an earlier snapshot and an expired session.

@@ -62,6 +62,14 @@ void LockHandle::Release() {
       [command = std::move(command)](Replica& replica) { replica.Submit(command, nullptr); });
 }
 
+AnnouncementDelay::AnnouncementDelay(Client& client)
+    : client_(client), entry_(client.delay_indexes_.insert(client.snapshot_->index)) {}
+
+AnnouncementDelay::~AnnouncementDelay() {
+  client_.delay_indexes_.erase(entry_);
+  if (!client_.snapshot_->announcements.empty()) client_.ReportApplied();
+}
+
 Client::Client(Service& service, SharedState& shared_state, EventLoop& loop, size_t loop_index)
     : service_(service),
       shared_state_(shared_state),
@@ -114,6 +122,10 @@ void Client::ReportApplied() {
         .push_back(lock->id);
   }
   acknowledged_lock_ids_ = std::move(drained_ids);
+  for (const auto& lock : snapshot_->announcements) {
+    if (!delay_indexes_.empty() && lock->grant_index > *delay_indexes_.begin())
+      undrained_ids.push_back(lock->id);
+  }
   SharedState::LoopState& state = shared_state_.loops[loop_index_];
   {
     std::lock_guard lock(state.mutex);
@@ -284,16 +296,18 @@ Task<Status> Client::CommitSchemaChange(SchemaChange change) {
       std::ranges::any_of(change.sequence_resets(), [this](const SequenceReset& reset) {
         return snapshot_->sequences.Find(reset.sequence_id()) != nullptr;
       });
+  // A coordinator that lacks these rows has their announcement.
+  const bool is_only_announced_rows =
+      announcement.id() != 0 && !change.has_catalog() && change.sequence_resets().empty();
   const auto released_lock_ids = change.released_lock_ids();
   Command command;
   *command.mutable_schema_change() = std::move(change);
   CO_ASSIGN_OR_RETURN(CommandResult result, co_await Propose(std::move(command)));
   for (const LockId id : released_lock_ids) held_lock_ids_.erase(id);
+  if (is_only_announced_rows) co_return Status();
   if (sets_existing_sequence) {
     CO_RETURN_IF_ERROR(co_await WaitUntilAssignmentStored(result.index()));
   }
-  // Announced rows need this too: a shard write is ordered after them only if its coordinator has
-  // applied them, and the client may send one through any connection.
   co_return co_await WaitUntilAppliedEverywhere(result.index());
 }
 

@@ -48,6 +48,20 @@ class LockHandle {
   LockId id_ = 0;
 };
 
+// While it exists, its loop confirms no announcement that it had not applied before, so those
+// reference writes cannot commit. Only progress depends on that.
+class AnnouncementDelay {
+ public:
+  explicit AnnouncementDelay(Client& client);
+  AnnouncementDelay(const AnnouncementDelay&) = delete;
+  AnnouncementDelay& operator=(const AnnouncementDelay&) = delete;
+  ~AnnouncementDelay();
+
+ private:
+  Client& client_;
+  const std::multiset<LogIndex>::iterator entry_;
+};
+
 struct LockOwner {
   int32_t process_id = 0;
   bool is_acquired = false;  // Otherwise the process waits for the lock's grant or drain.
@@ -162,6 +176,7 @@ class Client {
   void WithdrawWaiver(NodeId node_id);
 
  private:
+  friend class AnnouncementDelay;
   friend class LockHandle;
   friend class Service;
 
@@ -202,6 +217,7 @@ class Client {
   LogIndex everywhere_applied_index_ = 0;
   std::vector<LockId> undrained_lock_ids_;  // On any coordinator, as of the index above.
   std::vector<LockId> acknowledged_lock_ids_;
+  std::multiset<LogIndex> delay_indexes_;  // At which each AnnouncementDelay began.
   std::vector<NodeId> probed_worker_ids_;
   std::map<catalog::ObjectId, SequenceBlock> synced_blocks_;
 

@@ -375,16 +375,25 @@ void Leader::RunQueue(bool runs_writes) {
   }
 }
 
-void Leader::RaiseReferenceVersion(rpc::Request& message) {
-  if (message.sender_reference_version() >= max_writer_reference_version_) {
-    if (message.has_write()) {
-      max_writer_reference_version_ = message.sender_reference_version();
-    }
-  } else if (message.names_reference_tables() && !message.has_snapshot() &&
-             KINTSUGI_SAFETY_RULE("references_follow_shard_writes")) {
+bool Leader::OrderAfterReferenceWrites(rpc::Request& message) {
+  if (message.sender_metadata_index() != 0 &&
+      message.sender_metadata_index() < max_writer_announcement_index_ &&
+      KINTSUGI_SAFETY_RULE("joins_know_writers_announcements")) {
+    return false;
+  }
+  if (message.sender_reference_version() < max_writer_reference_version_ &&
+      message.names_reference_tables() && !message.has_snapshot() &&
+      KINTSUGI_SAFETY_RULE("references_follow_shard_writes")) {
     message.set_reference_version(
         std::max(message.reference_version(), max_writer_reference_version_));
   }
+  if (!message.has_read()) {
+    max_writer_reference_version_ =
+        std::max(max_writer_reference_version_, message.sender_reference_version());
+    max_writer_announcement_index_ =
+        std::max(max_writer_announcement_index_, message.sender_announcement_index());
+  }
+  return true;
 }
 
 Step Leader::Run(const RequestPointer& request) {
@@ -402,7 +411,10 @@ Step Leader::Run(const RequestPointer& request) {
     has_blocked_first_write_ = true;
     return Step::kBlocked;
   }
-  RaiseReferenceVersion(request->request);
+  if (!OrderAfterReferenceWrites(request->request)) {
+    KINTSUGI_PROBE("leader.unknown_announcement");
+    return responder_.RefuseStaleRequest(*request, rpc::UNKNOWN_ANNOUNCEMENT);
+  }
   switch (request->request.operation_case()) {
     case rpc::Request::kRead:
       if (writer_.HasInvisibleStaleWrite() && !request->is_cancelled) return Step::kBlocked;

@@ -91,8 +91,9 @@ class Leader {
   void HandleTick();
   void RunQueue(bool runs_writes);
   Step Run(const RequestPointer& request);
-  // Makes a statement wait for the reference writes that precede the shard's latest rows.
-  void RaiseReferenceVersion(rpc::Request& message);
+  // Makes a join without a snapshot wait for the reference writes that precede the shard's writes.
+  // Returns false if those may include one whose announcement its sender lacks.
+  bool OrderAfterReferenceWrites(rpc::Request& message);
   Step RunVerify(const RequestPointer& request);
   bool MayRunReads() const;
   bool MayRunWrites() const;
@@ -141,7 +142,9 @@ class Leader {
   // Whether the last poll lacked the time for a request that was queued before that wake.
   bool has_backlog_ = false;
   uint64_t last_reference_version_ = 0;
-  uint64_t max_writer_reference_version_ = 0;  // See Request.sender_reference_version.
+  // A sender that can address this leader has the metadata of all earlier leaders' writers.
+  uint64_t max_writer_reference_version_ = 0;   // See Request.sender_reference_version.
+  uint64_t max_writer_announcement_index_ = 0;  // See Request.sender_announcement_index.
   Lifetime lifetime_;
 };
 

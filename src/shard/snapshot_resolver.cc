@@ -9,6 +9,7 @@
 namespace kintsugi::shard {
 
 std::optional<Step> SnapshotResolver::ResolveReferences(PendingRequest& request) {
+  if (request.request.snapshot().may_have_unordered_writes()) return RefuseSnapshot(request);
   if (request.references || !KINTSUGI_SAFETY_RULE("snapshot_reference_version")) return {};
   const uint64_t version = request.request.snapshot().reference_version();
   request.references = registry_.FindReferences(version);

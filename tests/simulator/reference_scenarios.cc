@@ -1,6 +1,10 @@
 // Episodes in which a node that still serves lacks a reference write.
 
+#include <array>
 #include <deque>
+#include <functional>
+#include <span>
+#include <utility>
 
 #include "simulator/background_client.h"
 #include "simulator/simulation_driver.h"
@@ -11,6 +15,8 @@ namespace {
 
 constexpr int64_t kMillisecondUs = kMicrosecondsPerMillisecond;
 constexpr std::string_view kAnnouncedProbe = "metadata.reference_write_announced";
+constexpr std::string_view kBarrierProbe = "coordinator.announcement_barrier_proposed";
+constexpr std::string_view kOrderViolation = "writes are out of order";
 
 // Creates parents_`suffix` and children_`suffix`, each with a row whose key is 0.
 bool CreateFamily(Session& session, int64_t suffix) {
@@ -29,35 +35,92 @@ bool CreateFamily(Session& session, int64_t suffix) {
   return true;
 }
 
+// Creates the reference table first_`suffix` and the distributed second_`suffix`, each with a zero.
+bool CreateOrderedTables(Session& session, int64_t suffix) {
+  for (const std::string& sql :
+       {fmt::format("CREATE TABLE first_{0} (value int); CREATE TABLE second_{0} (key bigint, "
+                    "value int); SELECT create_reference_table('first_{0}'), "
+                    "create_distributed_table('second_{0}', 'key', colocate_with => 'lists')",
+                    suffix),
+        fmt::format("INSERT INTO first_{} VALUES (0)", suffix),
+        fmt::format("INSERT INTO second_{} VALUES (0, 0)", suffix)}) {
+    if (!session.QueryBlocking(sql).ok()) return false;
+  }
+  return true;
+}
+
+std::string MakeOrderCheck(int64_t suffix, bool locks_row) {
+  return fmt::format(
+      "SELECT FROM first_{0} f, second_{0} s WHERE s.key = 0 AND f.value < s.value{1}", suffix,
+      locks_row ? " FOR UPDATE OF s" : "");
+}
+
 }  // namespace
 
-// A worker checks a foreign key against a reference row that the coordinator has not heard of. Both
-// statements precede the row's announcement, and are delayed.
+// A worker checks a foreign key against a reference row that a reader's coordinator had not heard
+// of. The reader precedes the row's announcement, and is delayed.
 void Simulation::HideReferenceWrite(const Cast& cast) {
   workload_.set_suspended(true);
   const int64_t suffix = scheduler_.now_us();
   if (workload_.FindModule<SnapshotWorkload>() == nullptr ||
       !CreateFamily(operator_session_, suffix))
     return;
+  enum class Variant { kHiddenCommit, kEarlySnapshot, kExpiredSession };
+  const auto variant = static_cast<Variant>(random_.DrawBetween(0, 2));
+  const Machine& child_coordinator =
+      variant == Variant::kHiddenCommit ? cast.secondary : FindThirdCoordinator(cluster_, cast);
   BackgroundClient parent_writer(&cluster_, &verdict_, cast.primary);
-  BackgroundClient child_writer(&cluster_, &verdict_, cast.secondary);
+  BackgroundClient child_writer(&cluster_, &verdict_, child_coordinator);
   BackgroundClient reader(&cluster_, &verdict_, cast.secondary);
-  const auto heal_workers = CutLinks(cast.secondary, cluster_.workers());
-  child_writer.StartQuery(fmt::format("INSERT INTO children_{} VALUES (0, 1)", suffix),
-                          "unexpected row", {sqlstate::kForeignKeyViolation});
-  RunFor(5 * kMillisecondUs);
-  // current_setting() makes the coordinator read the reference table.
-  reader.StartQuery(
-      fmt::format("SELECT FROM children_{0} WHERE key = 0 AND code = 1 AND code NOT IN "
-                  "(SELECT code FROM parents_{0} WHERE code::text <> current_setting('TimeZone'))",
-                  suffix),
-      "dangling foreign key");
-  RunFor(5 * kMillisecondUs);
-  parent_writer.StartQuery(fmt::format("INSERT INTO parents_{} VALUES (1, 1)", suffix));
-  if (!WaitForProbe(kAnnouncedProbe, cast.primary, kSecondUs)) return;
-  Cut(cast.primary, cast.secondary);
-  RunFor(20 * kMillisecondUs);
-  heal_workers();
+  const auto insert_parent = [&] {
+    parent_writer.StartQuery(fmt::format("INSERT INTO parents_{} VALUES (1, 1)", suffix));
+  };
+  const auto insert_child = [&] {
+    child_writer.StartQuery(fmt::format("INSERT INTO children_{} VALUES (0, 1)", suffix),
+                            "unexpected row", {sqlstate::kForeignKeyViolation});
+    RunFor(5 * kMillisecondUs);
+  };
+  const auto read_orphans = [&] {
+    // current_setting() makes the coordinator read the reference table.
+    reader.StartQuery(
+        fmt::format(
+            "SELECT FROM children_{0} WHERE key = 0 AND code = 1 AND code NOT IN "
+            "(SELECT code FROM parents_{0} WHERE code::text <> current_setting('TimeZone'))",
+            suffix),
+        "dangling foreign key");
+  };
+  std::function<void()> heal_reader;
+  if (variant == Variant::kHiddenCommit) {
+    heal_reader = CutLinks(cast.secondary, cluster_.workers());
+    insert_child();
+    read_orphans();
+    RunFor(5 * kMillisecondUs);
+    insert_parent();
+    if (!WaitForProbe(kAnnouncedProbe, cast.primary, kSecondUs)) return;
+    Cut(cast.primary, cast.secondary);
+    RunFor(20 * kMillisecondUs);
+  } else if (variant == Variant::kEarlySnapshot) {
+    const auto heal_child = CutLinks(child_coordinator, cluster_.workers());
+    insert_child();
+    read_orphans();
+    if (!WaitForProbe("coordinator.snapshot_opened", cast.secondary, kSecondUs)) return;
+    heal_reader = CutLinks(cast.secondary, cluster_.workers());
+    insert_parent();
+    RunFor(100 * kMillisecondUs);
+    heal_child();
+    RunUntil([&] { return child_writer.is_finished(); }, 500 * kMillisecondUs);
+  } else {
+    Cut(cast.primary, cast.secondary);
+    Cut(cast.secondary, cast.primary);
+    insert_parent();
+    RunFor(1500 * kMillisecondUs);
+    heal_reader = CutLinks(cast.secondary, cluster_.workers());
+    read_orphans();
+    if (!RunUntil([&] { return parent_writer.has_succeeded(); }, 2 * kSecondUs)) return;
+    insert_child();
+    RunFor(20 * kMillisecondUs);
+  }
+  heal_reader();
   RunFor(500 * kMillisecondUs);
   Heal();
   RunUntil([&] { return child_writer.is_finished() && reader.is_finished(); }, 2 * kSecondUs);
@@ -137,7 +200,7 @@ void Simulation::DelayAnnouncementBarrier(const Cast& cast) {
   if (!WaitForProbe(kAnnouncedProbe, third, kSecondUs)) return;
   const auto heal_writer = CutLinks(third, {&cast.primary});
   first_reader.StartQuery(read + " AND id < 0");
-  if (!WaitForProbe("coordinator.announcement_barrier_proposed", cast.secondary, kSecondUs)) return;
+  if (!WaitForProbe(kBarrierProbe, cast.secondary, kSecondUs)) return;
   RunFor(random_.DrawBetween(300, 2000));
   const auto heal_secondary = CutLinks(cast.primary, {&cast.secondary});
   RunFor(20 * kMillisecondUs);
@@ -182,24 +245,14 @@ void Simulation::TimeOutBesideHiddenTable(const Cast& cast) {
 void Simulation::OvertakeReferenceJoin(const Cast& cast) {
   if (workload_.FindModule<SnapshotWorkload>() == nullptr) return;
   const int64_t suffix = scheduler_.now_us();
-  for (const std::string& sql :
-       {fmt::format("CREATE TABLE first_{0} (value int); CREATE TABLE second_{0} (key bigint, "
-                    "value int); SELECT create_reference_table('first_{0}'), "
-                    "create_distributed_table('second_{0}', 'key', colocate_with => 'lists')",
-                    suffix),
-        fmt::format("INSERT INTO first_{} VALUES (0)", suffix),
-        fmt::format("INSERT INTO second_{} VALUES (0, 0)", suffix)}) {
-    if (!operator_session_.QueryBlocking(sql).ok()) return;
-  }
+  if (!CreateOrderedTables(operator_session_, suffix)) return;
   const Machine& third = FindThirdCoordinator(cluster_, cast);
   BackgroundClient writer(&cluster_, &verdict_, cast.secondary);
   BackgroundClient reader(&cluster_, &verdict_, third);
   Cut(cast.primary, cast.leader);
   cluster_.network().CutLink(third.name(), cast.leader.name());
-  reader.StartQuery(
-      fmt::format("SELECT FROM first_{0} f, second_{0} s WHERE s.key = 0 AND f.value < s.value{1}",
-                  suffix, random_.DrawPercent(50) ? "" : " FOR UPDATE OF s"),
-      "writes are out of order");
+  reader.StartQuery(MakeOrderCheck(suffix, /*locks_row=*/!random_.DrawPercent(50)),
+                    kOrderViolation);
   for (const std::string& sql :
        {fmt::format("UPDATE first_{} SET value = 1", suffix),
         fmt::format("UPDATE second_{} SET value = 1 WHERE key = 0", suffix)}) {
@@ -211,6 +264,77 @@ void Simulation::OvertakeReferenceJoin(const Cast& cast) {
   RunFor(500 * kMillisecondUs);
   Heal();
   RunUntil([&] { return reader.is_finished(); }, 2 * kSecondUs);
+}
+
+// A shard write follows an acknowledged reference write, of which its coordinator has only the
+// announcement, and the workers nothing. A join that began before both is delayed at one of its
+// steps.
+void Simulation::OvertakeAnnouncedWrite(const Cast& cast) {
+  workload_.set_suspended(true);
+  const int64_t suffix = scheduler_.now_us();
+  if (workload_.FindModule<SnapshotWorkload>() == nullptr ||
+      !CreateOrderedTables(operator_session_, suffix))
+    return;
+  const Machine& third = FindThirdCoordinator(cluster_, cast);
+  BackgroundClient reference_writer(&cluster_, &verdict_, cast.primary);
+  BackgroundClient shard_writer(&cluster_, &verdict_, cast.secondary);
+  BackgroundClient reader(&cluster_, &verdict_, third);
+  const auto await = [this](const BackgroundClient& client, int64_t timeout_ms = 200) {
+    RunUntil([&] { return client.is_finished(); }, timeout_ms * kMillisecondUs);
+    return client.has_succeeded();
+  };
+  const std::string join = MakeOrderCheck(suffix, /*locks_row=*/random_.DrawPercent(30));
+  std::string shard_write = fmt::format("UPDATE second_{} SET value = 1 WHERE key = 0", suffix);
+  if (random_.DrawPercent(30)) {
+    shard_writer.StartQuery("BEGIN; " + std::exchange(shard_write, "COMMIT"));
+    if (!await(shard_writer)) return;
+  }
+
+  enum class Timing { kBeforeAnnouncement, kDuringAnnouncement, kDuringOutage };
+  const auto timing = static_cast<Timing>(random_.DrawBetween(0, 2));
+  std::function<void()> heal_reader;
+  if (timing == Timing::kBeforeAnnouncement) {
+    heal_reader = CutLinks(third, cluster_.workers());
+    reader.StartQuery(join, kOrderViolation);
+    RunFor(5 * kMillisecondUs);
+  } else if (timing == Timing::kDuringOutage) {
+    // The reader's snapshot will skip these workers without a wait.
+    heal_reader = CutLinks(third, {&cast.leader, &cast.follower});
+    reader.StartQuery(
+        fmt::format("SET LOCAL statement_timeout = 1500; SELECT FROM second_{} WHERE value < 0",
+                    suffix),
+        "unexpected row", {sqlstate::kQueryCanceled, sqlstate::kObjectNotInPrerequisiteState});
+    await(reader, 2000);
+    if (!reader.is_finished()) return;
+  }
+
+  // The reference write commits once the secondary's confirmation arrives.
+  const auto heal_confirmation = CutLinks(cast.secondary, {&cast.primary});
+  reference_writer.StartQuery(fmt::format("UPDATE first_{} SET value = 1", suffix));
+  RunFor(40 * kMillisecondUs);
+  Cut(cast.primary, cast.secondary);
+  for (const Machine* worker : cluster_.workers()) Cut(cast.primary, *worker);
+  if (timing == Timing::kDuringAnnouncement) {
+    reader.StartQuery(join, kOrderViolation);
+    const std::array probes = {kBarrierProbe, std::string_view("coordinator.snapshot_opened"),
+                               kBarrierProbe};
+    for (const std::string_view probe : std::span(probes).first(random_.DrawBetween(1, 3))) {
+      WaitForProbe(probe, third, 50 * kMillisecondUs);
+    }
+    heal_reader = CutLinks(third, cluster_.workers());
+    RunFor(30 * kMillisecondUs);
+  } else if (timing == Timing::kDuringOutage) {
+    reader.StartQuery(join, kOrderViolation, {sqlstate::kObjectNotInPrerequisiteState});
+    RunFor(60 * kMillisecondUs);
+  }
+  heal_confirmation();
+  if (!await(reference_writer)) return;
+  shard_writer.StartQuery(shard_write);
+  await(shard_writer);
+  heal_reader();
+  await(reader, 500);
+  Heal();
+  await(reader, 2000);
 }
 
 }  // namespace kintsugi::simulator

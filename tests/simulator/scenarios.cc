@@ -78,6 +78,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"delay_announcement_barrier", &Simulation::DelayAnnouncementBarrier},
       {"time_out_beside_hidden_table", &Simulation::TimeOutBesideHiddenTable},
       {"overtake_reference_join", &Simulation::OvertakeReferenceJoin},
+      {"overtake_announced_write", &Simulation::OvertakeAnnouncedWrite},
       {"hide_cascade_commit", &Simulation::HideCascadeCommit},
       {"forget_decision_during_read", &Simulation::ForgetDecisionDuringRead},
       {"decide_between_reads", &Simulation::DecideBetweenReads},

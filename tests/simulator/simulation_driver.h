@@ -183,6 +183,7 @@ class Simulation {
   void DelayAnnouncementBarrier(const Cast& cast);
   void TimeOutBesideHiddenTable(const Cast& cast);
   void OvertakeReferenceJoin(const Cast& cast);
+  void OvertakeAnnouncedWrite(const Cast& cast);
 
   // In snapshot_scenarios.cc.
   void RunUnderSnapshotLoad(Callback inject_faults);

@@ -38,7 +38,7 @@ const std::vector<ModuleDefinition>& GetModuleDefinitions() {
         "hide_reference_write", "hide_reference_write_from_reader", "overtake_reference_join",
         "hide_cascade_commit", "forget_decision_during_read", "commit_on_deposed_leader",
         "lose_uncommitted_decision", "decide_between_reads", "delay_announcement_barrier",
-        "time_out_beside_hidden_table"}},
+        "time_out_beside_hidden_table", "overtake_announced_write"}},
       {CreateModule<MigrationWorkload>, 20, {"interrupt_migrations"}},
       {CreateModule<IndexWorkload>, 20, {"interrupt_index_builds"}},
       {CreateModule<GeneratedWorkload>, 50, {"restart_with_cold_caches"}},

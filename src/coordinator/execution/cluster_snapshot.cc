@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <iterator>
+#include <optional>
 
 #include "common/memory_account.h"
 #include "common/probe.h"
 #include "coordinator/execution/call_group.h"
 #include "coordinator/execution/metadata_barrier.h"
+#include "coordinator/execution/reference_visibility.h"
 #include "coordinator/execution/shard_client.h"
 #include "coordinator/schema/schema_service.h"
 
@@ -99,6 +101,17 @@ bool IsUnresolvable(const metadata::Snapshot& snapshot, const catalog::SchemaJob
   });
 }
 
+// A statement's table locks exclude a pending commit, but a transaction takes its locks later.
+// It does not wait for an unavailable shard, and cannot read that job's tables instead.
+bool IsAnyHalfCommitted(const metadata::Snapshot& metadata,
+                        const ClusterSnapshot::OpenOptions& options) {
+  return std::ranges::any_of(metadata.catalog->data().schema_jobs(), [&](const auto& job) {
+    return IsHalfCommitted(job) &&
+           (options.tables.empty() ? !IsUnresolvable(metadata, job)
+                                   : !job.has_commit() && UsesAnyTable(job, options.tables));
+  });
+}
+
 }  // namespace
 
 bool IsHalfCommitted(const catalog::SchemaJob& job) {
@@ -149,22 +162,71 @@ Task<Status> ClusterSnapshot::Open(const OpenOptions& options) {
       CO_RETURN_IF_ERROR(co_await WaitForMetadata(context_, timestamp.metadata_index, options));
     }
   }
-  metadata_ = context_.snapshot();
-  std::max(timestamp, LogicalTime{metadata_->index, 0}).CopyTo(message_.mutable_timestamp());
-  message_.set_prefers_restart(options.prefers_restart);
-  message_.set_reference_version(metadata_->reference_version);
-  co_return Status();
+  co_return co_await ChooseTimestamp(timestamp, options);
+}
+
+// A write whose sender has a later announcement is stamped above the timestamp. One whose sender
+// has an announcement that is open in `metadata_` may be stamped below it, and still follow the
+// announced write. So this excludes later writes, and then confirms that none had committed yet.
+Task<Status> ClusterSnapshot::ChooseTimestamp(LogicalTime min_timestamp,
+                                              const OpenOptions& options) {
+  std::optional<metadata::AnnouncementDelay> delay;
+  while (true) {
+    metadata_ = context_.snapshot();
+    exclusion_metadata_ = nullptr;
+    std::max(min_timestamp, LogicalTime{metadata_->index, 0}).CopyTo(message_.mutable_timestamp());
+    message_.set_reference_version(metadata_->reference_version);
+    const ReferenceVisibility::LockIds ids =
+        ListAnnouncements(*metadata_, options.tables, options.reference_column_mask);
+    has_open_announcements_ = !ids.empty();
+    // A restart would meet the same announcements.
+    message_.set_prefers_restart(options.prefers_restart && ids.empty());
+    if (ids.empty()) co_return Status();
+    if (KINTSUGI_SAFETY_RULE("exclusion_precedes_barrier")) {
+      CO_RETURN_IF_ERROR(co_await ExcludeLaterWrites(options));
+    }
+    Task<Status> barrier =
+        context_.reference_visibility().WaitForAnnouncedWrites(ids, options.cancellation);
+    CO_RETURN_IF_ERROR(co_await barrier);
+    const metadata::Snapshot& latest = *context_.snapshot();
+    if (latest.reference_version == metadata_->reference_version ||
+        absl::c_all_of(ids, [&](metadata::LockId id) { return latest.FindLock(id) != nullptr; }) ||
+        !KINTSUGI_SAFETY_RULE("snapshot_follows_barrier")) {
+      co_return Status();
+    }
+    KINTSUGI_PROBE("coordinator.snapshot_overtaken_by_reference_write");
+    if (IsAnyHalfCommitted(latest, options)) {
+      delay.reset();  // The publication needs an announcement too.
+      CO_RETURN_IF_ERROR(co_await WaitForMetadata(context_, 0, options));
+    }
+    // Each further attempt now ends one of the announcements that are open.
+    if (!delay) delay.emplace(context_.metadata());
+  }
 }
 
 Task<Status> ClusterSnapshot::ExcludeLaterWrites(const OpenOptions& options) {
-  context_.shard_client().AdvanceClock(
-      LogicalTime::FromMessage(message_.timestamp()).GetSuccessor());
-  const Result<LeaderAnswers> answers = co_await CollectTimestamps(options);
-  co_return answers.status();
+  if (exclusion_metadata_ != nullptr) co_return Status();
+  const LogicalTime timestamp = LogicalTime::FromMessage(message_.timestamp());
+  context_.shard_client().AdvanceClock(timestamp.GetSuccessor());
+  CO_ASSIGN_OR_RETURN(const LeaderAnswers answers, co_await CollectTimestamps(options));
+  exclusion_metadata_ = context_.snapshot();
+  excluding_node_ids_.clear();
+  for (const auto& [node_id, open_timestamp] : answers.timestamps) {
+    // A higher one answers a first OPEN_SNAPSHOT, which excludes nothing.
+    if (open_timestamp <= timestamp) excluding_node_ids_.insert(node_id);
+  }
+  co_return Status();
 }
 
 void ClusterSnapshot::AttachRequest(rpc::Request& request) const {
   rpc::Snapshot& snapshot = *request.mutable_snapshot() = message_;
+  if (has_open_announcements_ && exclusion_metadata_ != nullptr) {
+    // The leader of a later shard, or in a later epoch, stamps all its writes above the snapshot.
+    const metadata::Shard* shard = exclusion_metadata_->FindShard(request.shard_id());
+    snapshot.set_may_have_unordered_writes(shard != nullptr &&
+                                           !excluding_node_ids_.contains(shard->leader().node_id) &&
+                                           KINTSUGI_SAFETY_RULE("skipped_leaders_refuse_snapshot"));
+  }
   if (leaders_metadata_ == nullptr) return;
   if (const metadata::Shard* shard = leaders_metadata_->FindShard(request.shard_id())) {
     snapshot.set_leaders_metadata_index(leaders_metadata_->index);
@@ -231,6 +293,7 @@ Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
   LogicalTime timestamp;
   bool is_complete = true;
   std::set<NodeId> called_ids;
+  std::map<NodeId, LogicalTime> timestamps;
   std::vector<PreparedWrite> prepared_writes;
   // A failover during one pass gives the next pass new leaders.
   for (metadata::LogIndex index = 0; index != context_.snapshot()->index;) {
@@ -248,7 +311,9 @@ Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
       ShardCall* call = co_await group.WaitForReadyCall();
       CO_RETURN_IF_ERROR(GetCancellationStatus(options.cancellation));
       if (call->status().ok()) {
-        timestamp = std::max(timestamp, LogicalTime::FromMessage(call->response().timestamp()));
+        const LogicalTime answer = LogicalTime::FromMessage(call->response().timestamp());
+        timestamp = std::max(timestamp, answer);
+        timestamps[call->node_id()] = answer;
         called_ids.insert(call->node_id());
         worker_ids_.insert(call->node_id());
         AddPreparedWrites(call->response(), prepared_writes);
@@ -268,7 +333,8 @@ Task<Result<ClusterSnapshot::LeaderAnswers>> ClusterSnapshot::CollectTimestamps(
   KINTSUGI_PROBE("coordinator.snapshot_opened");
   co_return LeaderAnswers{
       timestamp, is_complete ? context_.snapshot() : nullptr,
-      ListDecidingShards(*context_.snapshot(), prepared_writes, options.shard_ids, called_ids)};
+      ListDecidingShards(*context_.snapshot(), prepared_writes, options.shard_ids, called_ids),
+      std::move(timestamps)};
 }
 
 Task<Status> ClusterSnapshot::WaitForMetadata(LoopContext& context, metadata::LogIndex index,
@@ -278,14 +344,7 @@ Task<Status> ClusterSnapshot::WaitForMetadata(LoopContext& context, metadata::Lo
     const metadata::Snapshot& metadata = *context.snapshot();
     const bool is_behind =
         metadata.index < index && KINTSUGI_SAFETY_RULE("snapshot_awaits_metadata");
-    // A statement's table locks exclude a pending commit, but a transaction takes its locks later.
-    // It does not wait for an unavailable shard, and cannot read that job's tables instead.
-    const bool is_half_committed =
-        std::ranges::any_of(metadata.catalog->data().schema_jobs(), [&](const auto& job) {
-          return IsHalfCommitted(job) &&
-                 (options.tables.empty() ? !IsUnresolvable(metadata, job)
-                                         : !job.has_commit() && UsesAnyTable(job, options.tables));
-        });
+    const bool is_half_committed = IsAnyHalfCommitted(metadata, options);
     if (!is_behind && !is_half_committed) co_return Status();
     const int64_t timeout_ms = is_half_committed && options.holds_shard_locks
                                    ? kLockHolderTimeoutMs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -42,6 +43,8 @@ class ClusterSnapshot {
     Cancellation* cancellation = nullptr;
     bool tracks_writes = false;  // See rpc::OpenSnapshot.
     bool is_export = false;      // See rpc::Snapshot.
+    // The writes of these columns of `tables` are included if a later shard write is.
+    ColumnMask reference_column_mask = 0;
   };
 
   explicit ClusterSnapshot(LoopContext& context);
@@ -73,7 +76,11 @@ class ClusterSnapshot {
     metadata::SnapshotPtr metadata;
     // The shards on other workers that decide a transaction which is prepared on a shard to read.
     std::vector<ShardId> deciding_shard_ids;
+    std::map<NodeId, LogicalTime> timestamps;  // Of the workers that have answered.
   };
+
+  // Chooses `metadata_` and the timestamp, which is at least `min_timestamp`.
+  Task<Status> ChooseTimestamp(LogicalTime min_timestamp, const OpenOptions& options);
 
   // Sends OPEN_SNAPSHOT to the shards' leaders. It skips
   // unreachable workers, which is safe because those answer SNAPSHOT_LOST if they have later
@@ -91,7 +98,12 @@ class ClusterSnapshot {
   rpc::Snapshot message_;
   metadata::SnapshotPtr metadata_;
   metadata::SnapshotPtr leaders_metadata_;  // See LeaderAnswers.
-  std::set<NodeId> worker_ids_;             // Those that may retain the snapshot.
+  // At the end of ExcludeLaterWrites(), or null. These workers stamp later writes above the
+  // snapshot.
+  metadata::SnapshotPtr exclusion_metadata_;
+  std::set<NodeId> excluding_node_ids_;
+  bool has_open_announcements_ = false;  // In `metadata_`, for OpenOptions::reference_column_mask.
+  std::set<NodeId> worker_ids_;          // Those that may retain the snapshot.
   std::vector<ShardId> stopped_shard_ids_;  // See rpc::Response.
   Timer renewal_timer_;
   bool tracks_writes_ = false;

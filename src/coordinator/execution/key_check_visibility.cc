@@ -51,15 +51,13 @@ TableIds ListCheckedParents(const SessionState& session, std::span<const sql::Ta
 
 Task<Status> WaitForAnnouncedWrites(SessionState& session, std::span<const sql::TableAccess> tables,
                                     std::span<const sql::Step> steps) {
-  ColumnMask read_mask = kRowSetMask;
-  for (const sql::Step& step : steps) read_mask |= step.reference_column_mask;
+  const ColumnMask read_mask = GetReferenceColumnMask(steps);
   ReferenceVisibility::LockIds ids;
   for (const auto& lock : session.context.snapshot()->announcements) {
     const auto is_changed = [&](TableId id) {
       return std::ranges::binary_search(lock->table_ids, id);
     };
-    const bool is_read = (lock->changed_column_mask & read_mask) != 0 &&
-                         std::ranges::any_of(tables, is_changed, &sql::TableAccess::table_id) &&
+    const bool is_read = MayAffectRead(*lock, tables, read_mask) &&
                          KINTSUGI_SAFETY_RULE("reads_follow_announcements");
     const bool is_checked = (lock->changed_column_mask & kRowSetMask) != 0 &&
                             std::ranges::any_of(ListCheckedParents(session, tables), is_changed) &&
@@ -71,12 +69,9 @@ Task<Status> WaitForAnnouncedWrites(SessionState& session, std::span<const sql::
 }
 
 Task<Status> WaitForAllAnnouncedWrites(SessionState& session) {
-  ReferenceVisibility::LockIds ids;
-  for (const auto& lock : session.context.snapshot()->announcements) {
-    if (KINTSUGI_SAFETY_RULE("snapshots_follow_announcements")) ids.push_back(lock->id);
-  }
   return session.context.reference_visibility().WaitForAnnouncedWrites(
-      std::move(ids), &session.statement.cancellation());
+      ListAnnouncements(*session.context.snapshot(), {}, kAllColumnsMask),
+      &session.statement.cancellation());
 }
 
 Status ConvertMissingKeyError(const SessionState& session, Status status) {

@@ -18,7 +18,7 @@ inline bool HasAnnouncedWrites(const SessionState& session) {
 // For a statement that uses `tables` in `steps`. Call it after the statement's admission.
 Task<Status> WaitForAnnouncedWrites(SessionState& session, std::span<const sql::TableAccess> tables,
                                     std::span<const sql::Step> steps);
-// For work that may read any table, such as a transaction's snapshot or its validation.
+// For work that may read any table, such as a transaction's validation.
 Task<Status> WaitForAllAnnouncedWrites(SessionState& session);
 
 // A cascade's new keys are on shards before workers have their reference rows. So this turns the

@@ -192,6 +192,10 @@ TemporarySpacePtr LoopContext::MakeTemporarySpace(bool has_statement_limit) cons
 }
 
 void LoopContext::OnMetadataChanged() {
+  const auto& announcements = snapshot()->announcements;
+  shard_client_->SetMetadataIndexes(snapshot()->index, announcements.empty()
+                                                           ? metadata::LogIndex{0}
+                                                           : announcements.back()->grant_index);
   shard_client_->SetSession((metadata_.node_id() << rpc::kOriginNodeIdShift) + loop_index_,
                             metadata_.session_id());
   shard_client_->set_lease_expiry_us(metadata_.lease_expiry_us());

@@ -179,6 +179,11 @@ class PlanRun final : private SchemaGuard {
   // `locks_keys` says that the step keeps all other writers from its keys.
   bool NeedsNewSnapshot(const sql::Step& step, bool is_single_request, bool locks_keys) const;
   bool MayReadPartialCascade(const sql::Step& step) const;
+  // What the plan reads of reference tables if it also reads rows of shards, and else zero.
+  ColumnMask GetJoinedColumnMask() const;
+  // Whether, without a snapshot, the plan could see a shard write but not an earlier reference
+  // write.
+  bool MayMissAnnouncedWrite() const override;
   // If `step` scans locked rows, locks its keys, and fails with kSnapshotLost unless their rows
   // equal the snapshot's.
   Task<Status> LockScannedKeys(const sql::Step& step, std::span<const ShardTarget> targets);
@@ -237,9 +242,10 @@ class PlanRun final : private SchemaGuard {
   const bool had_locks_ = session_.shard_transaction != nullptr;
   bool precedes_commit_ = false;
   bool precedes_entry_writes_ = false;
-  bool skips_snapshot_ = false;     // See RunUniqueLookup().
-  bool needs_shard_locks_ = false;  // No step searches for its keys any more.
-  bool has_met_split_ = false;      // Since the last restart.
+  bool skips_snapshot_ = false;        // See RunUniqueLookup().
+  bool needs_shard_locks_ = false;     // No step searches for its keys any more.
+  bool has_met_split_ = false;         // Since the last restart.
+  bool has_met_announcement_ = false;  // A request has failed with kSnapshotRequired.
 
   Prediction prediction_ = Prediction::kUntried;
   std::vector<ShardId> predicted_shard_ids_;  // Sorted and distinct.

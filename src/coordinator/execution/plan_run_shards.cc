@@ -129,6 +129,11 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     guard.reset();
     co_return co_await RunSingleShardStep(step, sink);
   }
+  if (status.HasCode(kSnapshotRequired)) {
+    guard.reset();
+    has_met_announcement_ = true;
+    co_return co_await RunMultiShardStep(step, sink);
+  }
   rpc::Response& response = call.response();
   while (status.ok()) {
     if (transaction != nullptr) has_written_ = true;
@@ -166,6 +171,9 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
   while (true) {
     const Status status = co_await RouteMultiShardStep(step, sink != nullptr ? &detector : nullptr);
     if (status.HasCode(kTargetsOutdated)) continue;
+    if (status.HasCode(kSnapshotRequired) && !std::exchange(has_met_announcement_, true)) {
+      continue;
+    }
     // If the statement cannot restart as a whole, a step that has met a split runs again alone.
     if (!may_repeat_step || !status.HasCode(kSnapshotLost) || detector.has_rows() ||
         !UsesLatestShardMap(step) || !std::exchange(has_met_split_, false)) {
@@ -363,6 +371,8 @@ CallOptions PlanRun::MakeCallOptions(const sql::Step& step) {
           .reads_reference_tables = step.IsWrite() || !step.reference_table_ids.empty(),
           .reference_table_ids = &step.reference_table_ids,
           .reference_column_mask = step.reference_column_mask,
+          .is_direct_join = snapshot_ == nullptr && prediction_ != Prediction::kRunning &&
+                            step.scans_shard_tables && !step.reference_table_ids.empty(),
           .lock_timeout_ms = session_.settings.lock_timeout_ms,
           .process_id = session_.host.GetProcessId()};
 }

@@ -240,8 +240,10 @@ Task<Status> PlanRun::UseTransactionSnapshot() {
   // Only such a plan is admitted without a lease.
   if (plan_.tables.empty() && !session_.context.is_serving()) co_return Status();
   if (session_.transaction_snapshot == nullptr) {
-    CO_RETURN_IF_ERROR(co_await WaitForAllAnnouncedWrites(session_));
     ClusterSnapshot::OpenOptions options{.cancellation = &session_.statement.cancellation()};
+    if (KINTSUGI_SAFETY_RULE("snapshots_follow_announcements")) {
+      options.reference_column_mask = kAllColumnsMask;
+    }
     options.tracks_writes = !session_.settings.is_read_only;
     options.is_export = session_.settings.is_read_only && session_.settings.is_long_reader;
     session_.context.snapshot()->shards.Visit([&options](const metadata::Shard& shard) {
@@ -292,6 +294,7 @@ bool PlanRun::NeedsNewSnapshot(const sql::Step& step, bool is_single_request,
   if (locks_keys && step.reference_table_ids.empty()) return false;
   return (!is_single_request || prediction_ == Prediction::kRunning ||
           MayReadPartialCascade(step) || NeedsSerializableSnapshot() ||
+          (!step.reference_table_ids.empty() && MayMissAnnouncedWrite()) ||
           std::ranges::any_of(GetRemainingSteps(step).subspan(1), ReadsTables)) &&
          KINTSUGI_SAFETY_RULE("statement_snapshot");
 }
@@ -303,6 +306,20 @@ bool PlanRun::MayReadPartialCascade(const sql::Step& step) const {
          HasCascade(*session_.context.snapshot()->catalog, plan_.tables) &&
          std::ranges::any_of(plan_.steps, &sql::Step::scans_shard_tables) &&
          KINTSUGI_SAFETY_RULE("cascade_needs_snapshot");
+}
+
+ColumnMask PlanRun::GetJoinedColumnMask() const {
+  return std::ranges::any_of(plan_.steps, &sql::Step::scans_shard_tables)
+             ? GetReferenceColumnMask(plan_.steps)
+             : 0;
+}
+
+bool PlanRun::MayMissAnnouncedWrite() const {
+  if (has_met_announcement_) return true;
+  return HasAnnouncedWrites(session_) &&
+         !ListAnnouncements(*session_.context.snapshot(), plan_.tables, GetJoinedColumnMask())
+              .empty() &&
+         KINTSUGI_SAFETY_RULE("announced_joins_need_snapshot");
 }
 
 Task<Status> PlanRun::LockScannedKeys(const sql::Step& step, std::span<const ShardTarget> targets) {
@@ -329,7 +346,8 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
   }
   const bool can_restart = IsPlanRestartable();
   ClusterSnapshot::OpenOptions options{.tables = plan_.tables,
-                                       .cancellation = &session_.statement.cancellation()};
+                                       .cancellation = &session_.statement.cancellation(),
+                                       .reference_column_mask = GetJoinedColumnMask()};
   std::set<ColocationId> whole_group_ids;
   const bool is_narrowed = prediction_ == Prediction::kComplete;
   if (is_narrowed) {
@@ -393,6 +411,7 @@ Task<Result<bool>> PlanRun::AcquireLocks(std::span<const ShardTarget> targets) {
   statement.lock_timeout_ms = GetLockTimeoutMs(step);
   statement.call_options = MakeCallOptions(step);
   statement.call_options.reads_reference_tables = false;
+  statement.call_options.is_direct_join = false;
   statement.snapshot = snapshot_;
   DescribeTableUse(plan_.steps, statement.write);
   has_written_ = true;

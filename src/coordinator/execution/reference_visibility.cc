@@ -25,6 +25,33 @@ bool MayRevealRows(const Status& status) {
   return code.starts_with("21") || code.starts_with("22") || code.starts_with("23");
 }
 
+ColumnMask GetReferenceColumnMask(std::span<const sql::Step> steps) {
+  ColumnMask mask = kRowSetMask;
+  for (const sql::Step& step : steps) mask |= step.reference_column_mask;
+  return mask;
+}
+
+bool MayAffectRead(const metadata::Lock& announcement, std::span<const sql::TableAccess> tables,
+                   ColumnMask column_mask) {
+  return (announcement.changed_column_mask & column_mask) != 0 &&
+         std::ranges::any_of(tables, [&](const sql::TableAccess& access) {
+           return std::ranges::binary_search(announcement.table_ids, access.table_id);
+         });
+}
+
+ReferenceVisibility::LockIds ListAnnouncements(const metadata::Snapshot& snapshot,
+                                               std::span<const sql::TableAccess> tables,
+                                               ColumnMask column_mask) {
+  ReferenceVisibility::LockIds ids;
+  for (const auto& lock : snapshot.announcements) {
+    if (tables.empty() ? (lock->changed_column_mask & column_mask) != 0
+                       : MayAffectRead(*lock, tables, column_mask)) {
+      ids.push_back(lock->id);
+    }
+  }
+  return ids;
+}
+
 void ReferenceVisibility::OnMetadataChanged() {
   const metadata::Snapshot& snapshot = *metadata_.snapshot();
   if (snapshot.catalog != catalog_) NoteCatalogChange(snapshot);

@@ -23,6 +23,12 @@ bool MayRevealRows(const Status& status);
 // Reference rows change only after every coordinator has applied an announcement. A statement that
 // such a change could affect first finds out whether it has committed.
 //
+// A shard write follows every reference write that its loop has applied, and may follow those whose
+// announcements are open there. So a statement that also reads shards must find that out *after*
+// the last shard write that it can see has arrived: see ClusterSnapshot::Open(). It needs no
+// snapshot if no announcement concerns it, and it knows those of all the shard's writers: see
+// rpc::UNKNOWN_ANNOUNCEMENT.
+//
 // A statement that may have seen a new table, the system catalogs, or the shard rows of a commit
 // that also changes the metadata, ends only once every coordinator has applied that change.
 class ReferenceVisibility {
@@ -83,5 +89,14 @@ class ReferenceVisibility {
   absl::flat_hash_map<TableId, int64_t> cascade_end_times_us_;
   TaskScope barrier_task_;
 };
+
+ColumnMask GetReferenceColumnMask(std::span<const sql::Step> steps);
+// Whether the announced write may change `column_mask` of one of `tables`.
+bool MayAffectRead(const metadata::Lock& announcement, std::span<const sql::TableAccess> tables,
+                   ColumnMask column_mask);
+// Returns the announcements for which that is true. Empty `tables` stand for all.
+ReferenceVisibility::LockIds ListAnnouncements(const metadata::Snapshot& snapshot,
+                                               std::span<const sql::TableAccess> tables,
+                                               ColumnMask column_mask);
 
 }  // namespace kintsugi::coordinator

@@ -26,11 +26,15 @@ class WorkerConnection;
 
 // The SQLSTATE of an internal outcome that no client may see: the statement needs a new snapshot.
 inline constexpr std::string_view kSnapshotLost = "KS020";
+// The same for a join without a snapshot, which has had no effect and must run again with one.
+inline constexpr std::string_view kSnapshotRequired = "KS021";
 
 // Decides whether a compiled statement may be sent under the loop's current schema version.
 class SchemaGuard {
  public:
   virtual Status CheckSchema() = 0;
+  // For CallOptions::is_direct_join: whether the running step needs a snapshot after all.
+  virtual bool MayMissAnnouncedWrite() const { return false; }
   // Whether rpc::Snapshot::prefers_restart still holds for the statement.
   virtual bool IsRestartCheap() const { return false; }
   // A request has met a retired shard. Returns whether the statement can be routed again, which the
@@ -51,6 +55,9 @@ struct CallOptions {
   // The reference tables that the statement names, or null if they are not known.
   const std::vector<TableId>* reference_table_ids = nullptr;
   ColumnMask reference_column_mask = kAllColumnsMask;  // What it reads of them.
+  // The statement reads them and the shard's rows without a snapshot, so the call may fail with
+  // kSnapshotRequired. It needs `schema_guard`.
+  bool is_direct_join = false;
   // The session's lock_timeout. Here it limits a WRITE's wait for an unreachable shard.
   int64_t lock_timeout_ms = 0;
   int32_t process_id = 0;  // See rpc::Write.

@@ -264,6 +264,7 @@ Status ShardClient::StampVersions(ShardCall& call, const ShardLocation& location
   if (call.options_.schema_guard != nullptr) {
     RETURN_IF_ERROR(call.options_.schema_guard->CheckSchema());
   }
+  RETURN_IF_ERROR(StampAnnouncements(call));
   request.set_schema_version(location.schema_version);
   if (request.has_write()) cluster_.RenewLocks(request);
   // The rows of a snapshot do not depend on when they are read.
@@ -289,6 +290,30 @@ void ShardClient::StampReferenceVersions(ShardCall& call) {
   if (reads_tables && !request.has_snapshot() && worker_reference_version_ > own_version) {
     request.set_reference_version(worker_reference_version_);
   }
+}
+
+Status ShardClient::StampAnnouncements(ShardCall& call) {
+  rpc::Request& request = call.request_;
+  const bool is_join = call.options_.is_direct_join;
+  if (is_join && call.options_.schema_guard->MayMissAnnouncedWrite()) {
+    return MakeAnnouncementError(call);
+  }
+  request.set_sender_metadata_index(is_join ? metadata_index_ : 0);
+  // A transaction follows all that its client has seen before the commit.
+  const bool is_commit = (request.has_prepare() || request.has_commit()) &&
+                         KINTSUGI_SAFETY_RULE("commits_follow_references");
+  request.set_sender_announcement_index(request.has_write() || is_commit ? announcement_index_ : 0);
+  if (is_commit) {
+    request.set_sender_reference_version(cluster_.GetReferenceVersion(nullptr, kAllColumnsMask));
+  }
+  return {};
+}
+
+Status ShardClient::MakeAnnouncementError(const ShardCall& call) {
+  const bool has_effects =
+      call.delivered_rows_ != nullptr || (call.may_be_applied_ && call.request_.has_write());
+  return MakeError(has_effects ? kSnapshotLost : kSnapshotRequired,
+                   "a reference write was announced during the statement");
 }
 
 void ShardClient::ParkCall(ShardCall& call) {
@@ -411,8 +436,7 @@ void ShardClient::HandleResponse(ShardCall& call, rpc::Response& response) {
     case rpc::UNKNOWN_ANNOUNCEMENT:
       call.may_be_applied_ = has_unconfirmed_write;
       WithdrawCall(call);
-      return InterruptCall(
-          call, MakeError(kSnapshotLost, "a reference write was announced during the statement"));
+      return InterruptCall(call, MakeAnnouncementError(call));
     case rpc::SNAPSHOT_LOST:
       call.may_be_applied_ = false;
       if (call.request_.snapshot().prefers_restart() &&

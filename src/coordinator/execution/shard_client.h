@@ -71,6 +71,11 @@ class ShardClient {
     if (!HasLease()) outages_.RestartSilences();
     lease_expiry_us_ = time_us;
   }
+  // See rpc::Request::sender_metadata_index and sender_announcement_index.
+  void SetMetadataIndexes(uint64_t metadata_index, uint64_t announcement_index) {
+    metadata_index_ = metadata_index;
+    announcement_index_ = announcement_index;
+  }
   // Adds an edge from the process of each waiting WRITE to those of its blockers.
   void DescribeWaits(rpc::WaitGraph& graph) const;
   // The oldest unanswered call of each statement, by that statement's cancellation.
@@ -113,6 +118,8 @@ class ShardClient {
   void DispatchCall(ShardCall& call);
   Status StampVersions(ShardCall& call, const ShardLocation& location);
   void StampReferenceVersions(ShardCall& call);
+  Status StampAnnouncements(ShardCall& call);
+  static Status MakeAnnouncementError(const ShardCall& call);
   void ParkCall(ShardCall& call);
   // Notes that the call waits for an unavailable shard, and returns for how long it has.
   int64_t MeasureWaitUs(ShardCall& call);
@@ -180,7 +187,9 @@ class ShardClient {
   uint64_t next_sequence_ = 0;
   rpc::FencingTokens fencing_tokens_;
   LogicalTime clock_;
-  int64_t commit_time_us_ = 0;             // The highest that a worker has sent.
+  int64_t commit_time_us_ = 0;  // The highest that a worker has sent.
+  uint64_t metadata_index_ = 0;
+  uint64_t announcement_index_ = 0;
   uint64_t worker_reference_version_ = 0;  // The highest reported during this session.
 
   std::vector<std::unique_ptr<WorkerConnection>> connections_;  // By node id; may hold nulls.
