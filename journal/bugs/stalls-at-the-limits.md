@@ -4,10 +4,10 @@ Testers, which were models, found L1 to L11 on e8f966f. Each fixed one has a fil
 
 | of | symptom | cause | tried |
 |---|---|---|---|
-| L1 | Readers wait up to 3 s if a coordinator falls silent during a cascade, a schema change's last step, or a commit of reference rows and shards. A tester saw it in 11 of 40 pauses. | The job is half committed, or holds its exclusive lock, while it waits for every coordinator. | Nothing. Announcing before the decision should remove that wait. |
+| L1 | Readers wait up to 3 s if a coordinator falls silent during an `ON UPDATE CASCADE`, a schema change's last step, or a commit of reference rows and shards. So they do if it runs any cascade itself. A tester saw it in 11 of 40 pauses, with deletes too. | The job is half committed, or holds its exclusive lock, while it waits for every coordinator. | [Announcing before the decision](cascade-stalls-readers.md), which fixed deletes. |
 | L2 | A thousand consumers of a multi-shard queue get half the rate of eight. | They race for its first row. | [A backoff](../lock-queues.md), which raised it from a tenth. |
-| L8 | A load of several batches holds the writers of co-located tables. Removing a reference key waits for all writers of the referencing tables. | The load keeps the shard's connection, and the fence names tables, not keys. | [Locks that stop at their tables](../table-scoped-locks.md). |
+| L8 | A load of several batches holds the writers of co-located tables. | The load keeps the shard's connection. | [Locks that stop at their tables](../table-scoped-locks.md). |
 | L9 | Repairs delay other shards on shared machines. | See [the main job](../main-job.md). | |
 | L11 | A new leader serves nothing while it replays a mass write. | | [Two designs, on paper](handover-after-mass-write.md). |
 
-`test_open_wait_issues.py` shows L1 and the fence of L8. The rates of L2 and L9 are measured by benchmarks, and the load of L8 has no test.
+`SilenceInAMixedCommitDoesNotDelayReaders` in `simulator_test` is the expected failure of L1. The rates of L2 and L9 are measured by benchmarks, and the load of L8 has no test.

@@ -239,21 +239,14 @@ Task<Status> Client::WaitUntilAppliedEverywhere(LogIndex index) {
   co_return Status();
 }
 
-Task<Result<LockHandle>> Client::AnnounceReferenceChange(SchemaChange& change) {
+Task<Result<LockHandle>> Client::AnnounceReferenceChange(const std::string& reference_change,
+                                                         ColumnMask column_mask) {
   LockRequest request;
   request.set_mode(LOCK_ANNOUNCEMENT);
-  {
-    const storage::ReferenceChangeView rows(change.reference_change());
-    for (const TableId id : rows.ListTableIds()) {
-      if (snapshot_->catalog->FindTable(id) != nullptr) request.add_table_ids(id);
-    }
-    // The writer's schema locks keep the compared rows current.
-    change.set_changed_column_mask(
-        change.has_catalog()
-            ? kRowSetMask
-            : FindChangedColumns(*snapshot_->catalog, *snapshot_->references, rows));
+  for (const TableId id : storage::ReferenceChangeView(reference_change).ListTableIds()) {
+    if (snapshot_->catalog->FindTable(id) != nullptr) request.add_table_ids(id);
   }
-  request.set_changed_column_mask(change.changed_column_mask());
+  request.set_changed_column_mask(column_mask);
   if (request.table_ids().empty()) co_return LockHandle();
   const int64_t deadline_us = loop_.GetMonotonicTimeUs() +
                               service_.config_.request_timeout_ms * kMicrosecondsPerMillisecond;
@@ -278,15 +271,28 @@ Task<Result<LockHandle>> Client::AnnounceReferenceChange(SchemaChange& change) {
         "not every coordinator confirmed the announcement of a reference write in time");
   }
   KINTSUGI_PROBE("metadata.reference_write_announced");
-  change.add_required_lock_ids(handle.id());
-  change.add_released_lock_ids(handle.id());
   co_return std::move(handle);
 }
 
-Task<Status> Client::CommitSchemaChange(SchemaChange change) {
+Task<Status> Client::CommitSchemaChange(SchemaChange change, LockId announcement_id) {
   LockHandle announcement;
   if (change.has_reference_change()) {
-    CO_ASSIGN_OR_RETURN(announcement, co_await AnnounceReferenceChange(change));
+    // The writer's schema locks keep the compared rows current.
+    change.set_changed_column_mask(
+        change.has_catalog()
+            ? kRowSetMask
+            : FindChangedColumns(*snapshot_->catalog, *snapshot_->references,
+                                 storage::ReferenceChangeView(change.reference_change())));
+    if (announcement_id == 0 || snapshot_->FindLock(announcement_id) == nullptr) {
+      CO_ASSIGN_OR_RETURN(announcement,
+                          co_await AnnounceReferenceChange(change.reference_change(),
+                                                           change.changed_column_mask()));
+      announcement_id = announcement.id();
+    }
+    if (announcement_id != 0) {
+      change.add_required_lock_ids(announcement_id);
+      change.add_released_lock_ids(announcement_id);
+    }
   }
   if (change.has_catalog() && change.expected_catalog_version() == snapshot_->catalog->version()) {
     CO_RETURN_IF_ERROR(PlaceNewGroups(*snapshot_, service_.config_, change));

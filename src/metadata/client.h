@@ -127,9 +127,14 @@ class Client {
   // with 08007 after request_timeout_ms.
   Task<Status> WaitUntilAppliedEverywhere(LogIndex index);
   LogIndex everywhere_applied_index() const { return everywhere_applied_index_; }
-  // Both of the above, after the announcement of any reference rows. Fails with
+  // Takes a LOCK_ANNOUNCEMENT for the published tables of `reference_change`, if there are any.
+  // Ends when every coordinator with a session has it.
+  Task<Result<LockHandle>> AnnounceReferenceChange(const std::string& reference_change,
+                                                   ColumnMask column_mask);
+  // Announces any reference rows, unless `announcement_id` still does, and proposes the change.
+  // Unless it has only such rows, it then waits until it is applied everywhere. Fails with
   // kCatalogVersionConflict, kLockLost, 53000 if a new group finds no worker, 40001 or 08007.
-  Task<Status> CommitSchemaChange(SchemaChange change);
+  Task<Status> CommitSchemaChange(SchemaChange change, LockId announcement_id = 0);
 
   // Takes all the locks or none, first come first served; snapshot() then includes everything
   // before the grant. LOCK_EXCLUSIVE also waits until every SQL loop of every live coordinator has
@@ -184,9 +189,6 @@ class Client {
   Task<Result<CommandResult>> Submit(Command command, int64_t deadline_us);
   void ReportApplied();
   void PostReport();
-  // Takes a LOCK_ANNOUNCEMENT for the reference rows of `change`, which then requires and releases
-  // it. Ends when every coordinator with a session has it.
-  Task<Result<LockHandle>> AnnounceReferenceChange(SchemaChange& change);
   // Whether `block` ends beyond what a generation would skip. See kSkippedSequenceValueCount.
   bool NeedsHistorySync(catalog::ObjectId sequence_id, const SequenceBlock& block) const;
   // Waits until a worker has stored a position with a sync_id that the entry at `index` has set, if

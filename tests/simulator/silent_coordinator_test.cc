@@ -3,6 +3,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <deque>
 #include <string>
 
 #include "common/probe.h"
@@ -54,18 +56,30 @@ class SilentCoordinatorTest : public testing::Test {
     machine.AdjustCondition(&Machine::Conditions::pause_count, 1);
   }
 
-  // Returns false unless the write's announcement reaches every coordinator.
-  bool AnnounceWrite(const Machine& coordinator, const std::string& sql) {
+  // Returns false unless the write hits the probe.
+  bool RunWriteUntilProbe(const Machine& coordinator, const std::string& sql,
+                          std::string_view probe_name) {
     writer_.PinCoordinator(&coordinator);
     writer_.QueryBlocking("SELECT 1");  // Connects.
-    const uint64_t count = GetHitCount("metadata.reference_write_announced");
+    const uint64_t count = GetHitCount(probe_name);
     tasks_.Spawn(RunQuery(writer_, sql));
-    return scheduler_.RunUntil(
-        [count] { return GetHitCount("metadata.reference_write_announced") > count; }, kSecondUs);
+    return scheduler_.RunUntil([&] { return GetHitCount(probe_name) > count; }, kSecondUs);
+  }
+  // Returns false unless the write's announcement reaches every coordinator.
+  bool AnnounceWrite(const Machine& coordinator, const std::string& sql) {
+    return RunWriteUntilProbe(coordinator, sql, "metadata.reference_write_announced");
   }
   static Task<> RunQuery(Session& session, std::string sql) {
     Task<QueryResult> query = session.QueryAllowingErrors(std::move(sql), {});
     static_cast<void>(co_await query);
+  }
+  static Task<> RepeatQuery(Session& session, std::string sql) {
+    co_await session.EnsureConnected();
+    for (bool is_ok = true; is_ok;) {
+      Task<QueryResult> query = session.Query(sql);
+      const QueryResult result = co_await query;
+      is_ok = result.ok();
+    }
   }
   void ExpectPromptReads() {
     const int64_t start_time_us = scheduler_.now_us();
@@ -214,28 +228,115 @@ TEST_F(DelayedWriteTest, PrecedesALaterShardWriteAtSerializable) {
       *survivor_, fmt::format("BEGIN ISOLATION LEVEL SERIALIZABLE; {}", kSelectOrphans)));
 }
 
-// An expected failure: see journal/bugs/shard-write-overtakes-reference-write.md.
 TEST_F(DelayedWriteTest, AReadOfItPrecedesALaterShardWrite) {
-  const QueryResult result = QueryAcrossInserts(
-      *third_, fmt::format("{} AND id = 1", kSelectOrphans), /*awaits_answer=*/false);
-  EXPECT_NONFATAL_FAILURE(ExpectNoRows(result), "result.rows.size()");
+  ExpectNoRows(QueryAcrossInserts(*third_, fmt::format("{} AND id = 1", kSelectOrphans),
+                                  /*awaits_answer=*/false));
 }
 
-TEST_F(SilentCoordinatorTest, AReferenceDeleteFailsPromptlyOnAnUnavailableShard) {
+TEST_F(DelayedWriteTest, AReadOfItPrecedesALaterShardWriteAtRepeatableRead) {
+  ExpectNoRows(QueryAcrossInserts(
+      *survivor_, fmt::format("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", kSelectOrphans),
+      /*awaits_answer=*/false));
+}
+
+TEST_F(DelayedWriteTest, IsAcknowledgedBeforeEveryCoordinatorHasIt) {
+  CreateTables(6);
+  StartDelayedWrite("UPDATE depots SET name = 'east'");
+  EXPECT_TRUE(scheduler_.RunUntil([this] { return tasks_.empty(); }, 100 * kMillisecondUs));
+  EXPECT_EQ(FetchValue("SELECT name FROM depots"), "east");
+}
+
+TEST_F(SilentCoordinatorTest, OverlappingReferenceWritesDoNotStarveASnapshot) {
+  CreateTables(6);
+  constexpr int kWriterCount = 12;
+  for (int index = 0; index < kWriterCount; ++index) {
+    Execute(fmt::format(
+        "CREATE TABLE rates_{0} AS SELECT 0 AS value; SELECT create_reference_table('rates_{0}')",
+        index));
+  }
+  std::deque<Session> writers;
+  TaskScope writes;
+  for (int index = 0; index < kWriterCount; ++index) {
+    writes.Spawn(RepeatQuery(writers.emplace_back(&cluster_, &verdict_, "writer"),
+                             fmt::format("UPDATE rates_{} SET value = value + 1", index)));
+    scheduler_.RunFor(700);
+  }
+  // Each attempt of the snapshot now takes longer than a write.
+  for (const Machine* worker : cluster_.workers())
+    cluster_.network().SetExtraDelay(worker->name(), 20 * kMillisecondUs);
+  scheduler_.RunFor(100 * kMillisecondUs);
+  Execute("SET statement_timeout = '2s'; BEGIN ISOLATION LEVEL REPEATABLE READ");
+  const std::string value = FetchValue("SELECT value FROM rates_0");
+  Execute("COMMIT");
+  scheduler_.RunFor(100 * kMillisecondUs);
+  EXPECT_NE(FetchValue("SELECT value FROM rates_0"), value);
+}
+
+// The parameter has the transaction's earlier statements. Key 1 is on the unavailable shard.
+class UnavailableShardTest : public SilentCoordinatorTest,
+                             public testing::WithParamInterface<const char*> {};
+
+TEST_P(UnavailableShardTest, FailsAReferenceDeletePromptly) {
   CreateTables(6);
   Execute("ALTER TABLE items ADD FOREIGN KEY (depot_id) REFERENCES depots ON DELETE CASCADE");
   Execute("INSERT INTO depots VALUES (2, 'south')");
-  const QueryResult placements = session_.QueryBlocking(
-      "SELECT node_name FROM kintsugi.placements "
-      "WHERE shard_id = " +
-      FetchValue("SELECT get_shard_id_for_distribution_column('items', '1')"));
-  ASSERT_EQ(placements.rows.size(), 2);
-  for (const auto& row : placements.rows) Pause(*cluster_.FindMachine(row.at(0)));
+  const auto list_workers = [this](int id) {
+    return session_
+        .QueryBlocking(fmt::format(
+            "SELECT node_name FROM get_shard_id_for_distribution_column('items', '{}') shard_id "
+            "JOIN kintsugi.placements USING (shard_id)",
+            id))
+        .rows;
+  };
+  const auto workers = list_workers(1);
+  ASSERT_EQ(workers.size(), 2);
+  int id = 2;  // Of a row that stays available.
+  while (id < 48 && std::ranges::find_first_of(workers, list_workers(id)) != workers.end()) ++id;
+  for (const auto& row : workers) Pause(*cluster_.FindMachine(row.at(0)));
   ASSERT_EQ(session_.QueryBlocking("TABLE items").sqlstate,
             sqlstate::kObjectNotInPrerequisiteState);
   Execute("SET statement_timeout = '8s'");
-  EXPECT_EQ(session_.QueryBlocking("DELETE FROM depots WHERE id = 2").sqlstate,
-            sqlstate::kObjectNotInPrerequisiteState);
+  const int64_t start_time_us = scheduler_.now_us();
+  const std::string sql =
+      fmt::format(fmt::runtime(GetParam()), id) + "DELETE FROM depots WHERE id = 2";
+  EXPECT_EQ(session_.QueryBlocking(sql).sqlstate, sqlstate::kObjectNotInPrerequisiteState);
+  EXPECT_LT(scheduler_.now_us() - start_time_us, 8 * kSecondUs);
+}
+
+INSTANTIATE_TEST_SUITE_P(Transactions, UnavailableShardTest,
+                         testing::Values("", "DELETE FROM items WHERE id = {}; ",
+                                         "CREATE TABLE notes (id integer); "));
+
+// The parameter is the writer's probe at which another coordinator falls silent.
+class SilenceInCascadeTest : public SilentCoordinatorTest,
+                             public testing::WithParamInterface<const char*> {};
+
+TEST_P(SilenceInCascadeTest, DoesNotDelayReaders) {
+  CreateTables(6);
+  Execute("ALTER TABLE items ADD FOREIGN KEY (depot_id) REFERENCES depots ON DELETE CASCADE");
+  Execute("INSERT INTO depots VALUES (2, 'south')");
+  Execute("INSERT INTO items SELECT generate_series(100, 120), 2");
+  ASSERT_TRUE(RunWriteUntilProbe(*primary_, "DELETE FROM depots WHERE id = 2", GetParam()));
+  Pause(*third_);
+  while (!tasks_.empty()) {
+    scheduler_.RunFor(20 * kMillisecondUs);
+    ExpectPromptReads();
+  }
+  EXPECT_EQ(FetchValue("SELECT count(*) FROM items WHERE depot_id = 2"), "0");
+}
+
+INSTANTIATE_TEST_SUITE_P(Probes, SilenceInCascadeTest,
+                         testing::Values("reference.keys_retiring", "reference.cascade_executed",
+                                         "reference.cascade_decided"));
+
+// An expected failure: see journal/bugs/cascade-stalls-readers.md.
+TEST_F(SilentCoordinatorTest, SilenceInAMixedCommitDoesNotDelayReaders) {
+  CreateTables(6);
+  ASSERT_TRUE(RunWriteUntilProbe(
+      *primary_, "INSERT INTO depots VALUES (2, 'south'); INSERT INTO items VALUES (100, 2)",
+      "schema.locked"));
+  Pause(*third_);
+  EXPECT_NONFATAL_FAILURE(ExpectPromptReads(), "start_time_us");
 }
 
 TEST_F(SilentCoordinatorTest, WorkersGetOnlyTheReferenceWritesThatTheyMissed) {

@@ -99,7 +99,12 @@ void Simulation::HideCascadeCommit(const Cast& cast) {
         fmt::format("INSERT INTO charges VALUES (100, 0, {})", tariff_id)}) {
     if (!operator_session_.QueryBlocking(sql).ok()) return;
   }
-  writer.StartQuery(fmt::format("DELETE FROM tariffs WHERE tariff_id = {}", tariff_id));
+  // Only a delete announces its reference rows before it commits on shards.
+  writer.StartQuery(fmt::format("{} WHERE tariff_id = {}",
+                                random_.DrawPercent(50)
+                                    ? "DELETE FROM tariffs"
+                                    : "UPDATE tariffs SET tariff_id = tariff_id + 2",
+                                tariff_id));
   if (!WaitForProbe("reference.keys_retiring", cast.secondary, 2 * kSecondUs)) return;
   const auto heal_writer = CutLinks(cast.secondary, cluster_.workers());
   reader.StartQuery(fmt::format("SELECT FROM tariffs WHERE tariff_id = {0} AND NOT EXISTS "

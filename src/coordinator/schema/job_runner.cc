@@ -167,7 +167,10 @@ class JobRunner {
     metadata::Client& metadata = service_.metadata();
     Status status;
     if (job_ != nullptr) {
-      status = co_await metadata.CommitSchemaChange(MakeJobEnd(*catalog_, *job_, commits));
+      const metadata::LockId announcement_id =
+          transaction_ != nullptr ? transaction_->driver.GetAnnouncementId() : 0;
+      status = co_await metadata.CommitSchemaChange(MakeJobEnd(*catalog_, *job_, commits),
+                                                    announcement_id);
     } else if (commits) {
       status = co_await metadata.WaitUntilAppliedEverywhere(metadata.snapshot()->index);
     }

@@ -30,6 +30,8 @@ class JobDriver {
 
   // Returns once the commit is durable on every participant, or with 08007 if that is unknown.
   virtual Task<Status> CommitShards() = 0;
+  // A LOCK_ANNOUNCEMENT that covers the job's reference rows, or zero.
+  virtual metadata::LockId GetAnnouncementId() const { return 0; }
   // Precedes the rollback after a failure, and releases what blocks other transactions.
   virtual void Abandon() = 0;
 };

@@ -83,8 +83,9 @@ class ReferenceCommit final : public JobDriver {
     return MakeJobEnd(catalog, *catalog::FindJob(catalog.data(), job_id_), /*commits=*/true);
   }
 
-  // The commit and its timestamp then follow this command on every coordinator, so a statement that
-  // may follow the cascade knows to wait for the reference rows.
+  // The commit and its timestamp then follow this command, and every coordinator has the command or
+  // `announcement_`. So a statement that may follow the cascade knows to wait for the reference
+  // rows.
   Task<Result<bool>> Announce() override {
     catalog::Definitions data = snapshot_->catalog->definitions();
     catalog::BeginDecision(
@@ -96,9 +97,13 @@ class ReferenceCommit final : public JobDriver {
   Task<Status> CommitShards() override {
     const Status status = co_await transaction_->Commit();
     transaction_.reset();
+    // The outcome may take long to learn.
+    if (status.HasCode(sqlstate::kOutcomeUnknown)) announcement_.Release();
     KINTSUGI_PROBE("reference.cascade_decided");
     co_return status;
   }
+
+  metadata::LockId GetAnnouncementId() const override { return announcement_.id(); }
 
   void Abandon() override { transaction_.reset(); }
 
@@ -106,7 +111,18 @@ class ReferenceCommit final : public JobDriver {
   // Returns false if the catalog has changed.
   Task<Result<bool>> StoreJob(metadata::SchemaChange change) {
     locks_.AddTo(&change, /*releases=*/false);
-    const Status status = co_await service_.metadata().CommitSchemaChange(std::move(change));
+    Status status;
+    if (announcement_.id() == 0) {
+      status = co_await service_.metadata().CommitSchemaChange(std::move(change));
+    } else {
+      // Readers wait from here on, so no step may wait for all coordinators.
+      change.add_required_lock_ids(announcement_.id());
+      metadata::Command command;
+      *command.mutable_schema_change() = std::move(change);
+      const Result<metadata::CommandResult> result =
+          co_await service_.metadata().Propose(std::move(command));
+      status = result.status();
+    }
     if (status.HasCode(metadata::kCatalogVersionConflict)) co_return false;
     CO_RETURN_IF_ERROR(status);
     co_return true;
@@ -204,9 +220,13 @@ class ReferenceCommit final : public JobDriver {
         transaction_->Write(shard_ids[0], std::move(record), MakeRecordScope(job_id_));
     const Result<std::string> rows = co_await write;
     CO_RETURN_IF_ERROR(rows.status());
+    if (!writes_new_keys_) {
+      CO_ASSIGN_OR_RETURN(announcement_, co_await service_.metadata().AnnounceReferenceChange(
+                                             change_, kRowSetMask));
+      co_return Status();
+    }
     // A statement that begins after another has shown a row with a new key must find that key.
     // Those that are running read one snapshot, which has all of the cascade or nothing.
-    if (!writes_new_keys_) co_return Status();
     co_return co_await locks_.AcquireExclusive(locks_.table_ids(), LockPurpose::kBarrier);
   }
 
@@ -223,6 +243,7 @@ class ReferenceCommit final : public JobDriver {
   std::set<TableId> fenced_table_ids_;  // The referencing tables.
   rpc::LockList fenced_locks_;          // On the removed keys.
   std::unique_ptr<ShardRunner::Transaction> transaction_;
+  metadata::LockHandle announcement_;  // Of a cascade that writes no new keys.
 };
 
 }  // namespace
