@@ -12,6 +12,10 @@ A write of several shards may have changed some of them, and nothing undid that,
 
 **Cost.** If the writer's transaction already holds the table and waits for a row of the migration, the two now deadlock, as with a write of one shard. Before, the writer failed at once.
 
-**Open.** A write that runs triggers still gets `40001`, because their effects precede the statement's rollback point. By reading, so do `COPY`, a statement that cannot restart, and one that maintains a global index.
+**Triggers, global indexes and `COPY`** still got `40001`. The effects of a `BEFORE` trigger, and the rows of a statement whose index entries wait, precede that rollback point. The client cannot send a `COPY`'s rows again.
+A transaction now has a second rollback point, for the outermost statement, which also takes constant time. Such a statement returns to it, releases its tables and runs again. A `COPY` waits for its tables, and writes its spooled rows again.
 
-**Tests.** `tests/cluster/test_writes_beside_migration_commit.py`, in which the write with a trigger is an expected failure.
+**What cannot run again** still gets `40001`: a statement that has sent rows or notices, or whose functions have changed settings, sequences with `setval`, or advisory locks; one at `REPEATABLE READ`;
+and a `COPY` whose table the migration has altered, or whose `BEFORE` triggers have used tables.
+
+**Tests.** `tests/cluster/test_writes_beside_migration_commit.py`. 14 of its cases failed before the second fix.

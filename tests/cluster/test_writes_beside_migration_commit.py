@@ -1,12 +1,11 @@
 """A migration's commit interrupts the writes that wait for row locks in its tables."""
 
-from concurrent.futures import wait
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from background_session import open_sessions
 from harness import wait_until
-from open_bugs import expect_fixed, mark_open_bug
 
 SCHEMA = """
     DROP TABLE IF EXISTS accounts, notes, unrelated;
@@ -16,28 +15,34 @@ SCHEMA = """
     SELECT create_distributed_table('notes', 'id', colocate_with => 'accounts');
     INSERT INTO accounts SELECT generate_series(1, 20), 0"""
 TRIGGER = """
-    CREATE OR REPLACE FUNCTION do_nothing() RETURNS trigger LANGUAGE plpgsql
-        AS 'BEGIN RETURN NULL; END';
-    CREATE TRIGGER audit AFTER UPDATE ON accounts EXECUTE FUNCTION do_nothing()"""
+    CREATE OR REPLACE FUNCTION add_note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF current_setting('application_name') = 'writer' THEN
+            INSERT INTO notes VALUES (nextval('note_ids'));
+        END IF;
+        RETURN NEW;
+    END $$;
+    CREATE SEQUENCE IF NOT EXISTS note_ids;
+    CREATE TRIGGER audit {} EXECUTE FUNCTION add_note()"""
+
+
+def count_lock_waits(cluster):
+    return cluster.query_value(
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
 
 
 def run_update_beside_commit(cluster, earlier_statement, condition, timeout_s=0.5):
     """Returns the outcome of an UPDATE that is waiting when a migration commits. That holds row 15.
     Row 6 is released once the UPDATE has ended, or after timeout_s."""
-    def count_lock_waits():
-        return cluster.query(
-            "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'")[0][0]
-
     with open_sessions(cluster, 3) as [holder, writer, migration]:
         assert holder.execute("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 6") == "UPDATE 1"
         migration.execute("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 15")
-        writer.execute(f"BEGIN; {earlier_statement}")
+        writer.execute(f"SET application_name = writer; BEGIN; {earlier_statement}")
         update = writer.start_statement(
             f"UPDATE accounts SET balance = balance + 1 WHERE {condition}")
-        wait_until(lambda: count_lock_waits() == 1, description="the wait of the UPDATE")
+        wait_until(lambda: count_lock_waits(cluster) == 1, description="the wait of the UPDATE")
         migration.execute("CREATE TABLE unrelated (id int)")
         commit = migration.start_statement("COMMIT")
-        wait_until(lambda: update.done() or count_lock_waits() == 2,
+        wait_until(lambda: update.done() or count_lock_waits(cluster) == 2,
                    description="the wait of the COMMIT")
         wait([update], timeout_s)
         holder.execute("COMMIT")
@@ -62,9 +67,51 @@ def test_write_of_several_shards_is_applied_once(module_cluster, earlier_stateme
                                 "FROM accounts") == [(row_count, 1, note_count)]
 
 
-@mark_open_bug("migration-commit-fails-waiting-write", is_strict=True)
-def test_write_with_a_trigger_succeeds(module_cluster):
+@pytest.mark.parametrize("condition, row_count", [("id = 15", 1), ("id IN (12, 13, 14, 15)", 4)])
+@pytest.mark.parametrize("timing", [
+    "BEFORE UPDATE ON accounts", "AFTER UPDATE ON accounts",
+    "BEFORE UPDATE ON accounts FOR EACH ROW WHEN (OLD.id = 15)"])
+def test_write_with_a_trigger_is_applied_once(module_cluster, timing, condition, row_count):
     module_cluster.query(SCHEMA)
-    module_cluster.query(TRIGGER)
-    outcome = run_update_beside_commit(module_cluster, "", "id IN (12, 13, 14, 15)", timeout_s=30)
-    expect_fixed(outcome == "UPDATE 4", f"the update gave {outcome}")
+    module_cluster.query(TRIGGER.format(timing))
+    outcome = run_update_beside_commit(module_cluster, "INSERT INTO notes VALUES (0)", condition)
+    assert outcome == f"UPDATE {row_count}"
+    assert module_cluster.query("SELECT sum(balance), (SELECT count(*) FROM notes) FROM accounts"
+                                ) == [(row_count, 2)]
+
+
+def copy_accounts(connection):
+    with connection.cursor().copy("COPY accounts (id, code) FROM STDIN") as copy:
+        for key in range(21, 41):
+            copy.write_row([key, key])
+
+
+def insert_accounts(connection):
+    connection.execute("INSERT INTO accounts (id, code) SELECT n, n FROM generate_series(21, 40) n")
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+@pytest.mark.parametrize("write, has_index, held_row", [
+    (copy_accounts, False, (30, 30)), (copy_accounts, True, (30, 50)),
+    (copy_accounts, True, (50, 30)), (insert_accounts, True, (30, 50)),
+    (insert_accounts, True, (50, 30))])
+def test_insert_of_a_key_that_the_migration_has_removed(module_cluster, write, has_index, held_row,
+                                                        is_in_block):
+    module_cluster.query(SCHEMA)
+    module_cluster.query("ALTER TABLE accounts ADD code int")
+    if has_index:
+        module_cluster.query("CREATE UNIQUE INDEX ON accounts (code)")
+    module_cluster.query(f"INSERT INTO accounts (id, code) VALUES {held_row}")
+    with ThreadPoolExecutor(1) as pool, module_cluster.connect() as writer, \
+            open_sessions(module_cluster, 1) as [migration]:
+        migration.execute(f"BEGIN; DELETE FROM accounts WHERE id = {held_row[0]}")
+        if is_in_block:
+            writer.execute("BEGIN; INSERT INTO notes VALUES (0)")
+        insert = pool.submit(write, writer)
+        wait_until(lambda: count_lock_waits(module_cluster) == 1, description="the insert's wait")
+        assert migration.execute("CREATE TABLE unrelated (id int); COMMIT") == "COMMIT"
+        insert.result(30)
+        writer.execute("COMMIT")
+    assert module_cluster.query("SELECT count(code), (SELECT count(*) FROM notes), "
+                                "(SELECT id FROM accounts WHERE code = 30) FROM accounts"
+                                ) == [(20, int(is_in_block), 30)]

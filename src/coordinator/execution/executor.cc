@@ -63,6 +63,12 @@ Status ConvertErrorAfterCommit(const sql::Plan& plan, const Status& status) {
 
 class Executor::Implementation {
  public:
+  // The state before a statement that has triggers or global indexes, or is a COPY.
+  struct StatementStart {
+    size_t table_count = 0;
+    uint64_t effect_count = 0;
+  };
+
   struct Copy {
     Copy(Implementation& owner, const sql::Plan& copy_plan)
         : plan(copy_plan), statement(owner.control), run(owner.session, copy_plan, {}) {}
@@ -70,6 +76,8 @@ class Executor::Implementation {
     const sql::Plan& plan;
     TransactionControl::StatementScope statement;
     PlanRun run;
+    StatementStart start;
+    uint64_t nested_plan_count = 0;  // Those of its triggers that use tables.
   };
 
   Implementation(LoopContext& context, StatementHost& host)
@@ -79,6 +87,17 @@ class Executor::Implementation {
   // commit, because that of a schema transaction releases them even if it fails.
   bool IsRetryable() const {
     return session.shard_transaction != nullptr && !session.schema_transaction.is_active();
+  }
+
+  StatementStart MarkStatement() {
+    return {control.MarkStatement(), session.host.GetIrreversibleEffectCount()};
+  }
+
+  // Whether a statement that has failed with `status` may be undone, to wait for a migration.
+  bool CanRepeat(const Status& status, const StatementStart& start) const {
+    return status.HasCode(kCatalogChanged) && !session.UsesTransactionSnapshot() &&
+           !session.schema_transaction.is_active() &&
+           start.effect_count == session.host.GetIrreversibleEffectCount();
   }
 
   // Call it after `run` has succeeded.
@@ -139,15 +158,15 @@ class Executor::Implementation {
            plan.user_code.trigger_events.empty() && plan.user_code.captured_table_ids.empty();
   }
 
-  // `status` is the outcome of `run`.
+  // `status` is the outcome of `run`. Fails with kCatalogChanged only before any trigger.
   Task<Status> FireAfterTriggers(const sql::Plan& plan, PlanRun& run, Status status) {
     std::string rows = run.TakeCapturedRows();
-    if (!status.ok()) co_return ConvertCatalogChange(status);
+    if (!status.ok()) co_return status;
     MemoryAccount memory;
     if (!memory.SetUsage(std::ssize(rows))) co_return memory.failure();
     if (!plan.index_maintenance.empty()) {
       status = co_await MaintainGlobalIndexes(session, plan, CommitsAfterEntryWrites(plan), &rows);
-      CO_RETURN_IF_ERROR(TranslateError(ConvertCatalogChange(status), *session.GetCatalog()));
+      CO_RETURN_IF_ERROR(TranslateError(status, *session.GetCatalog()));
     }
     CO_RETURN_IF_ERROR(co_await session.host.FireRowTriggers(plan, rows));
     co_return co_await session.host.FireStatementTriggers(plan, /*is_before=*/false);
@@ -162,6 +181,36 @@ class Executor::Implementation {
       if (!is_retryable || !control.ShouldRetry(status, retry_count)) co_return status;
       co_await control.PrepareRetry(retry_count);
     }
+  }
+
+  // Writes the spooled rows, their global indexes' entries, and what their AFTER triggers do.
+  Task<Status> RunCopy() {
+    Status status = co_await WaitForAnnouncedWrites(session, copy->plan.tables, copy->plan.steps);
+    session.TakeKeyEvents();  // As in Execute.
+    if (status.ok()) status = co_await WriteAndCommitCopy();
+    failed_copy_row_index = co_await copy->run.FindFailedCopyRow(status);
+    status = TranslateError(status, *session.GetCatalog());
+    if (status.ok()) QueueChecks(copy->plan, copy->run, *session.GetCatalog());
+    if (!copy->plan.user_code.is_run) co_return status;
+    co_return co_await FireAfterTriggers(copy->plan, copy->run, status);
+  }
+
+  // Undoes the COPY's writes, and takes its tables again once a migration has released them.
+  Task<Status> ReadmitCopy() {
+    const catalog::CatalogPtr old_catalog = session.statement.published_catalog();
+    CO_RETURN_IF_ERROR(co_await control.UndoStatement(copy->start.table_count));
+    const auto is_unchanged = [&](const sql::TableAccess& access) {
+      return PlanRun::HaveSameDefinition(old_catalog->FindTable(access.table_id),
+                                         session.GetCatalog()->FindTable(access.table_id));
+    };
+    Status status = MakeError(kCatalogChanged, "a table changed during the statement");
+    while (status.HasCode(kCatalogChanged) &&
+           std::ranges::all_of(copy->plan.tables, is_unchanged)) {
+      CO_RETURN_IF_ERROR(session.statement.cancellation().reason());
+      status = co_await control.Admit(copy->plan, control.GetCatalogVersion());
+    }
+    control.RetainTables();
+    co_return status;
   }
 
   Result<DdlContext> MakeDdlContext(catalog::RoleId role_id, catalog::RoleId session_role_id) {
@@ -306,6 +355,10 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   }
 
   const int table_plan_count = plan.tables.empty() ? 0 : 1;
+  if (self.copy != nullptr) self.copy->nested_plan_count += table_plan_count;
+  std::optional<Implementation::StatementStart> start;
+  if (plan.user_code.is_run && !plan.tables.empty() && !HasEnclosingTables())
+    start = self.MarkStatement();
   self.table_plan_count += table_plan_count;
   const absl::Cleanup end_plan = [&] { self.table_plan_count -= table_plan_count; };
   if (plan.user_code.is_run) {
@@ -332,7 +385,11 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   if (plan.user_code.is_run) status = co_await self.FireAfterTriggers(plan, run, status);
   if (status.ok()) self.CountChanges(plan, run);
   if (status.ok()) co_return plan.counted_step ? run.changed_row_count() : client_sink.row_count();
-  if (run.has_written() || run.has_called_routine() || client_sink.row_count() > 0) {
+  if (start && client_sink.row_count() == 0 && self.CanRepeat(status, *start)) {
+    const Status undo_status = co_await self.control.UndoStatement(start->table_count);
+    if (!undo_status.ok()) status = undo_status;
+  } else if (plan.user_code.is_run || run.has_written() || run.has_called_routine() ||
+             client_sink.row_count() > 0) {
     status = ConvertCatalogChange(status);
   }
   co_return self.control.FailStatement(self.TranslateError(status, *GetCatalog()));
@@ -392,6 +449,7 @@ Task<Status> Executor::BeginCopy(const sql::Plan& plan, uint64_t catalog_version
   auto copy = std::make_unique<Implementation::Copy>(self, plan);
   Status status = co_await self.control.Admit(plan, catalog_version);
   if (!status.ok()) co_return self.control.FailStatement(status);
+  copy->start = self.MarkStatement();
   self.control.RetainTables();
   self.copy = std::move(copy);
   if (self.session.UsesTransactionSnapshot())
@@ -421,19 +479,17 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   self.session.SetWaitingForClient(false);
   Status status = self.session.statement.cancellation().reason();
   if (status.ok()) status = sql::CheckIndexZones(self.copy->plan);
-  if (status.ok()) {
-    status = co_await WaitForAnnouncedWrites(self.session, self.copy->plan.tables,
-                                             self.copy->plan.steps);
+  // The rows of BEFORE triggers would be undone with the COPY's.
+  const bool has_nested_plans = self.copy->nested_plan_count != 0;
+  self.copy->start.effect_count = self.session.host.GetIrreversibleEffectCount();
+  self.failed_copy_row_index.reset();
+  while (status.ok()) {
+    status = co_await self.RunCopy();
+    if (has_nested_plans || !self.CanRepeat(status, self.copy->start)) break;
+    status = co_await self.ReadmitCopy();
   }
-  self.session.TakeKeyEvents();  // As in Execute.
-  if (status.ok()) status = co_await self.WriteAndCommitCopy();
-  self.failed_copy_row_index = co_await self.copy->run.FindFailedCopyRow(status);
-  status = self.TranslateError(ConvertCatalogChange(status), *GetCatalog());
+  status = ConvertCatalogChange(status);
   const uint64_t row_count = self.copy->run.changed_row_count();
-  if (status.ok()) self.QueueChecks(self.copy->plan, self.copy->run, *GetCatalog());
-  if (self.copy->plan.user_code.is_run) {
-    status = co_await self.FireAfterTriggers(self.copy->plan, self.copy->run, status);
-  }
   if (status.ok()) self.CountChanges(self.copy->plan, self.copy->run);
   self.copy.reset();
   if (!status.ok()) co_return self.control.FailStatement(status);

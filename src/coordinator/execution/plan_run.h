@@ -61,6 +61,9 @@ class PlanRun final : private SchemaGuard {
   // constraint, by writing halves of the failed batch. The transaction must then be rolled back.
   Task<std::optional<uint64_t>> FindFailedCopyRow(Status error);
 
+  // Whether plans that were compiled against `old_table` are valid for `new_table`.
+  static bool HaveSameDefinition(const catalog::Table* old_table, const catalog::Table* new_table);
+
   // The changed rows of Plan::counted_step.
   uint64_t changed_row_count() const { return changed_row_count_; }
   // The changed rows of UserCode::captured_table_ids. Call it once, even after a failure.
@@ -197,8 +200,6 @@ class PlanRun final : private SchemaGuard {
   const ClusterSnapshot* GetStepSnapshot(const sql::Step& step) const;
 
   // plan_run_shards.cc.
-  // Whether plans that were compiled against `old_table` are valid for `new_table`.
-  static bool HaveSameDefinition(const catalog::Table* old_table, const catalog::Table* new_table);
   // Whether the step is one request without inputs, whatever the parameters are.
   static bool IsSingleShardStep(const sql::Step& step);
   static std::vector<ShardTarget> ListAllTargets(const metadata::Group& group);

@@ -162,6 +162,19 @@ Task<Status> ShardTransaction::RollBackStatement(Cancellation* cancellation) {
   co_return co_await RollBackTo(savepoint, cancellation, keeps_locks);
 }
 
+uint32_t ShardTransaction::CountWritesBeforeOuterStatement(const Participant& participant) const {
+  return participant.statement_number >= outer_statement_number_ ? participant.outer_write_count
+                                                                 : participant.write_count;
+}
+
+Task<Status> ShardTransaction::RollBackOuterStatement(Cancellation* cancellation) {
+  Savepoint savepoint;
+  for (const auto& [shard_id, participant] : participants_) {
+    savepoint.emplace_hint(savepoint.end(), shard_id, CountWritesBeforeOuterStatement(participant));
+  }
+  co_return co_await RollBackTo(savepoint, cancellation);
+}
+
 void ShardTransaction::AttachRead(rpc::Request& request) const {
   const auto entry = participants_.find(request.shard_id());
   if (entry == participants_.end()) return;
@@ -183,6 +196,7 @@ Status ShardTransaction::AttachWrite(rpc::Request& request) {
   participant.size_bytes += request.statement().ByteSizeLong();
   participant.has_pending_write = true;
   participant.earlier_write_count = CountWritesBeforeStatement(participant);
+  participant.outer_write_count = CountWritesBeforeOuterStatement(participant);
   participant.statement_number = statement_number_;
   ++pending_write_count_;
   may_have_changed_rows_ |= request.statement().transaction_state().written_table_id() != 0;

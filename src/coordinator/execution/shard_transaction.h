@@ -53,6 +53,9 @@ class ShardTransaction {
   // If a shard has granted the statement's locks for a restart, all its shards keep theirs: see
   // rpc::Snapshot::prefers_restart.
   Task<Status> RollBackStatement(Cancellation* cancellation);
+  // The same for a statement together with those of its triggers and global indexes.
+  void BeginOuterStatement() { outer_statement_number_ = ++statement_number_; }
+  Task<Status> RollBackOuterStatement(Cancellation* cancellation);
 
   // Makes the READ see this transaction's writes to its shard: with a snapshot, only those before
   // BeginStatement().
@@ -127,6 +130,7 @@ class ShardTransaction {
     // The last statement that wrote the shard, and `write_count` before it.
     uint64_t statement_number = 0;
     uint32_t earlier_write_count = 0;
+    uint32_t outer_write_count = 0;  // Before the outer statement of that one.
   };
   struct CommitState;
 
@@ -138,6 +142,7 @@ class ShardTransaction {
   Task<Status> SendCommit(const rpc::Request& request, const CallOptions& options);
   Status CheckIntact() const;
   uint32_t CountWritesBeforeStatement(const Participant& participant) const;
+  uint32_t CountWritesBeforeOuterStatement(const Participant& participant) const;
   rpc::Request MakeRequest(rpc::Operation operation) const;
   void AbortInBackground(Savepoint shards);
   void SendKeepAlives();
@@ -165,6 +170,7 @@ class ShardTransaction {
   std::shared_ptr<const ReadSet> read_set_;  // May be null.
   size_t pending_write_count_ = 0;
   uint64_t statement_number_ = 0;
+  uint64_t outer_statement_number_ = 0;
   rpc::Timestamp commit_timestamp_;                       // Set by Decide().
   const Cancellation* statement_cancellation_ = nullptr;  // See CallOptions. Set by Commit().
   // Why the transaction cannot continue, even from a savepoint.

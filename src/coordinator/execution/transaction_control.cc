@@ -260,6 +260,22 @@ Task<> TransactionControl::WaitForAbort() {
   co_await abort.WaitFor(kAbortTimeoutUs);
 }
 
+size_t TransactionControl::MarkStatement() {
+  if (session_.shard_transaction != nullptr) session_.shard_transaction->BeginOuterStatement();
+  return retained_table_count_;
+}
+
+Task<Status> TransactionControl::UndoStatement(size_t table_count) {
+  KINTSUGI_PROBE("coordinator.statement_undone");
+  session_.TakeKeyEvents();
+  if (session_.shard_transaction != nullptr) {
+    CO_RETURN_IF_ERROR(co_await session_.shard_transaction->RollBackOuterStatement(
+        &session_.statement.cancellation()));
+  }
+  ReleaseTables(table_count);
+  co_return Status();
+}
+
 Status TransactionControl::FailStatement(Status status) {
   if (savepoints_.empty() && statement_depth_ <= 1 && !status.HasCode(kCatalogChanged)) {
     AbortShardTransaction();

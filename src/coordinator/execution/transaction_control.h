@@ -61,6 +61,10 @@ class TransactionControl {
   }
   // See Executor.
   void DescribeWaits(rpc::WaitGraph& graph) const;
+  // Marks the point that UndoStatement() returns to. Returns the number of retained tables.
+  size_t MarkStatement();
+  // Undoes the writes on shards since then, and releases the other tables.
+  Task<Status> UndoStatement(size_t table_count);
   // Without a savepoint, a failed transaction can only be rolled back, so its locks go at once.
   Status FailStatement(Status status);
 
