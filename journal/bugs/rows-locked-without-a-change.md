@@ -11,3 +11,4 @@
 **Cost.** One more round trip for such a subquery, whose rows pass through the coordinator.
 
 **Tests.** `test_idle_transaction_keeps_the_rows_that_it_locked_without_a_change`, `test_write_after_a_bulk_load_locks_exactly_its_rows` and `test_the_keys_of_an_enclosing_statement_do_not_narrow_a_locking_query`.
+Another model wrote `test_enclosed_locking_queries.py`, which showed that the first version still let a query on one key share a step on all shards.

@@ -25,12 +25,10 @@ times. Backups of 0.4 have no record of leads, so the restore compares each shar
 reported, and any other time needs `confirm` (`LeadThatNoNodeHasReportedNeedsConfirmation`). Either role suffices, because an acknowledged write has passed both; asking for the workers alone would
 refuse two seconds around each failure of one of 400. Recording the gaps instead would miss the case itself, in which nobody is left to record one.
 
-**What remains.** For a backup of 0.4, the comparison is only as exact as the points and rounds, about a second. No fix exists: a write with a lead of 0.2 s and one that came 0.2 s later left the same files. `ShortLeadInALegacyBackupIsReported` expects that failure.
+**Fifth fix.** For a backup of 0.4, the comparison with the log was only as exact as the points and rounds, about a second: a write with a lead of 0.2 s and one that came 0.2 s later left the same files.
+We took that for a proof that no fix exists. A reviewer, a model, saw that it shows only that the lead cannot be measured, and not that the restore must be silent. Such a time now counts as one without clock reports, and the comparison is deleted.
 
-**Cost.** None measured.
+**Cost.** Every timed restore of a backup of 0.4 needs `confirm`.
 
 **Test.** `tests/cluster/test_backup_coverage.py`, `test_time_at_which_a_clock_was_ahead_needs_confirmation`, and in `tests/simulator/backup_timing_test.cc`,
-`LeadThatEndsBetweenTwoReportsIsReported` and `LeadInALegacyBackupIsFoundInTheLog`.
-
-**Review.** A model that had not written it checked the argument for backups of 0.4. It shows that the lead cannot be measured, but not that the restore must be silent. The fourth fix requires `confirm` for a time without clock reports,
-and `GetClockEvidence` exempts the points that predate such reports. Without that exemption no write would be missing unannounced, and every timed restore of such a backup would need `confirm`.
+`LeadThatEndsBetweenTwoReportsIsReported` and `LeadInALegacyBackupIsReported`.

@@ -115,8 +115,6 @@ class MetadataHistory {
 
   // The checks against the shards' files: metadata_history_coverage.cc.
   Result<RestorePoint> FindCheckedPoint(int64_t time_us, bool allows_incomplete_shards) const;
-  // Lowers the time of `point` if the last entries of `plan` show a clock that was ahead.
-  Status DetectClockLead(ShardId shard_id, const RestorePlan& plan, RestorePoint& point) const;
   // Lets the shards whose archived entries end before the cut end there, and describes the loss.
   // Fails with XX001 if one has no usable state at all.
   Result<std::string> AddIncompleteShards(RestorePoint& point) const;

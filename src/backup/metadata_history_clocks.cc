@@ -97,7 +97,9 @@ void MetadataHistory::ApplyClockEvidence(int64_t time_us, PointIterator after,
     const ClockEvidence other_evidence = GetClockEvidence(other);
     return other != after && other_evidence.lead_us == 0 && other_evidence.lag_us == 0;
   });
-  point.has_unmeasured_clocks = evidence.has_step || evidence.has_missing_report || is_ambiguous;
+  const bool is_legacy = after[-1].is_legacy;
+  point.has_unmeasured_clocks =
+      evidence.has_step || evidence.has_missing_report || is_ambiguous || is_legacy;
 
   // A write that was acknowledged within the lead before `time_us` may have a later commit time,
   // but the cut has all writes before `complete`. A lag may mean that the points' times are ahead.
@@ -120,6 +122,7 @@ void MetadataHistory::ApplyClockEvidence(int64_t time_us, PointIterator after,
   if (evidence.has_step) causes.emplace_back("the primary's clock stepped");
   if (is_ambiguous) causes.emplace_back("the primary's clock has shown that time more than once");
   if (evidence.has_missing_report) causes.emplace_back("a failed node's clock report is missing");
+  if (is_legacy) causes.emplace_back("version 0.4 recorded no clock reports");
   if (causes.empty() && point.time_us < time_us) causes.emplace_back("a node's clock was ahead");
   point.clock_warning = absl::StrJoin(causes, ", and ");
 }

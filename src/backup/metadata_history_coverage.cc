@@ -5,8 +5,6 @@
 
 #include "backup/dependent_tables.h"
 #include "backup/metadata_history.h"
-#include "io/event_loop.h"
-#include "rpc/peer.pb.h"
 
 namespace kintsugi::backup {
 namespace {
@@ -14,23 +12,6 @@ namespace {
 // Their ids are in the restore order of every shard.
 constexpr size_t kMaxIncompleteShardCount = 4096;
 constexpr size_t kMaxNamedShardCount = 20;
-// From the primary's proposal of an index to a worker's archive round that lacks it.
-constexpr int64_t kMaxRoundDelayUs = 300 * kMicrosecondsPerMillisecond;
-
-Result<int64_t> ReadLastCommitTimeUs(const Archive& archive, ShardId shard_id,
-                                     const RestorePlan& plan) {
-  int64_t time_us = 0;
-  if (plan.chunks.empty()) return time_us;
-  const auto visit = [&time_us](Lsn /*lsn*/, std::string_view bytes) {
-    rpc::LogEntry entry;
-    if (entry.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      time_us = std::max(time_us, entry.commit_time_us());
-    }
-    return Status();
-  };
-  RETURN_IF_ERROR(VisitEntries(archive, shard_id, plan.chunks.back(), visit));
-  return time_us;
-}
 
 std::string FormatShardIds(const google::protobuf::RepeatedField<uint32_t>& shard_ids) {
   const size_t count = std::min<size_t>(shard_ids.size(), kMaxNamedShardCount);
@@ -52,14 +33,10 @@ Result<RestorePoint> MetadataHistory::FindCheckedPoint(int64_t time_us,
     return indexes.first <= (time_us == after->time_us ? after : after - 1)->index &&
            after->index <= indexes.second;
   });
-  const bool is_legacy = after[-1].is_legacy;
-  if (is_listed && !is_legacy) return point;
+  if (is_listed && !after[-1].is_legacy) return point;
 
   // Outside the listed intervals, a gap may begin later than the coordinators knew.
-  const auto check_clock = [&](ShardId shard_id, const RestorePlan& plan) {
-    return is_legacy ? DetectClockLead(shard_id, plan, point) : Status();
-  };
-  const Status status = VisitRestorePlans(archive_, point.ListShards(), point.cut, check_clock);
+  const Status status = CheckRestorePlans(archive_, point.ListShards(), point.cut);
   if (status.ok() && (after->index <= restorable_index_ || allows_incomplete_shards)) return point;
   if (status.ok()) return MakeUncoveredError(time_us);
   if (!status.HasCode(sqlstate::kDataCorrupted)) return status;
@@ -71,19 +48,6 @@ Result<RestorePoint> MetadataHistory::FindCheckedPoint(int64_t time_us,
                    is_listed ? DescribeNearestTimes(time_us, after)
                              : MakeUncoveredError(time_us).error().message,
                    loss.ok() ? *loss : "At that time, " + loss.status().error().message);
-}
-
-// An entry was logged before the archive round that closed its shard, and that round began before
-// the worker had applied the next point. A later commit time shows a clock that was ahead.
-Status MetadataHistory::DetectClockLead(ShardId shard_id, const RestorePlan& plan,
-                                        RestorePoint& point) const {
-  const auto next = FindPointAfter(plan.closed_index);
-  if (next == points_.end()) return {};
-  ASSIGN_OR_RETURN(const int64_t commit_time_us, ReadLastCommitTimeUs(archive_, shard_id, plan));
-  if (commit_time_us <= next->time_us + kMaxRoundDelayUs) return {};
-  point.time_us = std::min(point.time_us, GetTimeUs(point.cut.complete_index()));
-  if (point.clock_warning.empty()) point.clock_warning = "a node's clock was ahead";
-  return {};
 }
 
 Result<std::string> MetadataHistory::AddIncompleteShards(RestorePoint& point) const {

@@ -204,14 +204,19 @@ def test_data_of_a_killed_earlier_version_is_whole_and_writable(old_cluster):
 
 
 @pytest.mark.parametrize("old_cluster", ["0.4.0", "0.5.0", "e8f966f"], indirect=True)
-def test_backup_of_an_earlier_version_restores_and_continues(old_cluster, start_cluster):
+def test_backup_of_an_earlier_version_restores_and_continues(old_cluster, start_cluster, request):
     cluster, expected_tables = old_cluster
     point = json.loads((cluster.directory / "restore_point.json").read_text())
 
     def assert_restore_gives(directory, time, tables):
         run_kintsugi("backup", "verify", directory)
         target = start_cluster(coordinators=1, workers=2, racks=2)
-        target.query("SELECT kintsugi.restore_cluster(%s, %s)", [str(directory), time])
+        sql = "SELECT kintsugi.restore_cluster(%s, %s, confirm => %s)"
+        needs_confirmation = time is not None and request.node.callspec.id == "0.4.0"
+        if needs_confirmation:
+            with pytest.raises(errors.InvalidParameterValue, match="no clock reports"):
+                target.query(sql, [str(directory), time, False])
+        target.query(sql, [str(directory), time, needs_confirmation])
         assert read_cluster(target, tables) == tables
         assert_placements_are_intact(target)
 

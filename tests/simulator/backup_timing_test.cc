@@ -1,6 +1,5 @@
 // Backups in cases that need minutes, or a clock's exact timing.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "backup/metadata_history.h"
@@ -284,28 +283,17 @@ TEST_F(BackupTimingTest, TimeBeforeDropIsRestorableAfterLongOutage) {
   EXPECT_TRUE(Execute("SELECT 1 FROM kintsugi.shards WHERE shard_id > 1").rows.empty());
 }
 
-// Expected to fail: journal/bugs/timed-restore-after-fast-clock.md.
-TEST_F(BackupTimingTest, ShortLeadInALegacyBackupIsReported) {
+TEST_F(BackupTimingTest, LeadInALegacyBackupIsReported) {
   std::vector<int64_t> times_us;
   for (int round = 0; round < 5; ++round) {
-    times_us.push_back(WriteWithClockLead(200 * kMillisecondUs));
+    times_us.push_back(WriteWithClockLead(round == 4 ? 3 * kSecondUs : 200 * kMillisecondUs));
     scheduler_.RunFor(10'100 * kMillisecondUs);
   }
   ASSERT_TRUE(ConvertToLegacyPoints().ok());
   const auto is_reported = [this](int64_t time_us) {
     return *FindRestoredTimeUs(time_us) < time_us;
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(times_us, is_reported)), "is_reported");
-}
-
-TEST_F(BackupTimingTest, LeadInALegacyBackupIsFoundInTheLog) {
-  const int64_t exact_time_us = WriteWithClockLead(0);
-  scheduler_.RunFor(10 * kSecondUs);
-  const int64_t time_us = WriteWithClockLead(3 * kSecondUs);
-  scheduler_.RunFor(10 * kSecondUs);
-  ASSERT_TRUE(ConvertToLegacyPoints().ok());
-  EXPECT_EQ(*FindRestoredTimeUs(exact_time_us), exact_time_us);
-  EXPECT_LT(*FindRestoredTimeUs(time_us), time_us);
+  EXPECT_TRUE(std::ranges::all_of(times_us, is_reported));
 }
 
 TEST_F(BackupTimingTest, GapInALegacyBackupIsRefusedWithTheNearestTimes) {

@@ -119,6 +119,14 @@ bool Machine::MayHaveStorageErrors() const {
   return has_had_disk_fault_ || has_flipped_bits || !is_running();
 }
 
+std::function<void()> Machine::BeginProcessFault() {
+  ++conditions_.process_fault_count;
+  return [this] {
+    --conditions_.process_fault_count;
+    fault_time_us_ = scheduler_->now_us();
+  };
+}
+
 bool Machine::HasHadFaultSince(int64_t time_us) const {
   return !is_running() || is_shutting_down_ || conditions_ != Conditions() ||
          fault_time_us_ >= time_us || network_->HasHadFaultSince(GetHost(), time_us);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -67,12 +68,15 @@ class Machine {
     int full_disk_count = 0;
     int failing_disk_count = 0;
     int slow_disk_count = 0;
+    int process_fault_count = 0;
 
     bool operator==(const Conditions&) const = default;
   };
   void AdjustCondition(int Conditions::*count, int delta);
   // Whether an injected fault can make the current process's reads or writes fail.
   bool MayHaveStorageErrors() const;
+  // Notes a fault that a scenario imposes on the process itself. The function notes its end.
+  std::function<void()> BeginProcessFault();
   // Whether the node has been stopped, or had a condition or a fault of its links, at or after
   // `time_us`. Its first start does not count.
   bool HasHadFaultSince(int64_t time_us) const;

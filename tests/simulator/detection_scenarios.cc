@@ -52,6 +52,7 @@ void Simulation::SlowDownMachine(Machine& victim) {
     remedies_.emplace_back([&] { cluster_.network().SetExtraDelay(victim.name(), 0); });
   } else if (condition == "slow_disk") {
     victim.process().set_disk_slowdown(2000);
+    remedies_.emplace_back(victim.BeginProcessFault());
     remedies_.emplace_back([&] { victim.process().set_disk_slowdown(1); });
   } else if (condition == "input_cut") {
     CutInput({&victim});
@@ -187,6 +188,7 @@ void Simulation::DetectStalledLeader(const Cast& cast) {
   LOG_INFO("leader stalls", "victim", cast.leader.name(), "condition", condition);
   if (condition == "hung_log" && cast.leader.is_running()) {
     cast.leader.process().set_is_log_hung(true);
+    remedies_.emplace_back(cast.leader.BeginProcessFault());
     remedies_.emplace_back([&leader = cast.leader] {
       if (leader.is_running()) leader.process().set_is_log_hung(false);
     });

@@ -125,7 +125,7 @@ bool Locator::HaveSameShard(const Location& left, const Location& right) const {
 }
 
 bool Locator::MayMissLockingQuery(const Location& step, const Location& operand) const {
-  return operand.has_locking_query && !step.keys.empty() && !HaveSameShard(step, operand);
+  return operand.has_locking_query && !HaveSameShard(step, operand);
 }
 
 Location Locator::LocateTable(const Relation& scan) const {

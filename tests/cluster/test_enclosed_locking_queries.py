@@ -1,0 +1,62 @@
+"""A locking subquery locks the same rows as in PostgreSQL, whichever keys its statement needs."""
+
+import psycopg
+import pytest
+
+from sql_outcomes import distribute_table, get_outcome
+
+SYNC = "UPDATE mirror SET n = l.n FROM {} WHERE mirror.id = l.id AND mirror.n <> l.n"
+KEYLESS_INSERT = ("WITH l AS ({0}) INSERT INTO mirror SELECT m.id, l.n FROM mirror m "
+                  "LEFT JOIN l USING (id) ON CONFLICT DO NOTHING")
+STATEMENTS = [
+    "WITH l AS MATERIALIZED ({0}) SELECT n FROM l WHERE id = 3",
+    "WITH l AS ({0}) SELECT n FROM l WHERE id IN (3, 4)",
+    "WITH l AS ({0}) SELECT l.n FROM l JOIN mirror USING (id)",
+    "WITH l AS ({0}) SELECT l.n FROM l JOIN mirror USING (id) WHERE mirror.id = 3",
+    "WITH l AS ({0}) SELECT l.n FROM mirror LEFT JOIN l USING (id)",
+    "WITH l AS ({0}) SELECT l.n FROM mirror JOIN l USING (id) WHERE mirror.n = 1",
+    KEYLESS_INSERT,
+    "WITH l AS ({0}) DELETE FROM mirror WHERE id IN (SELECT id FROM l) AND n = 1",
+    "WITH l AS ({0}) SELECT count(*) FROM mirror WHERE id IN (SELECT id FROM l)",
+    "WITH l AS ({0}) INSERT INTO mirror SELECT id + 100, n FROM l WHERE id = 3",
+    "WITH l AS ({0}) " + SYNC.format("l"),
+    "WITH l AS ({0}) " + SYNC.format("l") + " AND mirror.id IN (3, 4)",
+    "WITH l AS ({0}) DELETE FROM mirror USING l WHERE mirror.id = l.id AND mirror.n <> l.n",
+    SYNC.format("({0}) l"),
+    SYNC.format("({0}) l") + " AND mirror.id = 3"]
+
+
+def list_outcomes(holder, prober, kind, query):
+    """Returns each statement's outcome, and the ids of the accounts that it leaves unlocked."""
+    holder.execute("DROP TABLE IF EXISTS accounts, mirror")
+    for table in ("accounts", "mirror"):
+        holder.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, n int)")
+        distribute_table(holder, table, kind, "id")
+    holder.execute("INSERT INTO accounts SELECT id, 0 FROM generate_series(1, 9) id")
+    holder.execute("INSERT INTO mirror VALUES (3, 1), (4, 0), (1, 0), (99, 0)")
+    outcomes = {}
+    for statement in STATEMENTS:
+        with holder.transaction(force_rollback=True):
+            outcomes[statement] = get_outcome(holder, statement.format(query)), [
+                account_id for account_id in range(1, 10) if prober.execute(
+                    "SELECT FROM accounts WHERE id = %s FOR UPDATE SKIP LOCKED",
+                    [account_id]).rowcount]
+    return outcomes
+
+
+@pytest.mark.parametrize("kind", "pc")
+@pytest.mark.parametrize("condition", ["id < 8", "id IN (1, 2, 3, 5)", "id = 1"])
+@pytest.mark.parametrize("clause", ["FOR UPDATE", "FOR SHARE SKIP LOCKED"])
+def test_locked_rows_are_those_of_postgres(module_cluster, postgres_url, kind, condition, clause):
+    query = f"SELECT * FROM accounts WHERE {condition} {clause}"
+    with psycopg.connect(postgres_url, autocommit=True) as holder, \
+            psycopg.connect(postgres_url, autocommit=True) as prober:
+        expected = list_outcomes(holder, prober, "p", query)
+    with module_cluster.connect() as holder, module_cluster.connect() as prober:
+        actual = list_outcomes(holder, prober, kind, query)
+    if (kind, condition) == ("c", "id < 8") and "SKIP" in clause:
+        # An INSERT ... SELECT that names no key locks its tables in all shards.
+        expected[KEYLESS_INSERT] = expected[KEYLESS_INSERT][0], []
+    differences = [f"{statement}\n expected {expected[statement]}\n got {actual[statement]}"
+                   for statement in STATEMENTS if actual[statement] != expected[statement]]
+    assert not differences, "\n".join(differences)
