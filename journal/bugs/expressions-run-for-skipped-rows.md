@@ -1,4 +1,4 @@
-# W54: expressions ran where PostgreSQL never runs them (one form is open)
+# W54: expressions ran where PostgreSQL never runs them
 
 **Found.** A model that compared statements with PostgreSQL found the first four rows. The differential suite `skipping`, which a model wrote for this bug, found the others.
 
@@ -31,10 +31,6 @@ Each shard evaluated a set-returning call for its own first rows, so the call co
 
 **Cost.** Such a statement is compiled twice, and one that fails runs twice. On 200,000 rows the fast plan took 16 to 18 ms before and 15 to 18 ms after, and a run with the fallback 60 to 78 ms.
 A volatile value beside a call with side effects, or under `FOR UPDATE`, gets the same fallback. A set-returning call over a sorted subquery failed likewise under an outer `LIMIT`, so that subquery is now fenced.
+Under `WITH TIES`, the fallback evaluates the calls twice: first to find the last rank that it needs. So it is not used if their arguments are volatile.
 
 The first error stands if the statement has already called a function with side effects, or if the exact plan would be refused.
-
-## Open
-
-`FETCH FIRST ... WITH TIES` ranks the results of a set-returning call for all rows, so the call can fail on a row after the ties. A model found that while it tested the fallback.
-An exact plan must read the input twice: to find the last row's key, and for its ties. It was not tried. `test_set_call_ends_after_the_ties` in `test_evaluation_rules.py` is expected to fail.

@@ -12,7 +12,6 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
 
 SCRIPT_FILES = [Path(__file__).parent / "sql_corpus" / name
@@ -55,16 +54,6 @@ def test_script_gives_the_outcomes_of_postgres(module_cluster, postgres_url, nam
                 connection.execute(f"DROP TABLE {', '.join(table_names)}")
     assert not differences, "\n".join(differences)
     assert module_cluster.list_placement_faults() == []
-
-
-@mark_open_bug("expressions-run-for-skipped-rows", is_strict=True)
-def test_set_call_ends_after_the_ties(module_cluster, postgres_url):
-    with module_cluster.connect() as kintsugi, \
-            psycopg.connect(postgres_url, autocommit=True) as postgres:
-        difference = find_difference(
-            kintsugi, postgres, "SELECT generate_series(1, 2 / n) FROM generate_series(0, 2) n "
-            "ORDER BY n DESC FETCH FIRST 1 ROW WITH TIES")
-    expect_fixed(difference is None, difference)
 
 
 @pytest.mark.parametrize("table_kind", "pc")

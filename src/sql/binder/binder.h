@@ -433,6 +433,7 @@ class Binder {
   RelationPtr JoinSetCalls(RelationPtr relation, const std::vector<Definition>& calls,
                            ExpressionPtr* is_result_row);
   RelationPtr KeepTies(RelationPtr relation, SelectClauses* clauses);
+  RelationPtr KeepTiedInput(RelationPtr input, const Scope& scope, const SelectClauses& clauses);
   Result<RelationPtr> ApplyOrdering(RelationPtr relation, const Scope& scope,
                                     SelectClauses* clauses);
 

@@ -229,6 +229,37 @@ RelationPtr Binder::KeepTies(RelationPtr relation, SelectClauses* clauses) {
                     {MakeOperatorCall("<=", context_->MakeReference(rank), last_rank)});
 }
 
+// KeepTies() ranks the results of the set-returning calls for every row of `input`. In
+// Plan::fallback, a first evaluation without the ties finds the last rank of `input` that it needs.
+RelationPtr Binder::KeepTiedInput(RelationPtr input, const Scope& scope,
+                                  const SelectClauses& clauses) {
+  const auto is_volatile = [](const Definition& call) { return IsVolatile(*call.expression); };
+  if (std::ranges::any_of(scope.set_calls, is_volatile) || IsVolatile(*clauses.limit) ||
+      (clauses.offset != nullptr && IsVolatile(*clauses.offset))) {
+    return input;
+  }
+  context_->needs_fallback = true;
+  if (!context_->is_fallback) return input;
+  VariableId rank_id = 0;
+  input = MakeRanking("rank", std::move(input), {}, clauses.order_keys, context_, &rank_id);
+  const ExpressionPtr rank = context_->MakeReference(rank_id);
+  const auto read_input = [&] {
+    return MakeRelation({.kind = Kind::kGather, .children = {input}});
+  };
+  const RelationPtr first_rows =
+      MakeRelation({.kind = Kind::kOrder,
+                    .children = {ApplySetCalls(read_input(), scope.set_calls)},
+                    .order_keys = {{rank}},
+                    .limit = clauses.limit,
+                    .offset = clauses.offset,
+                    .keeps_offset_rows = clauses.offset != nullptr});
+  const ExpressionPtr last_rank =
+      MakeAggregateSubquery(first_rows, MakeAggregateCall("max", {rank}), context_);
+  return MakeRelation(
+      {.kind = Kind::kGather,
+       .children = {MakeFilter(read_input(), {MakeOperatorCall("<=", rank, last_rank)})}});
+}
+
 RelationPtr Binder::JoinSetCalls(RelationPtr relation, const std::vector<Definition>& calls,
                                  ExpressionPtr* is_result_row) {
   ScopeItem rows;
@@ -286,6 +317,7 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
     MaterializeValues(ListKeyValues({}, &clauses->order_keys, &clauses->targets), &relation);
     // It keeps a join of FROM apart from that with the calls.
     relation = MakeRelation({.kind = Kind::kCompute, .children = {relation}});
+    if (clauses->keeps_ties) relation = KeepTiedInput(std::move(relation), scope, *clauses);
   }
   const RelationPtr set_input = relation;
   ExpressionPtr is_result_row;

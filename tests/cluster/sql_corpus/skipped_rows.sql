@@ -68,6 +68,11 @@ SELECT k, (SELECT 6 / u.n + floor(random()) FROM u WHERE u.k = t.k LIMIT 1) FROM
 SELECT k, pg_sleep(0), 1 / n > random() + 1, (SELECT 1 / n) > random() + 1 FROM t ORDER BY n DESC LIMIT 2 -- ordered
 SELECT k, generate_series(1, 3 / n) FROM (SELECT * FROM t ORDER BY n DESC) sorted LIMIT 3 -- ordered
 SELECT k, generate_series(1, 2) FROM (SELECT * FROM t ORDER BY k % 7, k) sorted WHERE k < 9 -- ordered
+SELECT k, generate_series(1, 3 / n) FROM t ORDER BY n DESC FETCH FIRST 1 ROW WITH TIES
+SELECT k, generate_series(1, 6 / n) s FROM t ORDER BY n / 3 DESC, n DESC FETCH FIRST 3 ROWS WITH TIES
+SELECT k, generate_series(2, 6 / n), generate_series(1, 0) FROM t ORDER BY n DESC OFFSET 1 FETCH FIRST 1 ROW WITH TIES
+SELECT k, generate_series(1, (SELECT n FROM u WHERE u.k = t.k)) FROM t ORDER BY n DESC FETCH FIRST 2 ROWS WITH TIES
+SELECT k, generate_series(1, 3 / n) FROM t ORDER BY n DESC FETCH FIRST 6 ROWS WITH TIES -- fails
 PREPARE first_rows (int, int) AS SELECT generate_series(1, $1 / n) FROM t ORDER BY n DESC LIMIT $2
 EXECUTE first_rows (6, 3)
 INSERT INTO copies SELECT k, generate_series(1, 3 / n) FROM t ORDER BY n DESC LIMIT 2
