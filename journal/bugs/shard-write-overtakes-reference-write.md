@@ -40,6 +40,15 @@ A leader that misses the exclusion refuses that snapshot. A snapshot that has be
 The same mistake was in transactions: only a `WRITE` told the leader its sender's reference version, so a join could see a `COMMIT` without an earlier reference write.
 
 **Cost.** While a write is announced, a join of its columns takes a snapshot and a second barrier, and so does a `REPEATABLE READ` snapshot. A join whose coordinator lags behind a writer's is repeated with a snapshot.
+The same benchmark, at load averages of 186 to 224. Nothing was measured on separate machines.
+
+| mean ms | with the second wait | now |
+|---|---|---|
+| the reference write, at a round trip of 2 ms | 49 / 43 / 39 | 44 / 45 / 28 |
+| the same, with one coordinator 30 ms further away | 161 / 150 / 154 | 91 / 98 / 94 |
+| a join of the changed column, beside that coordinator | 13 / 9 / 11 | 15 / 19 / 15 |
+| the same, beside a silent one | 11 / 6 / 9 | 10 / 14 / 8 |
+| a join of another column, beside a silent one | 8 / 4 / 6 | 5 / 7 / 4 |
 
 **Tests.** `DelayedWriteTest` and `OverlappingReferenceWritesDoNotStarveASnapshot` in `simulator_test`. The scenario `overtake_announced_write` catches the removal of each of six rules.
 The new barrier also hid the removal of two older rules, so `hide_reference_write` has gained an earlier snapshot and an expired session.
