@@ -1,4 +1,4 @@
-# A follower with a small disk exited, or counted as faulty (open)
+# A follower with a small disk exited, or counted as faulty
 
 **Found by** a model that read the code, and reproduced by another with one worker on a `tmpfs` of 48 or 80 MiB, and `min_free_disk_bytes` of 8 MiB.
 
@@ -24,11 +24,13 @@ checked a repair target's space. Any failed write of the log was fatal, and any 
 The first pause could outlast the repair: the new follower heard nothing from a leader that was holding writes for it, so it never
 withdrew the pause. One write in three runs hung for its 20 s timeout; the cause was found by reading. A target now pauses only while it is behind, and polls meanwhile.
 
-**What remains.** Each leader judges a write by the follower's last report, so concurrent writes to many shards can together exceed its disk. They succeed, and those shards
-have one copy until another worker takes them or space is freed.
+**Writes of many shards.** Each leader judged a write by the follower's last report, so concurrent writes could together exceed its disk. Now a write *claims* twice its new pages on each follower
+until that has its entry, and is undone with `53100` if the claims exceed the report. A worker sends its sum to the follower, which subtracts it in its reports to other leaders, and sends those at once when space is short.
+So a load of many shards that nearly fills equal disks is refused sooner: by calculation, at about a fifth of the free space instead of a third.
+Large single statements of different leaders that end within one round trip can still overcommit a follower.
+
+**A start on a full disk** failed, because the log began a new segment. It now continues in the allocated rest of its last one, and then waits for space as a running worker does.
 
 **Cost.** The shards that a completely full worker leads fail over like those of a stalled disk, instead of at its exit.
 
 **Tests.** `tests/cluster/test_small_disks.py` and `StatementLogTest.WriteWaitsForDiskSpace`.
-
-**Expected to fail.** `test_a_write_to_many_shards_fits_their_follower_or_is_refused`. A fix needs a reservation on the follower before each commit, and was not tried.

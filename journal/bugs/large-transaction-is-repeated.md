@@ -50,7 +50,10 @@ cannot list, two runs gave 3,100 and 3,300 against 4,700 and 3,300.
 And each view kept its own copy of a 30 MB load of another table, so 20 of them filled the leader's disk. Now a worker has at most eight views, one is built again instead of copying
 many pages, and its replay stops where temporary files do. Both of the tester's scripts pass. The figures for 32 clients above precede that limit.
 
-**What remains.** All writes run again while the worker's views are taken, and after a schema change, a cancelled statement, or a `ROLLBACK TO` beyond the savepoint. So they do for a statement that needs an older
+**Idle holders.** Eight idle transactions kept all views, so a ninth repeated its writes for each statement. A view that has been unused for 1 s, and for twice the time that it took to build, now goes to another
+transaction that needs one (`ViewSlots`). Its owner pays for one more repetition when it returns. `IdleTransactionsGiveUpTheirViews` shows it.
+
+**What remains.** All writes run again while eight other views of the worker are in active use, and after a schema change, a cancelled statement, or a `ROLLBACK TO` beyond the savepoint. So they do for a statement that needs an older
 state than the view has: a `REPEATABLE READ` scan of rows that others have changed, between writes, or a write without a key whose keys others have changed since its snapshot.
 
 **Tests.** `tests/simulator/long_transaction_test.cc` counts SQLite's instructions, and compares random transactions with a model. The scenario `interleave_long_transaction` covers `view_applies_entries`.

@@ -1,6 +1,6 @@
-# Address space that the allocator retained aborted nodes (one form is open)
+# Address space that the allocator retained aborted nodes
 
-**Found.** A model that reviewed the fixes of the memory limits found the first two rows. The model that fixed them found the open form.
+**Found.** A model that reviewed the fixes of the memory limits found the first two rows. The model that fixed them found the later forms.
 
 jemalloc keeps the addresses of freed memory, and `RLIMIT_DATA` and `RLIMIT_AS` count them. After a few large statements, a node could map nothing more, though its memory was free.
 
@@ -13,11 +13,22 @@ jemalloc keeps the addresses of freed memory, and `RLIMIT_DATA` and `RLIMIT_AS` 
 
 **Tests.** `tests/cluster/test_retained_address_space.py`.
 
-## Open
+## Fragmented addresses
 
-jemalloc serves allocations from 8 MiB on from an arena of their own, even with `narenas:1`. Smaller ones cannot use the addresses that this arena retains, but `CheckProcessHeadroom` counts half of them as reusable.
-So a small allocation can fail and abort the node. `test_small_allocations_reuse_the_addresses_of_large_ones` shows it, by lowering the limit of a running coordinator to 4 MiB above its size.
+jemalloc served allocations from 8 MiB on from an arena of their own, whose retained addresses smaller ones could not use. `CheckProcessHeadroom` counted half of them as reusable, so a small allocation could fail.
 
-With `MALLOC_CONF=oversize_threshold:0`, which disables that arena, such a `COPY` passed (one run). It is not the default, because that arena also returns large allocations to the kernel at once, and the effect on resident memory was not measured.
+A stress test showed that one arena is not enough. Three clients each sent 30 random statements with values of 1 to 60 MB to nodes with 600 MiB of room under `RLIMIT_DATA`.
 
-From reading the code: the commands and workers of subscriptions start threads of their own, and a failure to map their stacks is not handled.
+| allocator | runs in which a node aborted |
+|---|---|
+| One arena, and a trial allocation in the check | 8 of the 19 that ended; 131 statements of the other 11 were refused for the rlimit |
+| The same with `retain:false` | 0 of 24; 22 statements of all were refused |
+
+jemalloc maps ever larger ranges and does not merge them, so their free parts do not hold a large value.
+
+**Fix.** One arena, which purges large ranges at once. A node that starts under either rlimit also unmaps free ranges of at least 1 MiB (`allocator.cc`). Smaller ones stay, since `vm.max_map_count` limits the holes.
+A subscription's command gets `53000` if its thread cannot start, and its worker tries again.
+
+**Cost.** Under an rlimit, the heap grows by more system calls; that was not timed. Other nodes keep jemalloc's retention.
+
+**Limit.** jemalloc reads that option only at its start. A limit that `prlimit` gives a running node has the first row's behaviour.

@@ -1,4 +1,4 @@
-# Reads and deletes of unwritten shards get `53100` (open)
+# Reads and deletes of unwritten shards get `53100` (open for mass deletes)
 
 **Found by:** a model that tested the limits, on volumes of 150 MiB.
 
@@ -9,7 +9,9 @@ shard, as every write does.
 
 **Fix.** That database has no triggers, which are most of a schema's text. A `DELETE` that finds no keys then writes nothing.
 
-**What remains.** A read still needs the space if the group's tables and indexes alone exceed 256 KiB of SQL, because creating them would block the event loop. By reading,
-so do a long read and a `DELETE` of so many rows that it locks every shard. Locking a shard without its schema was not tried: a later write of that transaction would have to migrate it.
+A larger schema, or one that a long read needs, is built once in the background, as an image in the page pool. All unwritten shards of the group read that. It is dropped after 10 to 20 s without a read.
 
-**Tests.** `test_unwritten_shards_with_large_checks_are_readable_on_a_small_disk`. Its counterpart with large indexes is expected to fail.
+**What remains.** A statement that locks a whole unwritten shard still stores the schema there, and so does a serializable transaction that has read it and commits a write. Its `PREPARE` or decision would otherwise be logged before the schema,
+and repairs, splits and index builds take a shard without a schema for one without such entries. That change was designed, and not built.
+
+**Tests.** `test_unwritten_shards_with_large_checks_are_readable_on_a_small_disk` and its counterpart with large indexes. `test_a_mass_delete_passes_unwritten_shards_on_a_small_disk` is expected to fail.

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "io/reopen_file.h"
+#include "io/thread_stacks.h"
 
 namespace kintsugi {
 namespace {
@@ -62,13 +63,8 @@ class Reclaimer {
   void AddFile(FileDescriptor descriptor) {
     const std::lock_guard lock(mutex_);
     if (queue_.size() == kMaxQueuedFileCount) return;
-    try {
-      if (queue_.empty()) std::thread([this] { ReclaimFiles(); }).detach();
-      queue_.push_back(std::move(descriptor));
-    } catch (const std::system_error&) {
-      // There is no room for another stack.
-      descriptor.Close();
-    }
+    if (queue_.empty() && !StartDetachedThread([this] { ReclaimFiles(); }).ok()) return;
+    queue_.push_back(std::move(descriptor));
   }
 
  private:

@@ -1,8 +1,10 @@
 #include "io/long_job_pool.h"
 
+#include <chrono>
 #include <utility>
 
 #include "common/check.h"
+#include "common/memory_account.h"
 #include "common/work_meter.h"
 #include "io/long_job_group.h"
 
@@ -12,6 +14,8 @@ namespace {
 // Bounds the memory of preempted jobs. Further jobs start when one ends, unless their group has
 // long_job_group::kUnlimitedFlag.
 constexpr size_t kMaxPreemptedCount = 128;
+// Each stack counts toward RLIMIT_DATA and RLIMIT_AS, so all idle threads but one end.
+constexpr std::chrono::seconds kIdleTimeout{2};
 
 }  // namespace
 
@@ -27,6 +31,7 @@ LongJobPool::~LongJobPool() {
     thread.is_woken.notify_one();
     thread.handle.join();
   }
+  if (retired_handle_.joinable()) retired_handle_.join();
 }
 
 void LongJobPool::Submit(uint64_t group_id, Callback job) {
@@ -41,7 +46,10 @@ void LongJobPool::RunJobs(Thread& thread) {
   SetYieldHandler(YieldCurrentThread);
   std::unique_lock lock(mutex_);
   while (true) {
-    thread.is_woken.wait(lock, [&] { return thread.is_running || is_stopping_; });
+    const auto is_woken = [&] { return thread.is_running || is_stopping_; };
+    if (!thread.is_woken.wait_for(lock, kIdleTimeout, is_woken) && threads_.size() > 1)
+      return RetireThread(thread, lock);
+    thread.is_woken.wait(lock, is_woken);
     if (!thread.is_running) return;
     lock.unlock();
     std::exchange(thread.job, nullptr)();
@@ -52,6 +60,14 @@ void LongJobPool::RunJobs(Thread& thread) {
     DispatchJobs();
     if (running_count_ == 0) is_drained_.notify_one();
   }
+}
+
+void LongJobPool::RetireThread(Thread& thread, std::unique_lock<std::mutex>& lock) {
+  std::thread previous_handle = std::exchange(retired_handle_, std::move(thread.handle));
+  std::erase(idle_threads_, &thread);
+  threads_.remove_if([retired = &thread](const Thread& other) { return &other == retired; });
+  lock.unlock();
+  if (previous_handle.joinable()) previous_handle.join();
 }
 
 void LongJobPool::YieldCurrentThread() {
@@ -88,6 +104,11 @@ LongJobPool::Thread* LongJobPool::TakeNextJob(uint64_t group_id, Group& group) {
     thread = idle_threads_.back();
     idle_threads_.pop_back();
   } else {
+    // Stacks must not take the memory that the process keeps for allocations that cannot fail.
+    if (threads_.size() >= max_running_count_ && (group_id & long_job_group::kUnlimitedFlag) == 0 &&
+        !CheckProcessMemory(0).ok()) {
+      return nullptr;
+    }
     thread = &threads_.emplace_back();
     thread->pool = this;
     try {

@@ -46,6 +46,8 @@ class LongJobPool {
   };
 
   void RunJobs(Thread& thread);
+  // Destroys the calling `thread`'s entry, and releases `lock`.
+  void RetireThread(Thread& thread, std::unique_lock<std::mutex>& lock);
   static void YieldCurrentThread();
 
   // These require mutex_.
@@ -62,6 +64,7 @@ class LongJobPool {
   std::condition_variable is_drained_;
   std::list<Thread> threads_;
   std::vector<Thread*> idle_threads_;
+  std::thread retired_handle_;  // The next thread that retires joins it.
   std::map<uint64_t, Group> waiting_groups_;
   std::deque<uint64_t> waiting_group_ids_;  // In round-robin order.
   size_t running_count_ = 0;

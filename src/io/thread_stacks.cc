@@ -4,6 +4,8 @@
 
 #include <csignal>
 #include <memory>
+#include <system_error>
+#include <thread>
 
 #include "common/check.h"
 
@@ -27,6 +29,16 @@ class SignalStack {
 };
 
 }  // namespace
+
+Status StartDetachedThread(Callback body) {
+  try {
+    std::thread(std::move(body)).detach();
+    return {};
+  } catch (const std::system_error& error) {
+    return MakeError(sqlstate::kInsufficientResources, "could not start a thread: {}",
+                     error.what());
+  }
+}
 
 void SetThreadStackSize() {
   pthread_attr_t attributes;

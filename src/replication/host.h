@@ -8,8 +8,10 @@
 #include "io/event_loop.h"
 #include "io/resource_scheduler.h"
 #include "replication/budget_overruns.h"
+#include "replication/follower_claims.h"
 #include "replication/lock_totals.h"
 #include "replication/page_read_queue.h"
+#include "replication/view_slots.h"
 #include "rpc/control.pb.h"
 #include "rpc/data.pb.h"
 #include "rpc/fencing_tokens.h"
@@ -56,7 +58,7 @@ class PeerTransport {
   // The round whose messages are not sent yet.
   virtual Round GetCurrentRound() const = 0;
   virtual Round GetConfirmedRound(NodeId node_id) const = 0;
-  // The DiskBudget::GetAvailableBytes in the last reply of `node_id`, or INT64_MAX.
+  // The available_disk_bytes in the last reply of `node_id`, or INT64_MAX.
   virtual int64_t GetAvailableDiskBytes(NodeId node_id) const = 0;
   // Keeps a connection open to `node_id`, so that its death is noticed at once.
   virtual void WatchPeer(NodeId node_id) = 0;
@@ -162,8 +164,8 @@ class Host {
 
   BudgetOverruns& budget_overruns() { return budget_overruns_; }
   LockTotals& lock_totals() { return lock_totals_; }
-  // Each long transaction that may have a private connection holds a copy.
-  const std::shared_ptr<void>& transaction_view_token() const { return transaction_view_token_; }
+  FollowerClaims& follower_claims() { return follower_claims_; }
+  ViewSlots& view_slots() { return view_slots_; }
   PageReadQueue& page_reads() { return page_reads_; }
   // Expires when the host is destroyed.
   std::weak_ptr<void> GetLifetimeToken() const { return host_lifetime_.GetToken(); }
@@ -171,7 +173,8 @@ class Host {
  private:
   BudgetOverruns budget_overruns_;
   LockTotals lock_totals_;
-  const std::shared_ptr<void> transaction_view_token_ = std::make_shared<char>();
+  FollowerClaims follower_claims_;
+  ViewSlots view_slots_;
   PageReadQueue page_reads_{*this};
   Lifetime host_lifetime_;
 };

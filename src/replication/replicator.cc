@@ -195,6 +195,23 @@ bool Replicator::IsBacklogged() const {
   });
 }
 
+Status Replicator::ClaimFollowerSpace(FollowerClaimPointer& claim, int64_t size_bytes) {
+  FollowerClaims& claims = host_.follower_claims();
+  const bool is_new = !claim;
+  if (is_new) claim = claims.MakeClaim();
+  Status status;
+  for (const Replica& replica : replicas_) {
+    if (replica.role != Role::kFollower) continue;
+    if (is_new) claims.AddFollower(*claim, replica.node_id);
+    const int64_t unclaimed_bytes = host_.peers().GetAvailableDiskBytes(replica.node_id) -
+                                    claims.GetClaimedBytes(replica.node_id) - size_bytes;
+    if (status.ok())
+      status = store_.pool()->disk_budget().CheckWrite(unclaimed_bytes, /*enlarges_shard=*/true);
+  }
+  if (status.ok()) claim->Resize(claim->size_bytes() + size_bytes);
+  return status;
+}
+
 int64_t Replicator::GetFollowerAvailableDiskBytes() const {
   int64_t min_bytes = INT64_MAX;
   for (const Replica& replica : replicas_) {

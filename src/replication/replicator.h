@@ -104,6 +104,9 @@ class Replicator {
   bool AreReadsProvenByMembers() const;
   // What the fullest follower's shards may still grow by. INT64_MAX without a follower.
   int64_t GetFollowerAvailableDiskBytes() const;
+  // Enlarges `claim`, which may be null, by `size_bytes` on each follower. Fails with 53100, and
+  // keeps its size, if the claims then exceed a follower's space.
+  Status ClaimFollowerSpace(FollowerClaimPointer& claim, int64_t size_bytes);
   size_t held_response_count() const { return held_responses_.size(); }
 
   // Sends `response` once `lsn` is committed and, with `needs_proof`, the leadership is confirmed.

@@ -37,6 +37,7 @@ struct EntryWriter::PendingEntry {
   WriteResult result;
   StatementList statements;  // Their head is in `entry`.
   bool is_long = false;
+  replication::FollowerClaimPointer claim;
 };
 
 struct EntryWriter::LargeEntry : PendingEntry {
@@ -133,6 +134,14 @@ void EntryWriter::NoteChangedKeys(std::span<const uint64_t> key_hashes) {
     changed_keys_.emplace_back(store_.last_lsn(), key_hash);
 }
 
+void EntryWriter::HoldUntilCommit(replication::FollowerClaimPointer claim) {
+  if (large_entry_) {
+    large_entry_->claim = std::move(claim);
+  } else if (claim) {
+    claims_.emplace_back(store_.last_lsn(), std::move(claim));
+  }
+}
+
 Lsn EntryWriter::GetVisibleLsn(std::span<const uint64_t> key_hashes) const {
   if (key_hashes.size() != 1) {
     return std::max(all_keys_lsn_, changed_keys_.empty() ? Lsn() : changed_keys_.back().first);
@@ -148,6 +157,7 @@ void EntryWriter::Poll() {
       changed_keys_.begin(),
       std::find_if(changed_keys_.begin(), changed_keys_.end(),
                    [this](auto changed) { return changed.first > replicator_.commit_lsn(); }));
+  std::erase_if(claims_, [this](const auto& held) { return held.first <= replicator_.commit_lsn(); });
   if (large_entry_ && !large_entry_->is_splitting) WriteFragments();
 }
 
@@ -199,6 +209,7 @@ void EntryWriter::WriteFragments() {
   const std::shared_ptr<LargeEntry> finished = std::move(large_entry_);
   store_.connection().Release(ConnectionOwner::kEntryWriter);
   all_keys_lsn_ = last_large_lsn_ = store_.last_lsn();
+  HoldUntilCommit(std::move(finished->claim));
   Finish(*finished);
 }
 

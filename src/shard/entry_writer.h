@@ -34,6 +34,8 @@ class EntryWriter {
                         StatementList statements, WriteResult result = {});
   // Notes that the entry just written changes these keys' rows; without keys, any rows.
   void NoteChangedKeys(std::span<const uint64_t> key_hashes);
+  // Keeps `claim`, which may be null, until the followers have the entry just written.
+  void HoldUntilCommit(replication::FollowerClaimPointer claim);
   // Returns the last LSN that a statement on these keys may reflect; without keys, on any rows.
   Lsn GetVisibleLsn(std::span<const uint64_t> key_hashes) const;
 
@@ -77,6 +79,7 @@ class EntryWriter {
   Lsn last_large_lsn_ = 0;
   Lsn all_keys_lsn_;
   std::vector<std::pair<Lsn, uint64_t>> changed_keys_;  // (LSN, key hash), ascending.
+  std::vector<std::pair<Lsn, replication::FollowerClaimPointer>> claims_;  // Ascending.
   Lifetime lifetime_;
 };
 

@@ -1,8 +1,16 @@
 #include "shard/private_view.h"
 
+#include "common/shrinkable_limit.h"
 #include "replication/replay.h"
 
 namespace kintsugi::shard {
+namespace {
+
+// A replay needs the whole schema. One below this size is not charged, so a reload would not pay.
+const ShrinkableLimit<int64_t> kMinReloadedSchemaBytes("private_view.min_reloaded_schema_bytes",
+                                                       256 << 10, 1);
+
+}  // namespace
 
 Status PrivateView::Advance(std::span<const storage::LogRecord> records) {
   KINTSUGI_CHECK(!is_complete_);
@@ -20,6 +28,10 @@ Status PrivateView::Advance(std::span<const storage::LogRecord> records) {
   state_ = ShardState();
   RETURN_IF_ERROR(
       replication::ReplayStatements(*database_, shard_id_, definition_.own_writes).status());
+  if (definition_.restricts_schema && DiffersFromImage() &&
+      database_->MeasureSchemaBytes() >= kMinReloadedSchemaBytes) {
+    RETURN_IF_ERROR(database_->RestrictSchema(definition_.query));
+  }
   is_complete_ = true;
   return {};
 }
@@ -49,8 +61,9 @@ bool PrivateView::IgnoreStepError(const rpc::SchemaStep& step, const Status& sta
 }
 
 Status PrivateView::Open() {
-  ASSIGN_OR_RETURN(database_,
-                   DiffersFromImage() ? image().OpenPrivateWriter() : image().OpenReader());
+  const std::string_view only_query = definition_.restricts_schema ? definition_.query : "";
+  ASSIGN_OR_RETURN(database_, DiffersFromImage() ? image().OpenPrivateWriter()
+                                                 : image().OpenReader(only_query));
   if (next_lsn_ > last_lsn()) return {};
   ASSIGN_OR_RETURN(state_, ShardState::Parse(image().state()));
   return state_.ReadPreparedTables(*database_, image().pool());

@@ -26,6 +26,8 @@ class PrivateView {
     StatementList own_writes;
     std::string_view query;   // The SQL of the read, which must outlive the view.
     bool runs_write = false;  // The statement is a WRITE, whose changes are discarded.
+    // `query` names all tables that the statement uses, so the view needs no others once complete.
+    bool restricts_schema = false;
   };
 
   PrivateView(ShardId shard_id, Definition definition)

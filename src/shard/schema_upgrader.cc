@@ -4,6 +4,7 @@
 #include "common/probe.h"
 #include "common/shard_probe.h"
 #include "io/long_job_group.h"
+#include "replication/empty_shard_cache.h"
 #include "replication/migration_script.h"
 #include "replication/prepared_migration.h"
 #include "shard/schema_recovery.h"
@@ -23,8 +24,6 @@ constexpr int64_t kRetryDelayFactor = 4;
 constexpr int64_t kMinRetryDelayUs = kMicrosecondsPerSecond;
 // The file and the log of this shard, and of one that the worker follows.
 constexpr int64_t kInitialSchemaCopyCount = 4;
-// On a full disk, a DELETE or a fence must still pass the unwritten shards of a small schema.
-constexpr int64_t kMinCheckedSchemaBytes = 256 << 10;
 
 // Any other failure leaves the placement intact: the rows, or the lack of space, have caused it.
 bool IsStorageFault(const Status& status) {
@@ -109,7 +108,7 @@ Status SchemaUpgrader::ReserveInitialSchema(const rpc::SchemaSteps& steps) {
   const storage::DiskBudget& budget = store_.pool()->disk_budget();
   const int64_t available_bytes =
       std::min(budget.GetAvailableBytes(), context_.replicator.GetFollowerAvailableDiskBytes());
-  if (size_bytes >= kMinCheckedSchemaBytes) {
+  if (size_bytes >= kInitialSchemaCopyCount * replication::kMinCheckedSchemaBytes) {
     RETURN_IF_ERROR(budget.CheckWrite(available_bytes - size_bytes, /*enlarges_shard=*/true));
   }
   reservation_.ResizeWithoutRefresh(size_bytes);

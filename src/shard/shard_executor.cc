@@ -405,11 +405,31 @@ std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction
   return step;
 }
 
+std::optional<Step> ShardExecutor::ClaimFollowerSpace(PendingRequest& request,
+                                                      Transaction* transaction,
+                                                      const storage::ExecuteResult& result,
+                                                      replication::FollowerClaimPointer& claim) {
+  // A short write outside a transaction reaches the follower within a round trip.
+  if (!result.ok() || result.added_page_bytes == 0 ||
+      (transaction != nullptr ? transaction->has_ended : !request.is_long)) {
+    return std::nullopt;
+  }
+  constexpr int64_t kCopyCount = 2;  // The log and the file.
+  const Status status =
+      replicator_.ClaimFollowerSpace(transaction != nullptr ? transaction->follower_claim : claim,
+                                     kCopyCount * result.added_page_bytes);
+  if (status.ok()) return std::nullopt;
+  transaction != nullptr ? scheduler_.Invalidate(*transaction) : scheduler_.Revert();
+  return responder_.Fail(request, status);
+}
+
 Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transaction,
                                     storage::ExecuteResult result) {
   if (request.lock_collector && request.request.has_write()) {
     if (const auto step = LockRows(request, transaction, result)) return *step;
   }
+  replication::FollowerClaimPointer claim;
+  if (const auto step = ClaimFollowerSpace(request, transaction, result, claim)) return *step;
   // The missing key may be in a later version of the reference table.
   if (result.status.HasCode(sqlstate::kForeignKeyViolation) && request.references &&
       request.request.reference_version() != 0 &&
@@ -438,6 +458,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     writer_.WriteTransaction(std::move(entry), request, StatementList(std::move(write)),
                              TakeResult(result));
     writer_.NoteChangedKeys(request.key_hashes());
+    writer_.HoldUntilCommit(std::move(claim));
     return Step::kDone;
   }
   if (transaction != nullptr && message.has_write()) {

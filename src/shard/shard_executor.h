@@ -45,6 +45,11 @@ class ShardExecutor {
   // Takes the locks that the execution has needed. If it returns a Step, the execution is undone.
   std::optional<Step> LockRows(PendingRequest& request, Transaction* transaction,
                                const storage::ExecuteResult& result);
+  // Enlarges the claim of `transaction`, or else `claim`. If it returns a Step, the execution is
+  // undone.
+  std::optional<Step> ClaimFollowerSpace(PendingRequest& request, Transaction* transaction,
+                                         const storage::ExecuteResult& result,
+                                         replication::FollowerClaimPointer& claim);
   // Enforces rpc::Write::refuses_later_writes and compares_outcomes.
   std::optional<Step> CheckLaterWrites(PendingRequest& request,
                                        const storage::LockCollector& collector,

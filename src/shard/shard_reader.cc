@@ -39,14 +39,11 @@ ShardReader::ShardReader(LeaderContext& context, SchemaUpgrader& schema_upgrader
 Step ShardReader::RunRead(const RequestPointer& request) {
   if (request->is_cancelled) return responder_.FailCancelled(*request);
   if (request->is_waiting_for_page) return Step::kBlocked;
-  storage::Database* empty_shard = FindEmptyShard(*request);
-  if (empty_shard == nullptr) {
-    if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
-  }
+  if (const auto step = RunIfUnwritten(request)) return *step;
+  if (const auto step = schema_upgrader_.CheckVersions(*request)) return *step;
   if (request->request.has_snapshot()) {
     if (const auto step = RunUnlessLatest(request, /*transaction=*/nullptr)) return *step;
   }
-  if (empty_shard != nullptr) return ExecuteRead(request, *empty_shard, /*visible_lsn=*/0);
   if (!request->is_long && request->key_hashes().empty() &&
       host_.budget_overruns().IsLongStatement(GetStatementId(*request))) {
     // The next poll starts it, because this one may be collecting a batch.
@@ -145,19 +142,32 @@ Step ShardReader::StartView(const RequestPointer& request, PrivateView::Definiti
                             PinnedCommitPointer commit) {
   // Otherwise the next view would replay the same entries again.
   if (store_.applied_lsn() - store_.file_lsn() > kCheapReplayEntryCount) scheduler_.RequestCommit();
-  view.query = request->request.statement().sql();
-  view.runs_write = request->request.has_write();
   snapshot_reads_.Start(request, std::move(view), std::move(commit));
   return Step::kDone;
 }
 
-storage::Database* ShardReader::FindEmptyShard(const PendingRequest& request) {
-  // A write logs the schema first, so a shard at version 0 has no rows.
-  if (store_.state().schema_version() != 0 || request.is_long ||
-      request.request.reference_version() > host_.cluster().reference_version) {
-    return nullptr;
+std::optional<Step> ShardReader::RunIfUnwritten(const RequestPointer& request) {
+  const rpc::Request& message = request->request;
+  // A write of rows logs the schema first, so a shard at version 0 has none.
+  if (store_.state().schema_version() != 0) return std::nullopt;
+  if (message.reference_version() > host_.cluster().reference_version) return Step::kBlocked;
+  replication::EmptyShardCache& cache = host_.empty_shards();
+  storage::Database* database =
+      request->is_long ? nullptr
+                       : cache.GetDatabase(context_.colocation_id, message.schema_version());
+  replication::EmptyShardCache::Image image;
+  if (database == nullptr) {
+    image = cache.GetImage(context_.colocation_id, message.schema_version());
+    if (image.is_building) return Step::kBlocked;
+    if (!image.snapshot) return std::nullopt;
   }
-  return host_.empty_shards().GetDatabase(context_.colocation_id, request.request.schema_version());
+  if (PinnedCommitPointer commit; message.has_snapshot()) {
+    if (const auto step = snapshot_resolver_.ResolveRead(*request, commit)) return step;
+  }
+  if (database != nullptr) return ExecuteRead(request, *database, /*visible_lsn=*/0);
+  if (!snapshot_reads_.HasCapacityFor(*request)) return Step::kBlocked;
+  snapshot_reads_.Start(request, {.image = std::move(image.snapshot)}, /*commit=*/nullptr);
+  return Step::kDone;
 }
 
 Step ShardReader::ExecuteRead(const RequestPointer& request, storage::Database& database,

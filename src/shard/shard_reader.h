@@ -22,6 +22,8 @@ class ShardReader {
   bool HasMarkedSnapshotReads() const { return snapshot_reads_.HasMarked(); }
 
   Step RunRead(const RequestPointer& request);
+  // Returns nothing unless the shard has no tables yet, and shared empty ones can answer the read.
+  std::optional<Step> RunIfUnwritten(const RequestPointer& request);
   // Runs a read on the frozen commit, or blocks it if it needs the state.
   Step RunOnFrozenCommit(const RequestPointer& request);
   // For a READ with a snapshot, of `transaction` unless that is null. Returns nothing if the
@@ -40,8 +42,6 @@ class ShardReader {
   void CloseUnusedSnapshot();
 
  private:
-  // Returns the shared empty database if it can answer the read, or null.
-  storage::Database* FindEmptyShard(const PendingRequest& request);
   Step ExecuteRead(const RequestPointer& request, storage::Database& database, Lsn visible_lsn);
   // Makes reader_ show `image`, the commit at `lsn`. Returns false if that needs the disk.
   bool OpenReader(const storage::ShardSnapshot& image, Lsn lsn);

@@ -71,7 +71,7 @@ struct SnapshotReads::Read {
     }
     has_part = true;
   }
-  // Each view parses the whole schema. A refusal becomes the read's last part.
+  // Each view has its own parsed schema. A refusal becomes the read's last part.
   bool ChargeSchema() {
     Status status = schema_memory.Resize(view->database().MeasureSchemaBytes());
     if (status.ok()) return true;
@@ -125,6 +125,10 @@ void SnapshotReads::Start(RequestPointer request, PrivateView::Definition view,
   read->commit = std::move(commit);
   read->has_open_snapshot = host_.snapshots().Contains(read->request->GetSnapshotKey());
   read->is_long = read->request->is_long || view.own_writes.is_long();
+  view.query = read->request->request.statement().sql();
+  view.runs_write = read->request->request.has_write();
+  // A LockCollector runs the queries of its rules.
+  view.restricts_schema = !view.runs_write && !read->request->lock_collector;
   read->view.emplace(store_.shard_id(), std::move(view));
   read->references = read->request->GetReferences(host_.cluster());
   if (const auto earlier_attempt = std::exchange(reads_[read->key()], read))

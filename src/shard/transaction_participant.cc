@@ -175,7 +175,9 @@ Status TransactionParticipant::AddWrite(Transaction& transaction, storage::Logge
     RETURN_IF_ERROR(CheckProcessMemory(0));
   }
   RETURN_IF_ERROR(transaction.writes.AddWrite(std::move(write), store_.pool()));
-  transaction.write_ends.push_back({transaction.writes.size(), request_bytes});
+  const replication::FollowerClaimPointer& claim = transaction.follower_claim;
+  transaction.write_ends.push_back(
+      {transaction.writes.size(), request_bytes, claim ? claim->size_bytes() : 0});
   transaction.is_long |= transaction.writes.is_long();
   return {};
 }
@@ -243,6 +245,7 @@ Step TransactionParticipant::RunCommit(PendingRequest& request) {
   }
   writer_.WriteTransaction(std::move(entry), request, std::exchange(transaction->writes, {}));
   writer_.NoteChangedKeys(GetLockedKeys(*transaction));
+  writer_.HoldUntilCommit(std::move(transaction->follower_claim));
   EndTransaction(*transaction);
   return Step::kDone;
 }
@@ -364,6 +367,7 @@ Step TransactionParticipant::LogCommitPrepared(const PendingRequest& request,
   KINTSUGI_PROBE("transaction.prepared_commit_logged");
   writer_.Write(std::move(entry), &request);
   writer_.NoteChangedKeys(GetLockedKeys(transaction));
+  writer_.HoldUntilCommit(std::move(transaction.follower_claim));
   EndTransaction(transaction);
   return Step::kDone;
 }
@@ -421,6 +425,8 @@ Step TransactionParticipant::RunForget(const PendingRequest& request) {
 Status TransactionParticipant::RollBackWrites(Transaction& transaction, size_t write_count) {
   if (write_count >= transaction.write_ends.size()) return {};
   transaction.write_ends.resize(write_count);
+  if (transaction.follower_claim)
+    transaction.follower_claim->Resize(transaction.GetLastWriteEnd().claimed_bytes);
   const size_t statement_count = transaction.GetLastWriteEnd().statement_count;
   if (statement_count < transaction.writes.size()) scheduler_.Invalidate(transaction);
   Status status = transaction.writes.Truncate(statement_count);

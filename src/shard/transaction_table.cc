@@ -91,6 +91,7 @@ void TransactionTable::End(Transaction& transaction) {
   if (release_handler_) release_handler_(transaction);
   transaction.registration = nullptr;
   transaction.lock_share = nullptr;
+  transaction.follower_claim = nullptr;
   transactions_.erase(transaction.key());
 }
 

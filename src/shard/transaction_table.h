@@ -24,6 +24,7 @@ struct Transaction {
   struct WriteEnd {
     size_t statement_count = 0;
     uint64_t request_bytes = 0;
+    int64_t claimed_bytes = 0;
   };
 
   WriteEnd GetLastWriteEnd() const { return write_ends.empty() ? WriteEnd() : write_ends.back(); }
@@ -39,6 +40,7 @@ struct Transaction {
   // reserves it. The pool owns the budget.
   std::shared_ptr<storage::PagePool> reservation_pool;
   std::unique_ptr<storage::DiskReservation> entry_reservation;
+  replication::FollowerClaimPointer follower_claim;  // Null until it enlarges the shard.
   std::vector<WriteEnd> write_ends;  // One for each of those WRITEs.
   bool is_long = false;            // Undoing or repeating `writes` is too slow for the event loop.
   bool was_repeated = false;       // It was long when the shard's connection repeated `writes`.

@@ -21,7 +21,12 @@ constexpr int kMaxRoundCount = 4;
 constexpr int kMaxFailureCount = 2;
 // A view takes a connection and, at times, a thread. So few transactions of a worker get one, and
 // those that are cheaper to repeat leave half of the views to large ones.
-constexpr int kMaxViewCount = 8;
+constexpr size_t kMaxViewCount = 8;
+// Another transaction may take the slot of a view that has been unused for this long, and for a
+// multiple of the time that it took to build. So rebuilding never dominates its owner's time.
+const ShrinkableLimit<int64_t> kMinIdleDurationUs("transaction_view.min_idle_duration_us",
+                                                  kMicrosecondsPerSecond, 1000);
+constexpr int64_t kIdleDurationPerBuildDuration = 2;
 // A view keeps a copy of each page that others change. Beyond these sizes it is built again.
 const ShrinkableLimit<uint64_t> kMaxSmallCopyBytes("transaction_view.max_small_copy_bytes", 4 << 20,
                                                    8 << 10);
@@ -37,6 +42,10 @@ const ShrinkableLimit<uint64_t> kMaxSnapshotResultBytes(
     "transaction_view.max_snapshot_result_bytes", 4 << 20, 128);
 
 using RecordReader = std::function<Result<std::vector<storage::LogRecord>>()>;
+
+size_t GetViewLimit(const Transaction& transaction) {
+  return transaction.writes.is_large() ? kMaxViewCount : kMaxViewCount / 2;
+}
 
 RecordReader PrepareRead(Host& host, ShardId shard_id, const TransactionView& view, Lsn last_lsn) {
   if (view.applied_lsn() >= last_lsn) return [] { return std::vector<storage::LogRecord>(); };
@@ -75,7 +84,7 @@ struct SnapshotRead {
 
 struct TransactionViews::Entry {
   std::shared_ptr<Transaction> transaction;
-  std::shared_ptr<void> token;
+  std::shared_ptr<replication::ViewSlots::Slot> slot;
   int failure_count = 0;  // Since its last statement.
   bool has_overrun_budget = false;
 
@@ -91,7 +100,21 @@ struct TransactionViews::Entry {
   int round_count = 0;    // Since its last statement.
   Lsn round_end_lsn = 0;  // Zero between rounds.
   Lsn built_lsn = 0;      // The end of its first round, or zero before that.
+  int64_t creation_time_us = 0;
+  int64_t build_duration_us = 0;  // Until then.
 };
+
+void TransactionViews::BeginUse(Entry& entry) {
+  entry.is_busy = true;
+  entry.slot->idle_time_us = INT64_MAX;
+}
+
+void TransactionViews::EndUse(Entry& entry) {
+  entry.is_busy = false;
+  entry.slot->idle_time_us =
+      host_.loop().GetMonotonicTimeUs() +
+      std::max(kMinIdleDurationUs.value(), kIdleDurationPerBuildDuration * entry.build_duration_us);
+}
 
 TransactionViews::~TransactionViews() {
   for (const auto& [transaction, entry] : entries_) DiscardView(*entry);
@@ -114,9 +137,10 @@ bool TransactionViews::MayUseView(const Transaction& transaction) const {
       context_.scheduler.IsResident(transaction)) {
     return false;
   }
-  if (const Entry* entry = FindEntry(transaction)) return entry->failure_count < kMaxFailureCount;
-  const int64_t view_count = host_.transaction_view_token().use_count() - 1;
-  return view_count < (transaction.writes.is_large() ? kMaxViewCount : kMaxViewCount / 2);
+  const Entry* entry = FindEntry(transaction);
+  if (entry != nullptr && !entry->slot->is_revoked) return entry->failure_count < kMaxFailureCount;
+  return host_.view_slots().CanAcquire(GetViewLimit(transaction),
+                                       host_.loop().GetMonotonicTimeUs());
 }
 
 bool TransactionViews::ShouldUseView(const Transaction& transaction) const {
@@ -134,10 +158,14 @@ bool TransactionViews::HasOverrunBudget(const Transaction& transaction) const {
 const TransactionViews::EntryPointer& TransactionViews::AddWaiter(
     const RequestPointer& request, const std::shared_ptr<Transaction>& transaction) {
   EntryPointer& entry = entries_[transaction.get()];
-  if (!entry) {
-    entry = std::make_shared<Entry>(
-        Entry{.transaction = transaction, .token = host_.transaction_view_token()});
+  if (!entry) entry = std::make_shared<Entry>(Entry{.transaction = transaction});
+  if (!entry->slot || entry->slot->is_revoked) {
+    const auto [slot, revoked_shard_id] = host_.view_slots().Acquire(
+        store_.shard_id(), GetViewLimit(*transaction), host_.loop().GetMonotonicTimeUs());
+    entry->slot = slot;
+    if (revoked_shard_id != 0) host_.SchedulePoll(revoked_shard_id);
   }
+  if (!entry->is_busy) EndUse(*entry);
   entry->waiter = request;
   if (entry->read && entry->read->request != request) entry->read = nullptr;
   return entry;
@@ -168,6 +196,7 @@ void TransactionViews::CreateView(Entry& entry, replication::PinnedCommitPointer
   entry.view =
       std::make_shared<TransactionView>(store_.shard_id(), commit->image, commit->file_lsn);
   entry.commit = std::move(commit);
+  entry.creation_time_us = host_.loop().GetMonotonicTimeUs();
   entry.is_cancelled = std::make_shared<std::atomic<bool>>(false);
 }
 
@@ -249,7 +278,7 @@ void TransactionViews::StartCatchUp(const PendingRequest& request, const EntryPo
   };
   // `view` lets a discarded one be freed in the background.
   auto finish = [this, entry, view = entry->view, last_lsn, status, read = entry->read]() mutable {
-    entry->is_busy = false;
+    EndUse(*entry);
     context_.queues.RequestWake();
     host_.SchedulePoll(store_.shard_id());
     if (!entry->view) {
@@ -266,10 +295,12 @@ void TransactionViews::StartCatchUp(const PendingRequest& request, const EntryPo
     } else if (entry->view->applied_lsn() == last_lsn) {
       if (!read) ++entry->round_count;
       entry->round_end_lsn = 0;
-      if (entry->built_lsn == 0) entry->built_lsn = last_lsn;
+      if (entry->built_lsn != 0) return;
+      entry->built_lsn = last_lsn;
+      entry->build_duration_us = host_.loop().GetMonotonicTimeUs() - entry->creation_time_us;
     }
   };
-  entry->is_busy = true;
+  BeginUse(*entry);
   const uint64_t group_id = long_job_group::MakeStatementId(request.GetJobGroupId(),
                                                             !entry->read || ServesWrite(request));
   Callback done = lifetime_.Guard(std::move(finish));
@@ -297,7 +328,7 @@ void TransactionViews::Execute(const RequestPointer& request, const Transaction&
       outcome->result = view->Execute(request->request.statement(), options);
   };
   auto finish = [this, entry, outcome, handle_result = std::move(handle_result)]() mutable {
-    entry->is_busy = false;
+    EndUse(*entry);
     std::optional<storage::ExecuteResult>& result = outcome->result;
     if (!outcome->status.ok()) {
       ++entry->failure_count;
@@ -316,7 +347,7 @@ void TransactionViews::Execute(const RequestPointer& request, const Transaction&
     entry->view->KeepWrite(writes.size());
   };
   const bool is_long = request->is_long || NeedsLongCatchUp(*entry);
-  entry->is_busy = true;
+  BeginUse(*entry);
   store_.RunInBackground(
       std::move(work), lifetime_.Guard(std::move(finish)), ConnectionOwner::kLongStatement,
       is_long ? std::optional(long_job_group::MakeConnectionOwnerId(request->GetJobGroupId()))
@@ -345,7 +376,7 @@ void TransactionViews::Poll() {
     Entry& entry = *item.second;
     const Transaction& transaction = *entry.transaction;
     const bool is_obsolete = transaction.has_ended || transaction.is_prepared ||
-                             context_.scheduler.IsResident(transaction);
+                             context_.scheduler.IsResident(transaction) || entry.slot->is_revoked;
     if (is_obsolete || IsExpired(entry)) DiscardView(entry);
     return is_obsolete;
   });

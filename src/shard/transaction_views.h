@@ -53,6 +53,9 @@ class TransactionViews {
   const Entry* FindEntry(const Transaction& transaction) const;
   const EntryPointer& AddWaiter(const RequestPointer& request,
                                 const std::shared_ptr<Transaction>& transaction);
+  // These set `entry.is_busy`, and the time from which another transaction may take its slot.
+  static void BeginUse(Entry& entry);
+  void EndUse(Entry& entry);
   // Makes the view follow the transaction's rollbacks, or discards it.
   void TruncateView(Entry& entry);
   // Discards the view if catching up to `commit`, which may be null, would copy too many pages.

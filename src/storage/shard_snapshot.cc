@@ -115,10 +115,13 @@ uint64_t ShardSnapshot::GetSizeBytes() const {
 
 uint64_t ShardSnapshot::GetRetainedBytes() const { return pages_->GetRetainedBytes(); }
 
-Result<std::unique_ptr<Database>> ShardSnapshot::OpenReader() const {
+Result<std::unique_ptr<Database>> ShardSnapshot::OpenReader(std::string_view only_query) const {
   ASSIGN_OR_RETURN(auto connection, SqliteConnection::Open(pool_, pages_, nullptr));
-  ShareCache(*connection);
-  return std::make_unique<Database>(std::move(connection));
+  auto database = std::make_unique<Database>(std::move(connection));
+  // Setting the size of its cache would load the whole schema.
+  if (!only_query.empty()) RETURN_IF_ERROR(database->RestrictSchema(only_query));
+  ShareCache(database->connection());
+  return database;
 }
 
 Result<std::unique_ptr<Database>> ShardSnapshot::OpenPrivateWriter() const {

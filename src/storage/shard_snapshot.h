@@ -34,8 +34,9 @@ class ShardSnapshot {
   // The size of the old pages that it keeps.
   uint64_t GetRetainedBytes() const;
 
-  // Opens a read-only connection, in about 100 us. It keeps the snapshot's pages alive.
-  Result<std::unique_ptr<Database>> OpenReader() const;
+  // Opens a read-only connection, in about 100 us. It keeps the snapshot's pages alive. Unless
+  // `only_query` is empty, see Database::RestrictSchema.
+  Result<std::unique_ptr<Database>> OpenReader(std::string_view only_query = {}) const;
   // The same for a writable connection whose changes nothing else sees. They overflow into the
   // pool.
   Result<std::unique_ptr<Database>> OpenPrivateWriter() const;

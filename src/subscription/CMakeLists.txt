@@ -1,1 +1,1 @@
-kintsugi_library(subscription kintsugi_catalog ${libpq_path})
+kintsugi_library(subscription kintsugi_catalog kintsugi_io ${libpq_path})

@@ -4,9 +4,9 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <thread>
 
 #include "common/log.h"
+#include "io/thread_stacks.h"
 #include "subscription/change_applier.h"
 #include "subscription/initial_copy.h"
 #include "subscription/source.h"
@@ -72,12 +72,6 @@ class Worker::Thread {
     return status_;
   }
 
- private:
-  catalog::CatalogPtr GetCatalog() const {
-    const std::lock_guard lock(mutex_);
-    return catalog_;
-  }
-
   void RecordError(const Error& error) {
     const std::string text = fmt::format("{}: {}{}{}", error.sqlstate, error.message,
                                          error.detail.empty() ? "" : ". ", error.detail);
@@ -87,6 +81,12 @@ class Worker::Thread {
     // The message may have a row's values.
     LOG_WARNING("subscription failed; see pg_stat_subscription", "subscription",
                 subscription_.name(), "sqlstate", error.sqlstate);
+  }
+
+ private:
+  catalog::CatalogPtr GetCatalog() const {
+    const std::lock_guard lock(mutex_);
+    return catalog_;
   }
 
   void RecordProgress(const char* phase, uint64_t row_count) {
@@ -210,8 +210,13 @@ class Worker::Thread {
 Worker::Worker(const catalog::Subscription& subscription, catalog::CatalogPtr catalog,
                BlockingClient::Parameters login)
     : thread_(std::make_shared<Thread>(subscription, std::move(catalog), std::move(login),
-                                       stop_.get_token())) {
-  std::thread([thread = thread_] { thread->Run(); }).detach();
+                                       stop_.get_token())) {}
+
+void Worker::StartUnlessRunning() {
+  if (is_running_) return;
+  const Status status = StartDetachedThread([thread = thread_] { thread->Run(); });
+  is_running_ = status.ok();
+  if (!is_running_) thread_->RecordError(status.error());
 }
 
 void Worker::SetCatalog(catalog::CatalogPtr catalog) { thread_->SetCatalog(std::move(catalog)); }

@@ -36,6 +36,8 @@ class Worker {
   Worker& operator=(const Worker&) = delete;
   ~Worker() { stop_.request_stop(); }
 
+  // A failure shows in the status. Call it periodically.
+  void StartUnlessRunning();
   void SetCatalog(catalog::CatalogPtr catalog);
   WorkerStatus GetStatus() const;
 
@@ -44,6 +46,7 @@ class Worker {
 
   std::stop_source stop_;
   std::shared_ptr<Thread> thread_;
+  bool is_running_ = false;
 };
 
 }  // namespace kintsugi::subscription

@@ -19,6 +19,9 @@ constexpr int64_t kEarlyAppendTimeoutUs = 100 * kMicrosecondsPerMillisecond;
 const ShrinkableLimit<size_t> kMaxEarlyAppendBytes("peer.max_early_append_bytes", 8 << 20, 2 << 10);
 // As long as a cutover waits for a target that acknowledges nothing.
 constexpr int64_t kTargetTimeoutFactor = 5;
+constexpr int64_t kClaimUnitBytes = 256 << 10;
+// Below this share of the space, a leader learns of others' claims only with its next reply.
+constexpr int64_t kLargeClaimDivisor = 4;
 
 }  // namespace
 
@@ -80,7 +83,34 @@ void PeerNetwork::FillPosition(rpc::ResponseBatch::PeerPosition& peer) const {
   peer.set_durable_position(found->second.durable_position);
 }
 
+// Most transactions claim a page or two, and must not make the follower sum all claims.
+int64_t PeerNetwork::GetRoundedClaimBytes(NodeId node_id) {
+  return host_.follower_claims().GetClaimedBytes(node_id) / kClaimUnitBytes * kClaimUnitBytes;
+}
+
+void PeerNetwork::SendClaims() {
+  checked_claim_bytes_ = host_.follower_claims().GetSumOfClaims();
+  for (auto& [node_id, link] : links_) {
+    if (link.channel && GetRoundedClaimBytes(node_id) != link.sent_claim_bytes)
+      GetLinkForOutput(node_id);
+  }
+}
+
+void PeerNetwork::UpdateReceivedClaims() {
+  const int64_t old_bytes = std::exchange(received_claim_bytes_, 0);
+  for (const auto& [id, incoming] : incoming_) received_claim_bytes_ += incoming.claimed_disk_bytes;
+  const int64_t larger_bytes = std::max(old_bytes, received_claim_bytes_);
+  if (old_bytes == received_claim_bytes_ ||
+      larger_bytes < disk_budget_.GetAvailableBytes() / kLargeClaimDivisor) {
+    return;
+  }
+  for (const auto& [id, incoming] : incoming_) FindReply(id);
+}
+
 void PeerNetwork::Flush() {
+  if (std::abs(host_.follower_claims().GetSumOfClaims() - checked_claim_bytes_) >= kClaimUnitBytes)
+    SendClaims();
+  if (std::exchange(has_new_claims_, false)) UpdateReceivedClaims();
   std::erase_if(links_with_output_, [this](Link* link) { return SendBatch(*link); });
   if (!links_with_output_.empty()) scheduler_.RequestTicks();
   ++round_;
@@ -88,7 +118,8 @@ void PeerNetwork::Flush() {
     const auto found = incoming_.find(id);
     if (found == incoming_.end()) continue;
     Incoming& incoming = found->second;
-    incoming.reply.set_available_disk_bytes(disk_budget_.GetReportedBytes());
+    incoming.reply.set_available_disk_bytes(
+        disk_budget_.GetReportedBytes(received_claim_bytes_ - incoming.claimed_disk_bytes));
     if (!incoming.reply.results().empty()) {
       incoming.reply.set_durable_position(host_.log().GetDurablePosition());
       incoming.reply.set_incarnation(host_.cluster().own_incarnation);
@@ -186,6 +217,8 @@ int64_t PeerNetwork::GetAvailableDiskBytes(NodeId node_id) const {
 }
 
 void PeerNetwork::RefreshDiskSpace(int64_t threshold_bytes) {
+  SendClaims();
+  UpdateReceivedClaims();  // A leader may have disconnected.
   for (const auto& [node_id, link] : links_) {
     if (link.channel && link.available_disk_bytes < threshold_bytes) ProbePeer(node_id);
   }
@@ -237,6 +270,8 @@ bool PeerNetwork::SendBatch(Link& link) {
          .on_close = [this, &link](const Status& reason) { FailLink(link, reason.ToString()); }});
   }
   link.batch.set_sender_node_id(cluster_.own_node_id);
+  link.sent_claim_bytes = GetRoundedClaimBytes(link.node_id);
+  link.batch.set_claimed_disk_bytes(link.sent_claim_bytes);
   link.channel->Send(link.batch);
   link.batch.Clear();
   link.has_output = false;
@@ -295,7 +330,13 @@ void PeerNetwork::HandleBatch(replication::ConnectionId connection_id, std::stri
     return;
   }
   const NodeId sender_node_id = received_batch_.sender_node_id();
-  incoming_.at(connection_id).node_id = sender_node_id;
+  Incoming& incoming = incoming_.at(connection_id);
+  incoming.node_id = sender_node_id;
+  if (const int64_t claimed_bytes = received_batch_.claimed_disk_bytes();
+      std::exchange(incoming.claimed_disk_bytes, claimed_bytes) != claimed_bytes) {
+    has_new_claims_ = true;
+    scheduler_.RequestOutput();
+  }
   for (const rpc::Append& append : received_batch_.appends()) {
     if (!IsEarly(append) || !HoldAppend(connection_id, append))
       DispatchAppend(connection_id, append);

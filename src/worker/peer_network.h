@@ -83,6 +83,7 @@ class PeerNetwork : public replication::PeerTransport {
     int64_t silent_since_us = 0;
     int64_t last_receive_time_us = 0;
     int64_t available_disk_bytes = INT64_MAX;
+    int64_t sent_claim_bytes = 0;
     // As of the peer's last results.
     Incarnation incarnation = 0;
     uint64_t durable_position = 0;
@@ -90,6 +91,7 @@ class PeerNetwork : public replication::PeerTransport {
   struct Incoming {
     std::unique_ptr<rpc::Channel> channel;
     NodeId node_id = 0;  // Zero before the first batch.
+    int64_t claimed_disk_bytes = 0;
     rpc::PeerReply reply;
     bool has_output = false;
   };
@@ -109,6 +111,11 @@ class PeerNetwork : public replication::PeerTransport {
   bool IsOnlyRepairTarget(NodeId node_id);
   Link& GetLinkForOutput(NodeId node_id);
   void AwaitConfirmation(Link& link);
+  int64_t GetRoundedClaimBytes(NodeId node_id);
+  // Sends a batch to each peer for which that has changed.
+  void SendClaims();
+  // Sums the claims of all leaders. If they take much of the space, each leader gets a reply.
+  void UpdateReceivedClaims();
   // Returns false if the link must wait before it reconnects.
   bool SendBatch(Link& link);
   void HandleReply(Link& link, std::string_view message);
@@ -122,6 +129,9 @@ class PeerNetwork : public replication::PeerTransport {
   void DispatchAppend(replication::ConnectionId connection_id, const rpc::Append& append);
   rpc::PeerReply* FindReply(replication::ConnectionId connection_id);
 
+  int64_t checked_claim_bytes_ = 0;  // FollowerClaims::GetSumOfClaims() at the last SendClaims().
+  int64_t received_claim_bytes_ = 0;
+  bool has_new_claims_ = false;
   replication::Host& host_;
   Scheduler& scheduler_;
   const rpc::Credentials& credentials_;

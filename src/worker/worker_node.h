@@ -110,7 +110,7 @@ class WorkerNode : public replication::Host {
   std::unique_ptr<storage::StatementLog> log_;
   replication::SnapshotRegistry snapshots_{static_cast<uint64_t>(config_.snapshot_retention_bytes)};
   ClusterMetadata cluster_{loop_, snapshots_, [this] { placements_.Tick(); }};
-  replication::EmptyShardCache empty_shards_{cluster_};
+  replication::EmptyShardCache empty_shards_{loop_, cluster_, directory_};
   rpc::FencingTokens fencing_tokens_;
   Scheduler scheduler_;
   repair::CopyService copies_;

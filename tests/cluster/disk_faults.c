@@ -10,8 +10,11 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <ftw.h>
+#include <limits.h>
 #include <pthread.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -59,6 +62,17 @@ int fstatvfs(int descriptor, struct statvfs* space) {
   return statvfs("", space);
 }
 
+// The command that starts a node also has this library, and writes its own files.
+static int IsOnVolume(int descriptor) {
+  char link[32];
+  char path[PATH_MAX] = {0};
+  char directory[PATH_MAX];
+  snprintf(link, sizeof(link), "/proc/self/fd/%d", descriptor);
+  return readlink(link, path, sizeof(path) - 1) < 0 ||
+         realpath(getenv("DISK_FAULTS_DIRECTORY"), directory) == NULL ||
+         strncmp(path, directory, strlen(directory)) == 0;
+}
+
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   struct stat attributes;
   if (fstat(descriptor, &attributes) != 0) return -1;
@@ -72,7 +86,7 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   const int is_full = growth_bytes > granted_bytes;
   if (!is_full && growth_bytes > 0) granted_bytes -= growth_bytes;
   pthread_mutex_unlock(&mutex);
-  if (!is_full) return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+  if (!is_full || !IsOnVolume(descriptor)) return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
   errno = ENOSPC;
   return -1;
 }

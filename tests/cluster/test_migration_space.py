@@ -130,12 +130,23 @@ def test_unwritten_shards_with_large_checks_are_readable_on_a_small_disk(start_o
     cluster.query("DELETE FROM notes")
 
 
-@mark_open_bug("unwritten-shards-need-space")
 def test_unwritten_shards_with_large_indexes_are_readable_on_a_small_disk(start_on_small_volumes):
     cluster = start_on_small_volumes()
     fail_first_write(cluster, "CREATE INDEX ON notes (id) WHERE body <> repeat('x', 400000)")
+    assert cluster.query_value("SELECT count(*) FROM notes") == 0
+
+
+@mark_open_bug("unwritten-shards-need-space", is_strict=True)
+def test_a_mass_delete_passes_unwritten_shards_on_a_small_disk(start_on_small_volumes):
+    cluster = start_on_small_volumes()
+    cluster.query("CREATE TABLE notes (id int, body text); "
+                  "SELECT create_distributed_table('notes', 'id', shard_count => 256)")
+    cluster.query("INSERT INTO notes SELECT id FROM generate_series(1, 3000000) id WHERE "
+                  "get_shard_id_for_distribution_column('notes', id) = "
+                  "get_shard_id_for_distribution_column('notes', 1) LIMIT 10100")
+    cluster.query("CREATE INDEX ON notes (id) WHERE body <> repeat('x', 400000)")
     try:
-        cluster.query("SELECT count(*) FROM notes")
+        cluster.query("DELETE FROM notes")
     except errors.DiskFull as error:
         expect_fixed(False, str(error))
 

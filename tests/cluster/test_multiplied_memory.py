@@ -19,15 +19,17 @@ from open_bugs import expect_fixed, mark_open_bug
 from process_status import read_peak_memory_bytes
 
 NODE_LIMIT_BYTES = 64 * MIB
+NO_TEMPORARY_SPACE = {"max_statement_temporary_bytes": MIB}
 LARGE_CONSTANT = "repeat('x', 900000)"
 BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 READ_DEPOTS = "SELECT max(content::int) FROM depots"
 
 
 @pytest.fixture
-def cluster(start_cluster):
+def cluster(start_cluster, request):
     cluster = start_cluster(coordinators=1, workers=1, racks=1, cache_size_bytes=8 * MIB,
-                            max_node_memory_bytes=NODE_LIMIT_BYTES, failure_timeout_ms=10_000)
+                            max_node_memory_bytes=NODE_LIMIT_BYTES, failure_timeout_ms=10_000,
+                            **getattr(request, "param", {}))
     yield cluster
     assert cluster.list_placement_faults() == []
 
@@ -104,6 +106,49 @@ def test_unfinished_messages_are_charged(cluster, connect):
 
 
 @pytest.mark.parametrize("session_count, size_bytes", [(40, 9_999_999), (60, 6_000_000)])
+def test_unread_results_leave_the_memory_to_others(cluster, connect, session_count, size_bytes):
+    create_table(cluster, "items")
+    cluster.query("INSERT INTO items VALUES (1, 'x')")
+    sql = f"SELECT repeat(content, {size_bytes}) FROM items WHERE id = 1"
+    connection = connect()
+    clients = [connect().pgconn for _ in range(session_count)]
+    with assert_growth_below(cluster, "coordinator-1", 200 * MIB):
+        for client in clients:
+            client.send_query(f"{sql}; SELECT 'next'".encode())
+            wait_for_response(client)
+            wait_until(lambda: not connection.execute(
+                "SELECT FROM pg_stat_activity WHERE pid = %s AND state = 'active'",
+                [client.backend_pid]).fetchall(), 30, "the end of the unread statement")
+        assert connection.execute(sql).fetchall() == [("x" * size_bytes,)]
+        for client in reversed(clients):
+            assert client.get_result().get_value(0, 0) == b"x" * size_bytes
+            assert client.get_result().get_value(0, 0) == b"next"
+
+
+@mark_open_bug("unread-rows-take-statement-memory")
+def test_unread_results_of_several_large_rows_leave_the_memory_to_others(cluster, connect):
+    create_table(cluster, "items")
+    cluster.query("INSERT INTO items VALUES (1, 'x')")
+    sql = "SELECT repeat(content, 9000000 + n) FROM items, generate_series(1, 4) n WHERE id = 1"
+    for _ in range(12):
+        client = connect().pgconn
+        client.send_query(sql.encode())
+        wait_for_response(client)
+    expect_fixed(try_execute(connect(), sql), "the unread rows have taken the memory")
+
+
+def test_spooled_rows_keep_their_order(cluster):
+    create_table(cluster, "items")
+    cluster.query("INSERT INTO items VALUES (1, 'x')")
+    sizes = [9_000_000, 10, 6_000_000, 600_000, 6_000_000, 9_000_000, 1, 2]
+    rows = cluster.query(
+        "SELECT repeat(content || n, size / 2) FROM items, unnest(%s::int[]) "
+        "WITH ORDINALITY sizes(size, n) WHERE id = 1", [sizes])
+    assert rows == [(f"x{n}" * (size // 2),) for n, size in enumerate(sizes, 1)]
+
+
+@pytest.mark.parametrize("cluster", [NO_TEMPORARY_SPACE], indirect=True)
+@pytest.mark.parametrize("session_count, size_bytes", [(40, 9_999_999), (60, 6_000_000)])
 def test_unread_results_of_queries_are_bounded(cluster, connect, session_count, size_bytes):
     create_table(cluster, "items")
     cluster.query("INSERT INTO items VALUES (1, 'x')")
@@ -119,6 +164,7 @@ def test_unread_results_of_queries_are_bounded(cluster, connect, session_count, 
     wait_until(lambda: try_execute(connection, sql), 30)
 
 
+@pytest.mark.parametrize("cluster", [NO_TEMPORARY_SPACE], indirect=True)
 def test_unread_results_are_charged(cluster, connect):
     create_table(cluster, "items")
     cluster.query("INSERT INTO items VALUES (1, 'x')")
@@ -448,7 +494,6 @@ def test_the_schemas_of_unfinished_reads_are_charged(cluster, connect):
         start_unfinished_reads(cluster, connect, 30)
 
 
-@mark_open_bug("concurrent-scans-are-refused")
 def test_idle_threads_release_their_stacks(cluster):
     create_table(cluster, "items")
     cluster.query("INSERT INTO items VALUES (1, 'x')")
@@ -457,11 +502,10 @@ def test_idle_threads_release_their_stacks(cluster):
     query = "SELECT count(*) FROM items, generate_series(1, 2999999) WHERE id = 1"
     with ThreadPoolExecutor(40) as executor:
         assert list(executor.map(cluster.query_value, [query] * 40)) == [2999999] * 40
-    added_count = len(os.listdir(task_directory)) - initial_count
-    expect_fixed(added_count < 10, f"{added_count} idle threads count toward RLIMIT_DATA")
+    wait_until(lambda: len(os.listdir(task_directory)) < initial_count + 10, 60,
+               "the end of the idle threads")
 
 
-@mark_open_bug("concurrent-scans-are-refused")
 def test_the_schemas_of_reads_are_refused_only_near_the_resource_limit(cluster, connect):
     query = "SELECT count(*) FROM items, generate_series(1, 999999) WHERE id = 1"
     fill_shard_schemas(cluster, f"CHECK ({{0}} IN {tuple(range(30))})", shard_count=4)
@@ -469,12 +513,29 @@ def test_the_schemas_of_reads_are_refused_only_near_the_resource_limit(cluster, 
     limit_growth(cluster, "worker-1", 900 * MIB)
     with assert_growth_below(cluster, "worker-1", 900 * MIB):
         start_unfinished_reads(cluster, connect, 8)
-        rows = None
-        with contextlib.suppress(errors.OutOfMemory):
-            rows = cluster.query(query)
+        assert cluster.query_value(query) == 999999
         start_unfinished_reads(cluster, connect, 60)
     assert cluster.query_value("SELECT id FROM items WHERE id = 1") == 1
-    expect_fixed(rows, "the ninth concurrent scan got 53200")
+
+
+def test_reads_that_replay_writes_keep_only_the_schema_of_their_tables(cluster, connect):
+    fill_shard_schemas(cluster, f"CHECK ({{0}} IN {tuple(range(30))})", shard_count=4)
+    cluster.query("INSERT INTO items VALUES (1, repeat('x', 1000))")
+    clients = []
+    for index in range(20):
+        connection = connect()
+        connection.execute(BEGIN_SNAPSHOT)
+        connection.execute("SELECT count(*) FROM items")
+        clients.append(connection.pgconn)
+        cluster.query("INSERT INTO wide0 VALUES (%s)", [index])
+        cluster.query("UPDATE items SET content = repeat(%s, 1000) WHERE id = 1", [str(index % 10)])
+    for client in clients:
+        client.send_query(b"SELECT content FROM items, generate_series(1, 29999) WHERE id = 1")
+        wait_for_response(client)
+    for index, client in enumerate(clients):
+        result = client.get_result()
+        assert result.ntuples == 29999, result.error_message
+        assert result.get_value(0, 0) == (str((index - 1) % 10) if index else "x").encode() * 1000
 
 
 def test_the_indexes_of_reference_rows_are_evicted(cluster, connect):

@@ -1,12 +1,14 @@
 """A node keeps running when RLIMIT_DATA leaves no address space outside its allocator."""
 
-import contextlib
+import re
+import resource
+from pathlib import Path
 
-import psycopg
 import pytest
+from psycopg import errors
 
+from harness import run_kintsugi, wait_until
 from limit_checks import MIB, create_table
-from open_bugs import expect_fixed, mark_open_bug
 from test_multiplied_memory import limit_growth
 
 
@@ -46,14 +48,34 @@ def test_the_page_cache_grows_without_a_mapping_of_its_own(cluster):
     assert cluster.query_value("SELECT sum(length(content)) FROM items") == 2000 * 2100
 
 
-@mark_open_bug("retained-address-space-aborts-nodes")
 def test_small_allocations_reuse_the_addresses_of_large_ones(cluster):
     create_table(cluster, "items")
     allocate_and_free(cluster, 2, 200 * MIB)
-    with contextlib.suppress(psycopg.OperationalError):
-        copy_rows_at_limit(cluster)
-    log_path = cluster.directory / "logs" / "coordinator-1.log"
-    has_aborted = "*** SIGABRT" in log_path.read_text()
-    if has_aborted:
-        log_path.unlink()  # Cluster.destroy fails on the log of a crash.
-    expect_fixed(not has_aborted, "a small allocation failed and aborted the coordinator")
+    copy_rows_at_limit(cluster)
+    assert cluster.query_value("SELECT count(*) FROM items") == 20_000
+
+
+def test_a_subscription_command_fails_without_room_for_its_thread(cluster):
+    allocate_and_free(cluster, 2, 200 * MIB)
+    limit_growth(cluster, "coordinator-1", 4 * MIB)
+    with pytest.raises(errors.InsufficientResources, match="could not start a thread"):
+        cluster.query(f"CREATE SUBSCRIPTION copy CONNECTION 'host={cluster.directory}' "
+                      "PUBLICATION items")
+    assert cluster.query_value("SELECT 1") == 1
+
+
+@pytest.mark.parametrize("limit", [resource.RLIMIT_DATA, resource.RLIMIT_AS], ids=["data", "as"])
+def test_a_node_that_starts_under_a_limit_returns_free_addresses(cluster, limit):
+    def read_data_bytes():
+        status = Path(f"/proc/{cluster.get_node('coordinator-1')['pid']}/status").read_text()
+        return int(re.search(r"VmData:\s*(\d+)", status)[1]) << 10
+
+    if read_data_bytes() > 1 << 40:
+        pytest.skip("a sanitizer's shadow memory counts toward the limit")
+    cluster.kill("coordinator-1")
+    run_kintsugi("cluster", "start-node", "--dir", cluster.directory, "coordinator-1",
+                 preexec_fn=lambda: resource.setrlimit(limit, (16384 * MIB,) * 2))
+    cluster.query("SELECT 1")
+    initial_bytes = read_data_bytes()
+    allocate_and_free(cluster, 2, 200 * MIB)
+    wait_until(lambda: read_data_bytes() < initial_bytes + 200 * MIB, 10, "unmapped addresses")

@@ -10,11 +10,10 @@ from unittest import mock
 import pytest
 from psycopg import errors
 
-from harness import wait_until
+from harness import LONG_TIMEOUTS, wait_until
 from limit_checks import MIB, create_table, start_pair
-from open_bugs import expect_fixed, mark_open_bug
 from test_disk_limits import (insert_rows, list_active_workers, overwrite_row,  # noqa: F401
-                              restart_on_volume)
+                              restart_on_volume, try_insert_rows)
 
 
 def measure_log(cluster, name):
@@ -116,17 +115,44 @@ def test_a_worker_outlives_a_disk_that_another_program_fills(start_cluster, is_l
     assert cluster.query_value("SELECT content = %s FROM items", [content])
 
 
-@mark_open_bug("follower-with-small-disk")
+@pytest.mark.parametrize("worker_count", [2, 4])
 def test_a_write_to_many_shards_fits_their_follower_or_is_refused(
-        start_cluster, restart_on_volume):  # noqa: F811
-    cluster = start_pair(start_cluster, coordinators=3,
-                         min_free_disk_bytes=8 * MIB, cache_size_bytes=8 * MIB)
+        start_cluster, restart_on_volume, worker_count):  # noqa: F811
+    cluster = start_cluster(coordinators=3, workers=worker_count, racks=worker_count,
+                            min_free_disk_bytes=8 * MIB, cache_size_bytes=8 * MIB, **LONG_TIMEOUTS)
     create_table(cluster, "items", shard_count=32)
     cluster.kill("worker-1")
     wait_until(lambda: not cluster.query("SELECT FROM kintsugi.placements "
                                          "WHERE node_name = 'worker-1' AND state = 'active'"))
     restart_on_volume(cluster, ["worker-1"], 24 * MIB)
-    with contextlib.suppress(errors.DiskFull, TimeoutError):
-        insert_rows(cluster, 1, 80000)
-        wait_until(cluster.list_placement_faults, timeout=10)
-    expect_fixed(not cluster.list_placement_faults(), "the follower has run out of space")
+    # It fits only if repairs have given the worker's placements to others.
+    row_count = 80000 if try_insert_rows(cluster, 1, 80000) else 0
+    assert cluster.query_value("SELECT count(*) FROM items") == row_count
+    # The refused write releases its claims.
+    wait_until(lambda: row_count or try_insert_rows(cluster, 1, 2000), 30)
+    cluster.assert_placements_match()
+    assert cluster.list_placement_faults() == []
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3], ids=["voting", "plain"])
+def test_a_worker_starts_on_a_full_disk(start_cluster, restart_on_volume,  # noqa: F811
+                                        coordinator_count):
+    cluster = start_pair(start_cluster, coordinators=coordinator_count, min_free_disk_bytes=MIB)
+    create_table(cluster, "items")
+    insert_rows(cluster, 1, 10)
+    cluster.wait_for_redundancy(timeout=30)
+    cluster.kill("worker-1")
+    foreign_path = Path(cluster.get_node("worker-1")["data_directory"]) / "foreign"
+    with foreign_path.open("wb") as file:
+        file.truncate(40 * MIB)
+    with mock.patch.object(cluster, "wait_for_redundancy"), mock.patch.object(cluster, "kill"):
+        restart_on_volume(cluster, ["worker-1"], 40 * MIB)
+    insert_rows(cluster, 11, 10)
+    foreign_path.unlink()
+    assert_intact_placements(cluster)
+
+    insert_rows(cluster, 21, 10)
+    cluster.kill("worker-1")
+    cluster.start_node("worker-1")
+    assert_intact_placements(cluster)
+    assert cluster.query_value("SELECT count(*) FROM items") == 30

@@ -93,6 +93,37 @@ TEST_F(LongTransactionTest, PointUpdatesDoNotRepeatAMassUpdate) {
   ExpectOneRepetition("UPDATE prices SET amount = 0 WHERE id = {0}");
 }
 
+TEST_F(LongTransactionTest, IdleTransactionsGiveUpTheirViews) {
+  const Probe& creations = *GetProbes().at("transaction_view.created");
+  const uint64_t earlier_creation_count = creations.hit_count();
+  std::list<Session> idle_sessions;
+  for (int index = 0; index < 8; ++index) {
+    Execute(other_, fmt::format("CREATE TABLE stock{0} (id int PRIMARY KEY, amount int);"
+                                "INSERT INTO stock{0} SELECT generate_series(1, 20000), 0",
+                                index));
+    idle_sessions.emplace_back(&cluster_, &verdict_, "idle").set_timeout_us(60 * kSecondUs);
+  }
+  const auto update_rows = [&](std::string_view condition) {
+    for (int index = 0; Session& session : idle_sessions) {
+      Execute(other_, "UPDATE counters SET value = value + 1");
+      Execute(session, fmt::format("UPDATE stock{} SET amount = amount + 1 {}", index++, condition));
+    }
+  };
+  for (Session& session : idle_sessions) Execute(session, "BEGIN");
+  update_rows("");
+  update_rows("WHERE id = 1");
+  update_rows("WHERE id = 1");
+  ASSERT_GE(creations.hit_count(), earlier_creation_count + 8);
+
+  ExpectOneRepetition("UPDATE prices SET amount = 0 WHERE id = {0}");
+  update_rows("WHERE id = 1");
+  for (int index = 0; Session& session : idle_sessions) {
+    Execute(session, "COMMIT");
+    const std::string sql = fmt::format("SELECT sum(amount) FROM stock{}", index++);
+    EXPECT_EQ(Execute(other_, sql).rows.at(0).at(0), "20003");
+  }
+}
+
 TEST_F(LongTransactionTest, RollbacksToSavepointsDoNotRepeatAMassUpdate) {
   ExpectOneRepetition(
       "UPDATE prices SET amount = 0 WHERE id = {0}; SAVEPOINT attempt;"

@@ -9,10 +9,7 @@
 
 #include "storage/pages/page_arena.h"
 
-// jemalloc reads this option string. With one arena, a thread reuses the memory that another has
-// freed.
 extern "C" {
-const char* malloc_conf = "narenas:1";
 // Null in a build without jemalloc.
 // NOLINTNEXTLINE(readability-identifier-naming)
 [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value,

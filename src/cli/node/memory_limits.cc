@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "cli/node/allocator.h"
 #include "common/log.h"
 #include "common/memory_account.h"
 
@@ -148,6 +149,16 @@ uint64_t MeasureReusableBytes(bool is_resident) {
   return is_resident ? dirty_bytes : (dirty_bytes + ReadJemallocStatistic("stats.retained")) / 2;
 }
 
+// Retained addresses are in separate ranges, so their sum does not show that a large block fits.
+bool CanAllocateBlock(int64_t size_bytes) {
+  if (size_bytes < kMinLargeBlockBytes) return true;
+  // The compiler may remove an allocation that is not used.
+  void* volatile block = std::malloc(size_bytes);
+  const bool is_allocated = block != nullptr;
+  std::free(block);
+  return is_allocated;
+}
+
 Status CheckProcessHeadroom(int64_t growth_bytes) {
   // The fields of statm in proc(5), in pages.
   enum Field { kSize, kResident, kShared, kText, kLibrary, kData, kFieldCount };
@@ -172,7 +183,8 @@ Status CheckProcessHeadroom(int64_t growth_bytes) {
     const uint64_t needed_bytes = limit.used_page_count * sysconf(_SC_PAGESIZE) + growth_bytes +
                                   std::min(limit.size_bytes / kHeadroomDivisor, kMaxHeadroomBytes);
     if (needed_bytes > limit.size_bytes &&
-        needed_bytes - limit.size_bytes > MeasureReusableBytes(limit.is_resident)) {
+        (needed_bytes - limit.size_bytes > MeasureReusableBytes(limit.is_resident) ||
+         (!limit.is_resident && !CanAllocateBlock(growth_bytes)))) {
       return MakeError(sqlstate::kOutOfMemory,
                        "out of memory: the node has nearly exhausted {} ({})", limit.name,
                        limit.size_bytes);
@@ -205,6 +217,7 @@ int64_t ComputeDefaultCacheBytes(int worker_count) {
 void EnforceMemoryLimits(NodeConfig& config) {
   if (config.role == NodeRole::kWorker) FitCacheToMemory(config);
   if (__sanitizer_install_malloc_and_free_hooks != nullptr) CountSanitizerAllocations();
+  ConfigureAllocator();
   statm_descriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
   resident_limit_bytes = ReadResidentLimitBytes();
   const int64_t node_bytes = config.max_node_memory_bytes != 0

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/execution/loop_context.h"
+#include "coordinator/session/output_spool.h"
 #include "pgwire/bytes.h"
 #include "pgwire/server_messages.h"
 
@@ -20,6 +22,8 @@ constexpr int64_t kMaxReplyDelayUs = 30 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMinProbeIntervalUs = 10 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxProbeIntervalUs = kMicrosecondsPerSecond;
 constexpr int64_t kPausedProbeDelayUs = 250 * kMicrosecondsPerMillisecond;
+// While statements have over this share of the node's memory, large output waits in files.
+constexpr int64_t kSpoolingMemoryDivisor = 4;
 constexpr int64_t kSkipTimeoutUs = 5 * kMicrosecondsPerSecond;
 
 void ClearBuffer(std::string& buffer) {
@@ -33,21 +37,21 @@ void SetSignal(std::optional<Promise<>>& signal) {
 
 }  // namespace
 
-ClientStream::ClientStream(EventLoop& loop, std::unique_ptr<Connection> connection,
+ClientStream::ClientStream(LoopContext& context, std::unique_ptr<Connection> connection,
                            Callback on_close)
-    : loop_(loop),
-      reply_timer_(loop),
+    : context_(context),
+      loop_(context.loop()),
+      reply_timer_(loop_),
       on_close_(std::move(on_close)),
-      end_timer_(loop),
+      end_timer_(loop_),
       connection_(std::move(connection)) {
   connection_->Start({
       .on_data = [this](std::string_view data) { return ReceiveData(data); },
       .on_close = [this](const Status&) { ReportClose(); },
       .on_drained =
           [this] {
-            if (output_.empty()) output_charge_.Release();
-            SetSignal(drain_signal_);
-            if (IsWaitingForInput()) ScheduleEndCheck();
+            if (spool_) spool_->SendNextBytes();
+            HandleOutputProgress();
           },
       .on_end_of_input =
           [this] {
@@ -57,6 +61,37 @@ ClientStream::ClientStream(EventLoop& loop, std::unique_ptr<Connection> connecti
   });
 }
 
+ClientStream::~ClientStream() = default;
+
+void ClientStream::HandleOutputProgress() {
+  if (spool_ && spool_->is_empty()) spool_ = nullptr;
+  if (!spool_) {
+    if (output_.empty()) output_charge_.Release();
+  } else if (spool_->memory_bytes() < OutputSpool::kMinSpilledBytes) {
+    // A statement that waits for the client still has the row in its shard's response.
+    std::ignore = output_charge_.Resize(IsWaitingForInput() ? 0 : spool_->last_spilled_bytes());
+  }
+  SetSignal(drain_signal_);
+  if (IsWaitingForInput()) ScheduleEndCheck();
+}
+
+bool ClientStream::AppendToSpool(std::string& bytes) {
+  if (!spool_) {
+    if (bytes.size() < OutputSpool::kMinSpilledBytes ||
+        GetStatementMemoryBytes() <= GetNodeMemoryLimitBytes() / kSpoolingMemoryDivisor) {
+      return false;
+    }
+    spool_ = std::make_unique<OutputSpool>(context_, *connection_, [this](const Status& status) {
+      // The client may have the start of a message, so no error can follow.
+      status.ok() ? HandleOutputProgress() : ReportClose();
+    });
+  }
+  spool_->Append(std::exchange(bytes, {}));
+  return true;
+}
+
+bool ClientStream::IsSpoolFull() const { return spool_->IsFull(kMaxPendingBytes); }
+
 void ClientStream::ReportClose() {
   if (on_close_) std::exchange(on_close_, nullptr)();
 }
@@ -65,12 +100,12 @@ void ClientStream::CheckEnd(int64_t waited_us) {
   if (phase_ != Phase::kSession) return ReportClose();
   if (IsWaitingForInput()) {
     Flush();
-    if (connection_->GetPendingOutputSize() == 0) ReportClose();
+    if (!HasPendingOutput()) ReportClose();
     return;
   }
   // Only output tells a half-close from a close, which must cancel the running statement: a closed
   // socket answers it with a reset. The protocol allows this message at any time.
-  if (waited_us > 0 && connection_->GetPendingOutputSize() == 0) {
+  if (waited_us > 0 && !HasPendingOutput()) {
     pgwire::AppendParameterStatus("server_encoding", "UTF8", connection_->GetOutputBuffer());
   }
   const int64_t delay_us = std::clamp(2 * waited_us, kMinProbeIntervalUs, kMaxProbeIntervalUs);
@@ -196,9 +231,9 @@ void ClientStream::ShrinkBuffers() {
   for (std::string* buffer : {&input_, &incoming_, &output_}) {
     if (buffer->capacity() > kMaxIdleBufferBytes && buffer->empty()) buffer->shrink_to_fit();
   }
-  if (!output_charge_.is_empty() && connection_->GetPendingOutputSize() == 0) {
+  if (output_charge_.is_empty()) return;
+  if (spool_ ? spool_->memory_bytes() < OutputSpool::kMinSpilledBytes : !HasPendingOutput())
     output_charge_.Release();
-  }
 }
 
 Task<Result<pgwire::Frame>> ClientStream::ReadFrame(Cancellation* cancellation) {
@@ -229,13 +264,13 @@ void ClientStream::FlushReply() {
 
 void ClientStream::SendDelayedReplies() {
   reply_timer_.Cancel();
-  connection_->Write(delayed_replies_);
+  if (!AppendToSpool(delayed_replies_)) connection_->Write(delayed_replies_);
   delayed_replies_.clear();
 }
 
 void ClientStream::Flush() {
   if (!delayed_replies_.empty()) SendDelayedReplies();
-  if (output_.empty()) return;
+  if (output_.empty() || AppendToSpool(output_)) return;
   connection_->Write(output_);
   ClearBuffer(output_);
 }
@@ -243,6 +278,7 @@ void ClientStream::Flush() {
 Task<Status> ClientStream::SendLargeMessage(std::string message, Cancellation* cancellation) {
   Flush();
   CO_RETURN_IF_ERROR(co_await WaitUntilWritable(cancellation));
+  if (AppendToSpool(message)) co_return Status();
   std::string& buffer = connection_->GetOutputBuffer();
   message.insert(0, buffer);
   buffer = std::move(message);

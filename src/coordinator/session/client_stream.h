@@ -18,6 +18,9 @@
 
 namespace kintsugi::coordinator {
 
+class LoopContext;
+class OutputSpool;
+
 // A client's socket as one coroutine uses it: framed input and buffered output, both bounded.
 class ClientStream {
  public:
@@ -44,7 +47,8 @@ class ClientStream {
 
   // `on_close` runs when the client disconnects, and may destroy the stream. A client that has
   // only stopped sending first gets the replies to all its messages.
-  ClientStream(EventLoop& loop, std::unique_ptr<Connection> connection, Callback on_close);
+  ClientStream(LoopContext& context, std::unique_ptr<Connection> connection, Callback on_close);
+  ~ClientStream();
 
   void set_phase(Phase phase) { phase_ = phase; }
   Connection& connection() { return *connection_; }
@@ -97,7 +101,10 @@ class ClientStream {
   Task<Status> SendLargeMessage(std::string message, Cancellation* cancellation);
   // Charges `size_bytes` to the node until all output has been sent. Fails with 53200.
   Status ReserveOutput(size_t size_bytes) { return output_charge_.Resize(size_bytes); }
-  bool IsOutputFull() const { return connection_->GetPendingOutputSize() >= kMaxPendingBytes; }
+  bool IsOutputFull() const {
+    return spool_ ? IsSpoolFull() : connection_->GetPendingOutputSize() >= kMaxPendingBytes;
+  }
+  bool HasPendingOutput() const { return spool_ || connection_->GetPendingOutputSize() != 0; }
   Task<Status> WaitUntilWritable(Cancellation* cancellation);
 
  private:
@@ -118,10 +125,15 @@ class ClientStream {
   // is paused, which hides the end.
   void CheckEnd(int64_t waited_us);
   void SendDelayedReplies();
+  // Takes `bytes` and returns true if they must wait in the spool.
+  bool AppendToSpool(std::string& bytes);
+  bool IsSpoolFull() const;
+  void HandleOutputProgress();
   Status DecodeFrame(pgwire::Frame& frame) const;
   // Sizes `input_` for the message at its start, and charges that to the node. Fails with 53200.
   Status ReserveInput();
 
+  LoopContext& context_;
   EventLoop& loop_;
   Phase phase_ = Phase::kStartup;
   // Frames point into `input_`, so bytes that arrive meanwhile collect in `incoming_`.
@@ -145,6 +157,7 @@ class ClientStream {
   Callback on_close_;
   Timer end_timer_;
   std::unique_ptr<Connection> connection_;
+  std::unique_ptr<OutputSpool> spool_;  // Follows the connection's output. Null if it is empty.
   WorkingSet working_set_;
 };
 

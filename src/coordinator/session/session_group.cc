@@ -62,7 +62,7 @@ void SessionGroup::AddClient(std::unique_ptr<Connection> connection, uint64_t cl
 SessionGroup::Client& SessionGroup::InsertClient(std::unique_ptr<Connection> connection,
                                                  Identity identity) {
   const int32_t id = identity.process_id;
-  Client& client = *(clients_[id] = std::make_unique<Client>(loop(), std::move(connection),
+  Client& client = *(clients_[id] = std::make_unique<Client>(context_, std::move(connection),
                                                              [this, id] { RemoveClient(id, {}); }));
   client.identity = identity;
   client_count_.Add();

@@ -47,8 +47,8 @@ class SessionGroup {
   };
 
   struct Client {
-    Client(EventLoop& loop, std::unique_ptr<Connection> connection, Callback on_close)
-        : stream(loop, std::move(connection), std::move(on_close)), removal_timer(loop) {}
+    Client(LoopContext& context, std::unique_ptr<Connection> connection, Callback on_close)
+        : stream(context, std::move(connection), std::move(on_close)), removal_timer(context.loop()) {}
 
     Identity identity;
     bool is_counted_as_session = false;

@@ -4,9 +4,9 @@
 
 #include <future>
 #include <set>
-#include <thread>
 
 #include "coordinator/session/statement_runner.h"
+#include "io/thread_stacks.h"
 #include "sql/ddl/statement.h"
 #include "sql/ddl/subscriptions.h"
 #include "subscription/source.h"
@@ -65,7 +65,7 @@ Task<Result<Subscription>> RunOnSource(SessionContext& session, Subscription sub
     return subscription;
   });
   std::future<Result<Subscription>> result = task.get_future();
-  std::thread(std::move(task)).detach();
+  CO_RETURN_IF_ERROR(StartDetachedThread(std::move(task)));
   const Timer timeout = session.StartPreparationTimeout();
   while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
     const Promise<> never_set(session.context.loop());

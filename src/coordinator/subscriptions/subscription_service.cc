@@ -91,6 +91,7 @@ void SubscriptionService::AssignWorkers() {
                         entry, snapshot.catalog, MakeLogin(context_.config(), database_name))};
     }
     assignment.worker->SetCatalog(snapshot.catalog);
+    assignment.worker->StartUnlessRunning();
   }
 }
 

@@ -1,5 +1,6 @@
 #include "storage/execution/database.h"
 
+#include "storage/execution/partial_schema.h"
 #include "storage/execution/sqlite_connection.h"
 #include "storage/execution/sqlite_working_set.h"
 #include "storage/execution/statement_run.h"
@@ -116,6 +117,12 @@ int64_t Database::MeasureSchemaBytes() {
   sqlite3_db_status(connection_->handle(), SQLITE_DBSTATUS_SCHEMA_USED, &size_bytes, &peak_bytes,
                     0);
   return size_bytes;
+}
+
+Status Database::RestrictSchema(std::string_view query) {
+  const SqliteConnection::Use use(*connection_);
+  return connection_->RunInternally(
+      [query](sqlite3* handle) { return LoadPartialSchema(handle, query); });
 }
 
 void Database::AddToWorkingSet(WorkingSet& set) {

@@ -88,6 +88,9 @@ class Database {
 
   // The memory of the parsed schema.
   int64_t MeasureSchemaBytes();
+  // Keeps only the part of the schema that the read-only `query` needs. No other statement may run
+  // afterwards. Any error is a storage fault.
+  Status RestrictSchema(std::string_view query);
 
   // Adds the memory that most statements use.
   void AddToWorkingSet(WorkingSet& set);

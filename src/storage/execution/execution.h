@@ -127,6 +127,8 @@ struct ExecuteResult {
   // Zero if no row changed.
   uint64_t effect_digest = 0;
   bool has_locked_rows = false;  // By FOR UPDATE and the like, or by ON CONFLICT DO UPDATE.
+  // What a write has enlarged the shard by, unless it is a DELETE.
+  int64_t added_page_bytes = 0;
   // Its triggers only checked rows, so the statement has the same effect without them.
   bool may_skip_triggers = false;
   // Ordered by table and row id.

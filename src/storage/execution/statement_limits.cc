@@ -147,6 +147,11 @@ bool StatementLimits::ReserveLargeResult(std::string& rows, size_t size_bytes) {
   return memory_.Admit(capacity - rows.capacity()) && ReserveCapacity(rows, capacity).ok();
 }
 
+int64_t StatementLimits::GetAddedBytes() const {
+  const int64_t added_bytes = connection_.uncommitted_pages().added_bytes() - initial_added_bytes_;
+  return added_bytes > 0 && !statement_.sql().starts_with("DELETE") ? added_bytes : 0;
+}
+
 bool StatementLimits::CheckDisk(bool is_complete) {
   if (!is_writing_) return true;
   UncommittedPages& pages = connection_.uncommitted_pages();
@@ -161,8 +166,7 @@ bool StatementLimits::CheckDisk(bool is_complete) {
   if (has_large_entry) pages.ReserveAtLeast(entry_copy_count * entry_bytes);
   const int64_t added_bytes = pages.added_bytes() - initial_added_bytes_;
   const int64_t changed_bytes = pages.changed_bytes() - initial_changed_bytes_;
-  // Rebalancing a tree after a deletion may take a new page.
-  const bool enlarges_shard = added_bytes > 0 && !statement_.sql().starts_with("DELETE");
+  const bool enlarges_shard = GetAddedBytes() > 0;
   const bool is_small = added_bytes + changed_bytes <= kMaxSmallWriteBytes;
   const DiskBudget& budget = connection_.vfs().pool()->disk_budget();
   const Status log_status =

@@ -281,6 +281,7 @@ bool StatementRun::EndWrite() {
   if (missing_page_number_ != 0) {
     return Fail(ExecuteOutcome::kPageNotInMemory, MakeError(kNotCachedCode, "not cached"));
   }
+  if (limits_.is_enforced()) result_->added_page_bytes = limits_.GetAddedBytes();
   if (change_resolver_ && change_resolver_->has_changes()) {
     Result<LoggedWrite> write = change_resolver_->Finish();
     if (!write.ok()) return Fail(ExecuteOutcome::kUserError, write.status());

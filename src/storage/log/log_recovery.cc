@@ -104,6 +104,8 @@ Result<RecoveredLog> LogScanner::Finish() {
   if (!log_.segments.empty()) {
     RETURN_IF_ERROR(log_.segments.back().file->Write(last_batch_offset_, last_batch_bytes_));
     RETURN_IF_ERROR(log_.segments.back().file->Sync());
+    log_.last_batch_end_offset = log_.segments.back().start_offset + last_batch_offset_ +
+                                 AlignBatchSize(last_batch_bytes_.size());
   }
   for (const uint64_t number : unused_segment_numbers_) {
     RETURN_IF_ERROR(file_system_.Remove(FormatSegmentPath(directory_, number)));

@@ -229,20 +229,26 @@ Status SegmentedLog::Recover() {
     loop_->FillSecureRandom({reinterpret_cast<char*>(&new_disk_id), sizeof(new_disk_id)});
   }
   ASSIGN_OR_RETURN(RecoveredLog log, RecoverOrReplaceDirectory(new_disk_id));
-  ASSIGN_OR_RETURN(LogSegment segment,
-                   CreateSegment(*file_system_, options_.directory, log.next_segment_number,
-                                 std::min(kFirstSegmentBytes, options_.segment_bytes)));
   if (log.last_batch.disk_id == 0) {
-    log.last_batch = {.disk_id = new_disk_id, .first_required_segment = segment.number};
+    log.last_batch = {.disk_id = new_disk_id, .first_required_segment = log.next_segment_number};
   }
   index_ = std::move(log.index);
   durable_batch_ = log.last_batch;
   first_required_segment_ = durable_batch_.first_required_segment;
-  open_batch_offset_ = segment.start_offset = log.end_offset;
-  next_spare_offset_ = segment.start_offset + segment.size_bytes / 2;
-  next_segment_number_ = segment.number + 1;
+  next_segment_number_ = log.next_segment_number + 1;
   segments_ = std::move(log.segments);
-  segments_.push_back(std::move(segment));
+  Result<LogSegment> segment =
+      CreateSegment(*file_system_, options_.directory, log.next_segment_number,
+                    std::min(kFirstSegmentBytes, options_.segment_bytes));
+  if (segment.status().HasCode(sqlstate::kDiskFull) && !segments_.empty()) {
+    // The rest of the last segment is allocated already. Beyond it, writes wait for space.
+    open_batch_offset_ = next_spare_offset_ = log.last_batch_end_offset;
+    return file_system_->Remove(FormatSegmentPath(options_.directory, log.next_segment_number));
+  }
+  RETURN_IF_ERROR(segment.status());
+  open_batch_offset_ = segment->start_offset = log.end_offset;
+  next_spare_offset_ = segment->start_offset + segment->size_bytes / 2;
+  segments_.push_back(*std::move(segment));
 
   // The first batch stores the disk id. It keeps the position, or else a node with an old disk
   // could reach its former position by restarting.

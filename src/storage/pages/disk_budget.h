@@ -47,8 +47,11 @@ class DiskBudget {
   int64_t GetAvailableBytes() const {
     return free_bytes_ - reserved_bytes_ - limits_.min_free_disk_bytes;
   }
-  // The same for the leaders of the worker's followers: kLogFullBytes if CheckLogSpace fails.
-  int64_t GetReportedBytes() const { return IsLogFull() ? kLogFullBytes : GetAvailableBytes(); }
+  // The same for a leader of the worker's followers, after the `claimed_bytes` of other leaders:
+  // kLogFullBytes if CheckLogSpace fails.
+  int64_t GetReportedBytes(int64_t claimed_bytes = 0) const {
+    return IsLogFull() ? kLogFullBytes : GetAvailableBytes() - claimed_bytes;
+  }
   int64_t GetFreeBytes() const { return free_bytes_; }
   int64_t GetReservedBytes() const { return reserved_bytes_; }
   int64_t GetTemporaryBytes() const { return temporary_bytes_; }
