@@ -97,7 +97,8 @@ EmptyShardCache::Image EmptyShardCache::GetImage(ColocationId colocation_id,
         built->snapshot = CreateSnapshot(directory, steps);
       },
       [built, image = entry->image] { *image = *built; });
-  if (!image_timer_.is_pending()) image_timer_.Start(kImageTimeoutUs, [this] { DropUnusedImages(); });
+  if (!image_timer_.is_pending())
+    image_timer_.Start(kImageTimeoutUs, [this] { DropUnusedImages(); });
   return *entry->image;
 }
 

@@ -157,7 +157,8 @@ void EntryWriter::Poll() {
       changed_keys_.begin(),
       std::find_if(changed_keys_.begin(), changed_keys_.end(),
                    [this](auto changed) { return changed.first > replicator_.commit_lsn(); }));
-  std::erase_if(claims_, [this](const auto& held) { return held.first <= replicator_.commit_lsn(); });
+  std::erase_if(claims_,
+                [this](const auto& held) { return held.first <= replicator_.commit_lsn(); });
   if (large_entry_ && !large_entry_->is_splitting) WriteFragments();
 }
 

@@ -62,8 +62,8 @@ bool PrivateView::IgnoreStepError(const rpc::SchemaStep& step, const Status& sta
 
 Status PrivateView::Open() {
   const std::string_view only_query = definition_.restricts_schema ? definition_.query : "";
-  ASSIGN_OR_RETURN(database_, DiffersFromImage() ? image().OpenPrivateWriter()
-                                                 : image().OpenReader(only_query));
+  ASSIGN_OR_RETURN(
+      database_, DiffersFromImage() ? image().OpenPrivateWriter() : image().OpenReader(only_query));
   if (next_lsn_ > last_lsn()) return {};
   ASSIGN_OR_RETURN(state_, ShardState::Parse(image().state()));
   return state_.ReadPreparedTables(*database_, image().pool());

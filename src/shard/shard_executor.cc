@@ -3,6 +3,7 @@
 #include "common/probe.h"
 #include "io/long_job_group.h"
 #include "shard/statement_results.h"
+#include "types/written_rows.h"
 
 namespace kintsugi::shard {
 namespace {
@@ -201,6 +202,17 @@ storage::ExecuteOptions ShardExecutor::PrepareExecution(PendingRequest& request,
     options.earlier_logged_bytes =
         static_cast<int64_t>(transaction->writes.tail()->bytes.size_bytes());
   }
+  if (transaction != nullptr && is_write) {
+    std::shared_ptr<types::UpsertedRows>& rows = transaction->upserted_rows;
+    const auto batch = request.request.statement().transaction_state().upsert_batch();
+    if (batch == rpc::TransactionState::NO_UPSERT) {
+      rows = nullptr;
+    } else if (batch == rpc::TransactionState::FIRST_BATCH) {
+      rows = std::make_shared<types::UpsertedRows>();
+    }
+    options.upserted_rows = rows;
+    options.write_index = transaction->write_ends.size();
+  }
   if (!request.is_long) options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
   return options;
 }
@@ -211,7 +223,10 @@ Step ShardExecutor::Execute(const RequestPointer& request,
   // On the event loop, neither changed pages nor their old versions can spill to the disk.
   const bool must_spill = is_write && transaction && scheduler_.resident() == transaction.get() &&
                           !store_.is_busy() && store_.HasLargeUncommittedChange();
-  request->is_long |= request->HasLargeInput() || must_spill;
+  // A later batch of an upsert first indexes the rows of the previous one.
+  request->is_long |= request->HasLargeInput() || must_spill ||
+                      request->request.statement().transaction_state().upsert_batch() ==
+                          rpc::TransactionState::LATER_BATCH;
   const bool may_omit_writes = !request->is_long && MayOmitOwnWrites(*request, transaction.get());
   if (transaction && transaction->is_long) {
     views_.NoteRollbacks(*transaction);
@@ -486,6 +501,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
   if (transaction != nullptr && request.takes_collected_locks && request.has_collected_locks) {
     response.set_has_deferred_locks(transactions_.HasDeferredLocks(*transaction, request.locks));
   }
+  response.set_has_tracked_upsert(transaction != nullptr && transaction->upserted_rows != nullptr);
   if (!result.captured_rows.empty()) response.set_captured_rows(std::move(result.captured_rows));
   if (message.has_snapshot() && result.effect_digest == 0) {
     response.set_has_later_changes(snapshot_resolver_.MayHaveLaterWrites(request));

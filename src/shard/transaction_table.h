@@ -40,8 +40,9 @@ struct Transaction {
   // reserves it. The pool owns the budget.
   std::shared_ptr<storage::PagePool> reservation_pool;
   std::unique_ptr<storage::DiskReservation> entry_reservation;
-  replication::FollowerClaimPointer follower_claim;  // Null until it enlarges the shard.
-  std::vector<WriteEnd> write_ends;  // One for each of those WRITEs.
+  replication::FollowerClaimPointer follower_claim;    // Null until it enlarges the shard.
+  std::shared_ptr<types::UpsertedRows> upserted_rows;  // If its last write is a batch of an upsert.
+  std::vector<WriteEnd> write_ends;                    // One for each of those WRITEs.
   bool is_long = false;            // Undoing or repeating `writes` is too slow for the event loop.
   bool was_repeated = false;       // It was long when the shard's connection repeated `writes`.
   bool needs_undo = false;         // One of its writes has failed without undo information.

@@ -156,6 +156,9 @@ struct Step {
   std::optional<KeySearch> key_search;
   // A write that has the same outcome if it runs once for each of several parts of inputs[0].
   bool is_splittable = false;
+  // The same if the parts may run as batches of one statement: see rpc::TransactionState. It also
+  // holds only if each row of inputs[0] gives one row to insert.
+  bool is_batchable = false;
   // A write that may be logged as written: see planner/replay_safety.h.
   bool is_replay_safe = false;
   // `sql` scans a distributed or plain table. An INSERT does not scan the table that it writes.

@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
 
 #include <span>
 #include <string>
+#include <utility>
 
 #include "types/hash.h"
 #include "types/registry/dispatchers.h"
@@ -13,6 +15,13 @@
 
 namespace kintsugi::types {
 namespace {
+
+constinit thread_local UpsertedRows* upserted_rows = nullptr;
+
+absl::uint128 HashIdentity(std::string_view identity) {
+  const XXH128_hash_t hash = XXH3_128bits(identity.data(), identity.size());
+  return absl::MakeUint128(hash.high64, hash.low64);
+}
 
 struct StatementRows {
   absl::flat_hash_set<std::string> written_identities;
@@ -51,14 +60,17 @@ std::string EncodeIdentity(int argument_count, sqlite3_value** arguments) {
 
 void MarkWritten(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
   RunOnStatementRows(call, [&](StatementRows& rows) {
-    rows.written_identities.insert(EncodeIdentity(argument_count, arguments));
+    std::string identity = EncodeIdentity(argument_count, arguments);
+    if (upserted_rows != nullptr) upserted_rows->AddRow(identity);
+    rows.written_identities.insert(std::move(identity));
   });
 }
 
 void IsWritten(sqlite3_context* call, int argument_count, sqlite3_value** arguments) {
   RunOnStatementRows(call, [&](const StatementRows& rows) {
-    const bool is_written =
-        rows.written_identities.contains(EncodeIdentity(argument_count, arguments));
+    const std::string identity = EncodeIdentity(argument_count, arguments);
+    const bool is_written = rows.written_identities.contains(identity) ||
+                            (upserted_rows != nullptr && upserted_rows->IsInEarlierBatch(identity));
     sqlite3_result_int(call, is_written ? 1 : 0);
   });
 }
@@ -75,6 +87,26 @@ void GetSkippedCount(sqlite3_context* call, int /*argument_count*/, sqlite3_valu
 }
 
 }  // namespace
+
+UpsertedRows::BatchScope::BatchScope(UpsertedRows* rows, uint64_t index)
+    : rows_(rows), outer_rows_(std::exchange(upserted_rows, rows)) {
+  if (rows == nullptr) return;
+  if (std::exchange(rows->batch_index_, index) < index)
+    rows->earlier_hashes_.insert(rows->batch_hashes_.begin(), rows->batch_hashes_.end());
+  rows->batch_hashes_.clear();
+  constexpr int64_t kBytesPerRow = 24;
+  rows->memory_.SetUsage(kBytesPerRow * std::ssize(rows->earlier_hashes_));
+}
+
+UpsertedRows::BatchScope::~BatchScope() { upserted_rows = outer_rows_; }
+
+void UpsertedRows::AddRow(std::string_view identity) {
+  batch_hashes_.push_back(HashIdentity(identity));
+}
+
+bool UpsertedRows::IsInEarlierBatch(std::string_view identity) const {
+  return earlier_hashes_.contains(HashIdentity(identity));
+}
 
 int InstallWrittenRowFunctions(sqlite3* handle, EvaluationContext* context) {
   int code = SQLITE_OK;

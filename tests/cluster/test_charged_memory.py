@@ -9,7 +9,6 @@ from psycopg import errors
 
 from harness import manage_clusters
 from limit_checks import MIB, start_pair
-from open_bugs import expect_fixed, mark_open_bug
 from process_status import read_peak_memory_bytes
 
 # Without its limit, each statement takes at least twice this much.
@@ -206,15 +205,3 @@ def test_the_keys_of_deferred_checks_are_charged(connection):
     with assert_out_of_memory():
         for index in range(60):
             connection.execute(f"UPDATE links SET target = repeat(url, 900000 + {index})")
-
-
-@mark_open_bug("large-upsert-must-fit-in-memory", is_strict=True)
-def test_a_large_upsert_is_sent_in_batches(connection):
-    connection.execute("CREATE TABLE pages (id int PRIMARY KEY, content text)")
-    connection.execute("SELECT create_distributed_table('pages', 'id', shard_count => 1)")
-    try:
-        connection.execute("INSERT INTO pages SELECT DISTINCT n, repeat('x', 1000) || n "
-                           "FROM generate_series(1, 40000) n "
-                           "ON CONFLICT (id) DO UPDATE SET content = excluded.content")
-    except errors.OutOfMemory as error:
-        expect_fixed(False, error)

@@ -104,9 +104,10 @@ TEST_F(LongTransactionTest, IdleTransactionsGiveUpTheirViews) {
     idle_sessions.emplace_back(&cluster_, &verdict_, "idle").set_timeout_us(60 * kSecondUs);
   }
   const auto update_rows = [&](std::string_view condition) {
-    for (int index = 0; Session& session : idle_sessions) {
+    for (int index = 0; Session & session : idle_sessions) {
       Execute(other_, "UPDATE counters SET value = value + 1");
-      Execute(session, fmt::format("UPDATE stock{} SET amount = amount + 1 {}", index++, condition));
+      Execute(session,
+              fmt::format("UPDATE stock{} SET amount = amount + 1 {}", index++, condition));
     }
   };
   for (Session& session : idle_sessions) Execute(session, "BEGIN");
@@ -117,7 +118,7 @@ TEST_F(LongTransactionTest, IdleTransactionsGiveUpTheirViews) {
 
   ExpectOneRepetition("UPDATE prices SET amount = 0 WHERE id = {0}");
   update_rows("WHERE id = 1");
-  for (int index = 0; Session& session : idle_sessions) {
+  for (int index = 0; Session & session : idle_sessions) {
     Execute(session, "COMMIT");
     const std::string sql = fmt::format("SELECT sum(amount) FROM stock{}", index++);
     EXPECT_EQ(Execute(other_, sql).rows.at(0).at(0), "20003");

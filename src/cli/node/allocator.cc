@@ -33,8 +33,8 @@ void ChooseAllocatorOptions() {
 }
 
 // The constructors of shared libraries already allocate.
-[[gnu::used, gnu::section(".preinit_array")]] void (*const kChooseOptions)() =
-    ChooseAllocatorOptions;
+[[gnu::used,
+  gnu::section(".preinit_array")]] void (*const kChooseOptions)() = ChooseAllocatorOptions;
 
 // Returns true if jemalloc must keep the range.
 bool UnmapLargeRange(extent_hooks_t* /*hooks*/, void* address, size_t size_bytes, bool is_committed,

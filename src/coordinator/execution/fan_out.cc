@@ -267,6 +267,11 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
         ConvertToRowSet(target.keys);
   }
   if (includes_statement && statement_.partitioned_input != nullptr) {
+    if (statement_.is_batched_upsert) {
+      request.mutable_statement()->mutable_transaction_state()->set_upsert_batch(
+          input_positions_[index].next_row_index == 0 ? rpc::TransactionState::FIRST_BATCH
+                                                      : rpc::TransactionState::LATER_BATCH);
+    }
     CO_ASSIGN_OR_RETURN(RowBatch batch, co_await ReadInput(index));
     input_positions_[index].next_row_index += batch.row_count;
     *request.mutable_statement()->mutable_inputs(0) = ConvertToRowSet(std::move(batch));
@@ -349,6 +354,12 @@ Status FanOut::CheckCall(ShardCall& call) {
   if (!call.status().ok() && !input_positions_.empty() && request.statement().inputs_size() > 0) {
     const uint64_t end_index = input_positions_[FindTarget(request.shard_id())].next_row_index;
     failed_write_ = FailedWrite{request, end_index - request.statement().inputs(0).row_count()};
+  }
+  if (call.status().ok() && statement_.is_batched_upsert && !call.response().has_tracked_upsert()) {
+    return Error{.sqlstate = std::string(sqlstate::kProgramLimitExceeded),
+                 .message = fmt::format("the worker of shard {} cannot run an upsert in batches",
+                                        request.shard_id()),
+                 .hint = "Upgrade that worker, or split the statement."};
   }
   return call.status();
 }

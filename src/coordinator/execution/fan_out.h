@@ -57,6 +57,7 @@ struct ShardStatement {
   const RowSpool* partitioned_input = nullptr;
   // A large partition may be sent in several executions of the statement.
   bool splits_input = false;
+  bool is_batched_upsert = false;  // See rpc::TransactionState.upsert_batch.
   // It is an INSERT or COPY whose rows do not depend on each other or on existing duplicates.
   bool only_adds_rows = false;
   // A write without results that travels with its lock requests whatever its size, and so waits for

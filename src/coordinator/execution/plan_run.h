@@ -210,6 +210,8 @@ class PlanRun final : private SchemaGuard {
   Task<Status> RunSingleShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RunMultiShardStep(const sql::Step& step, RowSink* sink);
   Task<Status> RouteMultiShardStep(const sql::Step& step, RowSink* sink);
+  // RunFanOut, and the checks that the batches of a step that is not splittable leave to its end.
+  Task<Status> RunInputBatches(const sql::Step& step, ShardStatement& statement, RowSink* sink);
   Task<Status> RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink);
   bool IsWholeTransaction(const sql::Step& step) const;
   std::vector<ShardTarget> ListTargets(const sql::Step& step, const metadata::Group& group) const;

@@ -108,11 +108,7 @@ Task<Status> PlanRun::WritePartitionedCopyRows(const sql::Step& step) {
       *statement.statement.mutable_insert_checks() = *std::move(checks);
     }
   }
-  if (!has_later_checks) co_return co_await RunFanOut(step, statement, nullptr);
-  // With a transaction that has begun, no write commits or prepares before those checks.
-  session_.GetShardTransaction();
-  CO_RETURN_IF_ERROR(co_await RunFanOut(step, statement, nullptr));
-  co_return co_await CheckStatementBatches(session_);
+  co_return co_await RunInputBatches(step, statement, nullptr);
 }
 
 Task<std::optional<uint64_t>> PlanRun::FindFailedCopyRow(Status error) {

@@ -5,7 +5,9 @@
 
 #include "common/memory_account.h"
 #include "common/probe.h"
+#include "common/shrinkable_limit.h"
 #include "coordinator/execution/advisory_lock_guard.h"
+#include "coordinator/execution/deferred_constraints.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/row_detector.h"
 #include "coordinator/execution/table_locks.h"
@@ -19,6 +21,7 @@ namespace {
 
 // A session keeps no larger messages between statements.
 constexpr size_t kMaxRetainedMessageBytes = 16 << 10;
+const ShrinkableLimit<uint64_t> kMaxUnbatchedBytes("plan_run.max_unbatched_bytes", 16 << 20, 256);
 
 std::optional<int> FindKeyInput(const sql::Step& step) {
   const auto input =
@@ -34,6 +37,15 @@ int64_t SumResultBytes(std::span<const sql::RowSource> inputs, const auto& step_
     size_bytes += static_cast<int64_t>(step_results.at(input.index)->rows.size_bytes());
   }
   return size_bytes;
+}
+
+// A split input needs a transaction even on one shard. An unsplit one is charged several times.
+bool NeedsBatches(uint64_t size_bytes) {
+  constexpr uint64_t kMemoryDivisor = 16;
+  constexpr int64_t kStatementCopyCount = 8;
+  return size_bytes >
+             std::min<uint64_t>(kMaxUnbatchedBytes, GetNodeMemoryLimitBytes() / kMemoryDivisor) ||
+         !MemoryAccount().SetUsage(kStatementCopyCount * static_cast<int64_t>(size_bytes));
 }
 
 // The shard's leader would refuse such a write too, but only after receiving it.
@@ -84,6 +96,12 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     session_.context.shard_client().traffic().CountKey(request.shard_id(), step.key_type.oid,
                                                        GetValue(step.keys[0].value));
   }
+  // The statement, its serialized form and the connection's buffer each have the parameters.
+  constexpr size_t kParameterCopyCount = 3;
+  size_t parameter_bytes = 0;
+  for (const sql::ValueSource& source : step.parameters)
+    parameter_bytes += GetValue(source).bytes().size();
+  CO_RETURN_IF_ERROR(CheckRowsInTransit(kParameterCopyCount * parameter_bytes));
   FillStatement(step, *request.mutable_statement());
   AddReadLocks(step, request);
 
@@ -189,7 +207,10 @@ Task<Status> PlanRun::RunMultiShardStep(const sql::Step& step, RowSink* sink) {
 Task<Status> PlanRun::RouteMultiShardStep(const sql::Step& step, RowSink* sink) {
   CO_ASSIGN_OR_RETURN(const metadata::Group* group, FindGroup(step));
   ShardStatement statement;
-  if (step.route != sql::Route::kPartitionedInput) {
+  const bool partitions_input = step.route == sql::Route::kPartitionedInput ||
+                                (step.route == sql::Route::kPlainShard && step.is_batchable &&
+                                 NeedsBatches(SumResultBytes(step.inputs, results_)));
+  if (!partitions_input) {
     CO_RETURN_IF_ERROR(CheckRequestMemory(SumResultBytes(step.inputs, results_)));
     statement.targets = ListTargets(step, *group);
     statement.key_input_index = FindKeyInput(step);
@@ -206,11 +227,30 @@ Task<Status> PlanRun::RouteMultiShardStep(const sql::Step& step, RowSink* sink) 
   CO_ASSIGN_OR_RETURN(const RowSpool* input, co_await SpoolInput(step.inputs.at(0), buffer));
   CO_RETURN_IF_ERROR(co_await input->SendTo(partitioner, &session_.statement.cancellation()));
   partitioner.FillStatement(statement);
-  // A split input needs a transaction even on one shard. An unsplit one is charged several times.
-  const uint64_t max_unsplit_bytes =
-      std::min<uint64_t>(kMaxShardInputBytes, GetNodeMemoryLimitBytes()) / 16;
-  statement.splits_input = step.is_splittable && input->size_bytes() > max_unsplit_bytes;
-  co_return co_await RunFanOut(step, statement, sink);
+  if (step.is_splittable || !step.is_batchable) {
+    statement.splits_input = step.is_splittable && NeedsBatches(input->size_bytes());
+    co_return co_await RunFanOut(step, statement, sink);
+  }
+  uint64_t max_part_bytes = 0;
+  for (const ShardTarget& target : statement.targets) {
+    max_part_bytes =
+        std::max(max_part_bytes, statement.partitioned_input->GetSizeBytes(target.partition));
+  }
+  statement.splits_input = NeedsBatches(max_part_bytes);
+  statement.is_batched_upsert =
+      statement.splits_input && step.conflict_action == sql::ConflictAction::kDoUpdate;
+  co_return co_await RunInputBatches(step, statement, sink);
+}
+
+Task<Status> PlanRun::RunInputBatches(const sql::Step& step, ShardStatement& statement,
+                                      RowSink* sink) {
+  if (step.is_splittable || !statement.splits_input)
+    co_return co_await RunFanOut(step, statement, sink);
+  // With a transaction that has begun, no write commits or prepares before the foreign keys'
+  // checks.
+  session_.GetShardTransaction();
+  CO_RETURN_IF_ERROR(co_await RunFanOut(step, statement, sink));
+  co_return co_await CheckStatementBatches(session_);
 }
 
 Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement, RowSink* sink) {

@@ -82,7 +82,8 @@ bool RowPartitioner::HasOnlyShardsOf(const metadata::ShardMap& shard_map) const 
 }
 
 Status RowPartitioner::CheckInputSize(const ShardTarget& target) const {
-  if (step_.is_splittable || spool_.GetSizeBytes(target.partition) <= kMaxUnsplitInputBytes)
+  if (step_.is_splittable || step_.is_batchable ||
+      spool_.GetSizeBytes(target.partition) <= kMaxUnsplitInputBytes)
     return {};
   return Error{
       .sqlstate = std::string(sqlstate::kProgramLimitExceeded),

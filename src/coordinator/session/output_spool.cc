@@ -104,7 +104,8 @@ void OutputSpool::SendNextBytes() {
          connection_.GetPendingOutputSize() < kExtentBytes) {
     Part& part = *parts_.front();
     if (part.file) return ReadNextExtent(parts_.front());
-    const std::string_view bytes = std::string_view(part.bytes).substr(part.sent_bytes, kExtentBytes);
+    const std::string_view bytes =
+        std::string_view(part.bytes).substr(part.sent_bytes, kExtentBytes);
     connection_.Write(bytes);
     part.sent_bytes += bytes.size();
     if (part.sent_bytes < part.bytes.size()) continue;

@@ -48,7 +48,8 @@ class SessionGroup {
 
   struct Client {
     Client(LoopContext& context, std::unique_ptr<Connection> connection, Callback on_close)
-        : stream(context, std::move(connection), std::move(on_close)), removal_timer(context.loop()) {}
+        : stream(context, std::move(connection), std::move(on_close)),
+          removal_timer(context.loop()) {}
 
     Identity identity;
     bool is_counted_as_session = false;

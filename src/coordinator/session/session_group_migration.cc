@@ -44,7 +44,8 @@ void SessionGroup::MigrateClient(int32_t process_id) {
   if (entry == clients_.end()) return;
   Client& client = *entry->second;
   SessionGroup* target = std::exchange(client.migration_target, nullptr);
-  if (is_shutting_down_ || client.stream.HasPendingOutput() || !client.stream.connection().IsIdle()) {
+  if (is_shutting_down_ || client.stream.HasPendingOutput() ||
+      !client.stream.connection().IsIdle()) {
     return client.task.Spawn(RunClient(client, client.session->Run()));
   }
   migration_count_.Add();

@@ -40,6 +40,17 @@ bool IsSplittable(const Relation& write) {
          });
 }
 
+// A referential action would run before the later batches, and skipped rows are counted in each.
+bool IsBatchable(const Relation& write) {
+  const WriteAction& action = *write.write;
+  const Relation* source = write.children[0].get();
+  while (source->kind == Kind::kCompute && GetSubqueries(*source).empty())
+    source = source->children[0].get();
+  return action.command == Command::kInsert && GetSubqueries(write).empty() &&
+         action.cascade_targets.empty() && action.skipped_count_variable == 0 &&
+         (action.partitioned_rows != nullptr || source->IsStep());
+}
+
 // Whether the parameter `value` is a step that PostgreSQL would evaluate only for a row.
 bool MayGoUnread(const Expression& value) {
   return value.kind == Expression::Kind::kOnce &&
@@ -319,6 +330,8 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
     step.route = Route::kPartitionedInput;
     step.touches_only_keys = true;
   }
+  step.is_batchable =
+      IsBatchable(write) && (action.partitioned_rows != nullptr || step.inputs.size() == 1);
   RETURN_IF_ERROR(AddKeySearch(write, columns, &environment, &step));
   if (action.is_counted) plan_->counted_step = plan_->steps.size();
   return AppendStep(std::move(step), std::move(columns));

@@ -6,6 +6,7 @@
 #include "storage/execution/statement_run.h"
 #include "storage/pages/non_blocking_scope.h"
 #include "storage/pages/page_cache.h"
+#include "types/written_rows.h"
 
 namespace kintsugi::storage {
 
@@ -49,6 +50,9 @@ Database::~Database() = default;
 ExecuteResult Database::Execute(const rpc::Statement& statement, const ExecuteOptions& options) {
   const SqliteConnection::Use use(*connection_);
   const NonBlockingScope scope(options.avoids_disk_reads);
+  const types::UpsertedRows::BatchScope batch(options.upserted_rows.get(), options.write_index);
+  if (Status status = batch.status(); !status.ok())
+    return {.outcome = ExecuteOutcome::kUserError, .status = std::move(status)};
   ExecuteResult result;
   StatementRun(*connection_, statement, options).Execute(&result, statement.has_insert_checks());
   // Only the triggers find the first violation, and describe it as PostgreSQL does.

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -11,6 +12,10 @@
 #include "rpc/data.pb.h"
 #include "storage/reference/reference_snapshot.h"
 #include "types/context.h"
+
+namespace kintsugi::types {
+class UpsertedRows;
+}  // namespace kintsugi::types
 
 namespace kintsugi::storage {
 
@@ -75,6 +80,9 @@ struct ExecuteOptions {
   int64_t follower_available_disk_bytes = std::numeric_limits<int64_t>::max();
   // What the transaction's earlier writes will add to the log.
   int64_t earlier_logged_bytes = 0;
+  // If not null, the write is the batch `write_index` of that upsert.
+  std::shared_ptr<types::UpsertedRows> upserted_rows;
+  uint64_t write_index = 0;
   // May be set from any thread.
   const std::atomic<bool>* is_cancelled = nullptr;
 

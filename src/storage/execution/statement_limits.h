@@ -67,7 +67,8 @@ class StatementLimits {
   const std::shared_ptr<TemporarySpaceAccount>& GetTemporarySpace();
   void Fail(const Status& status);
 
-  // As of the last check. Rebalancing a tree may take a new page, which does not count for a DELETE.
+  // As of the last check. Rebalancing a tree may take a new page, which does not count for a
+  // DELETE.
   int64_t GetAddedBytes() const;
   const Status& failure() const { return failure_.ok() ? memory_.failure() : failure_; }
   // Requires a failure. A statement with a work budget exceeds that long before its memory limit.

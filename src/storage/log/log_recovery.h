@@ -30,7 +30,7 @@ struct RecoveredLog {
   LogIndex index;
   LogOffset end_offset = 0;
   LogOffset last_batch_end_offset = 0;  // The rest of the last segment is unused.
-  BatchHeader last_batch;  // The disk id is zero if there is none.
+  BatchHeader last_batch;               // The disk id is zero if there is none.
   uint64_t next_segment_number = 1;
 };
 
