@@ -70,3 +70,9 @@ def test_only_a_parent_that_never_arrives_is_a_violation(connection, clause):
         insert_comments(connection, clause, parent_id=f"{ROW_COUNT} + (n = 1)::int")
     assert count_comments(connection) == 0
     assert insert_comments(connection, clause, parent_id=ROW_COUNT).rowcount == ROW_COUNT
+
+
+def test_a_subquery_does_not_see_the_rows_of_earlier_batches(connection):
+    cursor = insert_comments(connection, "RETURNING (SELECT count(*) FROM comments other WHERE "
+                             "other.topic = comments.topic AND other.id = comments.id - 2000)")
+    assert cursor.fetchall() == [(0,)] * ROW_COUNT

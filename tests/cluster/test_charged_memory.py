@@ -14,6 +14,9 @@ from process_status import read_peak_memory_bytes
 # Without its limit, each statement takes at least twice this much.
 MAX_GROWTH_BYTES = 160 * MIB
 LARGE_NUMBER = "1e131000"
+# A subquery must not see the statement's earlier rows, so those are sent in one piece.
+UNSPLIT_UPSERT = (" ON CONFLICT (id) DO UPDATE "
+                  "SET content = (SELECT max(content) FROM {} other WHERE other.id = excluded.id)")
 
 
 @pytest.fixture(scope="module")
@@ -109,7 +112,8 @@ def test_an_insert_into_a_self_referencing_table_is_charged(connection):
     connection.execute("SELECT create_distributed_table('comments', 'id', shard_count => 1)")
     with assert_out_of_memory():
         connection.execute("INSERT INTO comments SELECT DISTINCT n, repeat('x', 1000) || n "
-                           "FROM generate_series(1, 40000) n")
+                           "FROM generate_series(1, 40000) n"
+                           + UNSPLIT_UPSERT.format("comments"))
 
 
 def test_an_unsplit_insert_with_nextval_stays_near_its_limit(start_cluster):
@@ -120,7 +124,7 @@ def test_an_unsplit_insert_with_nextval_stays_near_its_limit(start_cluster):
     initial_bytes = {node["pid"]: read_peak_memory_bytes(node["pid"]) for node in cluster.nodes}
     with assert_out_of_memory():
         cluster.query("INSERT INTO comments SELECT n, repeat('x', 1000) || n, nextval('ids') "
-                      "FROM generate_series(1, 40000) n")
+                      "FROM generate_series(1, 40000) n" + UNSPLIT_UPSERT.format("comments"))
     growth_bytes = max(read_peak_memory_bytes(pid) - size_bytes
                        for pid, size_bytes in initial_bytes.items())
     assert growth_bytes < MAX_GROWTH_BYTES
@@ -129,8 +133,7 @@ def test_an_unsplit_insert_with_nextval_stays_near_its_limit(start_cluster):
 def test_a_write_that_cannot_be_split_is_charged(connection):
     connection.execute("CREATE TABLE posts (id int PRIMARY KEY, content text)")
     upsert = ("INSERT INTO posts SELECT DISTINCT n, repeat('x', 1000) || n "
-              "FROM generate_series(1, {}) n "
-              "ON CONFLICT (id) DO UPDATE SET content = excluded.content")
+              "FROM generate_series(1, {}) n" + UNSPLIT_UPSERT.format("posts"))
     connection.execute("SELECT create_distributed_table('posts', 'id', shard_count => 1)")
     with assert_out_of_memory():
         connection.execute(upsert.format(40_000))

@@ -141,10 +141,8 @@ def test_a_mass_delete_passes_unwritten_shards_on_a_small_disk(start_on_small_vo
     cluster = start_on_small_volumes()
     cluster.query("CREATE TABLE notes (id int, body text); "
                   "SELECT create_distributed_table('notes', 'id', shard_count => 256)")
-    cluster.query("INSERT INTO notes SELECT id FROM generate_series(1, 3000000) id WHERE "
-                  "get_shard_id_for_distribution_column('notes', id) = "
-                  "get_shard_id_for_distribution_column('notes', 1) LIMIT 10100")
-    cluster.query("CREATE INDEX ON notes (id) WHERE body <> repeat('x', 400000)")
+    cluster.query("INSERT INTO notes SELECT 1 FROM generate_series(1, 100000)")
+    cluster.query("ALTER TABLE notes ADD CHECK (body <> repeat('x', 200000)) NOT VALID")
     try:
         cluster.query("DELETE FROM notes")
     except errors.DiskFull as error:

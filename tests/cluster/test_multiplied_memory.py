@@ -441,8 +441,8 @@ def test_an_unsplit_write_is_charged_once(cluster):
     cluster.query("CREATE TABLE items (id bigint PRIMARY KEY, content text);"
                   "SELECT create_distributed_table('items', 'id', shard_count => 1)")
     cluster.query("INSERT INTO items SELECT i, repeat(md5(i::text), 28) "
-                  "FROM generate_series(1, 11000) i "
-                  "ON CONFLICT (id) DO UPDATE SET content = excluded.content")
+                  "FROM generate_series(1, 11000) i ON CONFLICT (id) DO UPDATE SET content = "
+                  "(SELECT max(content) FROM items other WHERE other.id = excluded.id)")
     assert cluster.query_value("SELECT count(*) FROM items") == 11000
 
 

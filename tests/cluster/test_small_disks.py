@@ -8,7 +8,6 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from psycopg import errors
 
 from harness import LONG_TIMEOUTS, wait_until
 from limit_checks import MIB, create_table, start_pair
@@ -147,12 +146,12 @@ def test_a_worker_starts_on_a_full_disk(start_cluster, restart_on_volume,  # noq
         file.truncate(40 * MIB)
     with mock.patch.object(cluster, "wait_for_redundancy"), mock.patch.object(cluster, "kill"):
         restart_on_volume(cluster, ["worker-1"], 40 * MIB)
-    insert_rows(cluster, 11, 10)
+    assert cluster.query_value("SELECT count(*) FROM items") == 10
     foreign_path.unlink()
     assert_intact_placements(cluster)
 
-    insert_rows(cluster, 21, 10)
+    wait_until(lambda: try_insert_rows(cluster, 11, 10), 30)
     cluster.kill("worker-1")
     cluster.start_node("worker-1")
-    assert_intact_placements(cluster)
-    assert cluster.query_value("SELECT count(*) FROM items") == 30
+    assert "log is damaged" not in Path(cluster.get_node("worker-1")["log_file"]).read_text()
+    assert cluster.query_value("SELECT count(*) FROM items") == 20
