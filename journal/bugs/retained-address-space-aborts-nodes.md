@@ -1,4 +1,4 @@
-# Address space that the allocator retained aborted nodes
+# Address space that the allocator retained aborted nodes (one form is open)
 
 **Found.** A model that reviewed the fixes of the memory limits found the first two rows. The model that fixed them found the later forms.
 
@@ -23,6 +23,7 @@ A stress test showed that one arena is not enough. Three clients each sent 30 ra
 |---|---|
 | One arena, and a trial allocation in the check | 8 of the 19 that ended; 131 statements of the other 11 were refused for the rlimit |
 | The same with `retain:false` | 0 of 24; 22 statements of all were refused |
+| The fix below | 1 of 24, and 1 of 24 again with a check before a request copies its parameters |
 
 jemalloc maps ever larger ranges and does not merge them, so their free parts do not hold a large value.
 
@@ -31,4 +32,5 @@ A subscription's command gets `53000` if its thread cannot start, and its worker
 
 **Cost.** Under an rlimit, the heap grows by more system calls; that was not timed. Other nodes keep jemalloc's retention.
 
-**Limit.** jemalloc reads that option only at its start. A limit that `prlimit` gives a running node has the first row's behaviour.
+**What remains.** Both remaining aborts were of the coordinator, while it built a request with a parameter of tens of MB. We suspect that concurrent sessions pass the same check, which reserves nothing.
+`test_concurrent_large_parameters_fit_or_are_refused` is expected to fail. Also, jemalloc reads that option only at its start. A limit that `prlimit` gives a running node has the first row's behaviour.

@@ -1,14 +1,18 @@
 """A node keeps running when RLIMIT_DATA leaves no address space outside its allocator."""
 
+import contextlib
 import re
 import resource
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psycopg
 import pytest
 from psycopg import errors
 
 from harness import run_kintsugi, wait_until
 from limit_checks import MIB, create_table
+from open_bugs import expect_fixed, mark_open_bug
 from test_multiplied_memory import limit_growth
 
 
@@ -79,3 +83,23 @@ def test_a_node_that_starts_under_a_limit_returns_free_addresses(cluster, limit)
     initial_bytes = read_data_bytes()
     allocate_and_free(cluster, 2, 200 * MIB)
     wait_until(lambda: read_data_bytes() < initial_bytes + 200 * MIB, 10, "unmapped addresses")
+
+
+@mark_open_bug("retained-address-space-aborts-nodes")
+def test_concurrent_large_parameters_fit_or_are_refused(cluster):
+    def send_parameters(_):
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect() as connection:
+            for size_mib in range(40, 64, 4):
+                with contextlib.suppress(errors.OutOfMemory):
+                    connection.execute("SELECT FROM items WHERE id = 1 AND content = %s",
+                                       ["x" * size_mib * MIB])
+
+    create_table(cluster, "items")
+    limit_growth(cluster, "coordinator-1", 600 * MIB)
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(send_parameters, range(4)))
+    log_path = cluster.directory / "logs" / "coordinator-1.log"
+    has_aborted = "*** SIGABRT" in log_path.read_text()
+    if has_aborted:
+        log_path.unlink()  # Cluster.destroy fails on the log of a crash.
+    expect_fixed(not has_aborted, "an allocation failed and aborted the coordinator")
