@@ -66,3 +66,7 @@ The primary could use more candidates: it passes over draining and suspected wor
 | `nextval` | It holds only for a mark on one worker. A mark on two, whenever two are up, was not tried. |
 | The deciding shard | It holds only for a decision that one shard stores alone. It omits a protocol without Raft: every shard prepares, and the transaction has committed once all have, unless its coordinator has first stored an abort on one. A live coordinator then always frees P, so the wait needs its failure too. That costs D one more entry, and was not tried. |
 | No witness | It holds if no worker accepts the entries, but not for the candidates that the primary passes over. |
+
+## Expected to fail
+
+`tests/cluster/test_open_failover_issues.py` has a test for each wait that another design would avoid: the deciding shard, `nextval`, and a witness on a draining worker.

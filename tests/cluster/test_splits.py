@@ -187,6 +187,32 @@ def test_write_after_side_effects_runs_again_alone_if_it_meets_a_split(module_cl
     assert cluster.query(f"SELECT value FROM {table} WHERE id > 2000") == [(1,), (1,)]
 
 
+@pytest.mark.parametrize("name, statement, outcome", [
+    ("updated", "UPDATE {} SET value = 1 WHERE id = 1 AND {}", "UPDATE 1"),
+    ("locked", "SELECT id FROM {} WHERE id = 1 AND {} FOR UPDATE", [(1,)])], ids=["write", "lock"])
+def test_later_statement_with_side_effects_does_not_fail_beside_a_split(module_cluster, name,
+                                                                        statement, outcome):
+    """It has taken its snapshot, and waits for an advisory lock before it reaches the shard."""
+    cluster, table = module_cluster, f"later_{name}"
+    create_items(cluster, table)
+    create_items(cluster, f"{table}_first")
+    condition = f"(SELECT pg_advisory_xact_lock(8) IS NOT NULL FROM {table}_first WHERE id = 2)"
+    with open_sessions(cluster, 3) as (blocker, writer, operator):
+        shard_id = get_shard_id(operator.connection, table, 1)
+        blocker.execute("BEGIN; SELECT pg_advisory_xact_lock(8)")
+        writer.execute(f"BEGIN; UPDATE {table}_first SET value = 1 WHERE id = 1")
+        result = writer.start_statement(statement.format(table, condition))
+        wait_until(lambda: cluster.query("SELECT 1 FROM pg_locks WHERE NOT granted"),
+                   description="the wait for the advisory lock")
+        split = operator.start_statement(f"SELECT kintsugi.split_shard({shard_id})")
+        wait([split], timeout=2)
+        blocker.execute("COMMIT")
+        assert result.result(60) == outcome
+        assert writer.execute("COMMIT") == "COMMIT"
+        split.result(60)
+    assert count_shards(cluster, table) == 2
+
+
 def test_consecutive_long_transactions_do_not_postpone_a_split(module_cluster):
     """Each commits only once the next has written the shard, or has waited for 2 s."""
     cluster = module_cluster

@@ -60,6 +60,23 @@ bool HasIrreversibleEffects(const sql::Step& step) {
   return step.route == sql::Route::kRoutine || step.route == sql::Route::kReferenceWrite;
 }
 
+// Opens the session's transaction on these shards, so that their splits wait for it.
+Task<Status> BeginOnShards(SessionState& session, const std::set<ShardId>& shard_ids,
+                           const CallOptions& call_options) {
+  ShardTransaction& transaction = session.GetShardTransaction();
+  ShardStatement statement;
+  for (const ShardId id : shard_ids) {
+    if (transaction.GetWriteCount(id) == 0) statement.targets.emplace_back().shard_id = id;
+  }
+  if (statement.targets.empty()) co_return Status();
+  statement.call_options = call_options;
+  // The transaction has no deferred reference there yet, so this write locks nothing.
+  statement.write.set_locks_deferred_references(true);
+  FanOut fan_out(session.context.shard_client(), statement, &transaction, nullptr);
+  const Result<bool> result = co_await fan_out.Lock();
+  co_return result.status();
+}
+
 // Whether a schema step between the two states has truncated the table or converted its rows.
 // Shards apply such steps to snapshots too.
 bool WereRowsReplaced(const catalog::Table& table, const metadata::Snapshot& old_state,
@@ -349,6 +366,7 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
                                        .cancellation = &session_.statement.cancellation(),
                                        .reference_column_mask = GetJoinedColumnMask()};
   std::set<ColocationId> whole_group_ids;
+  std::set<ShardId> later_write_shard_ids;  // Of steps that can neither restart nor lock first.
   const bool is_narrowed = prediction_ == Prediction::kComplete;
   if (is_narrowed) {
     AddPredictedTargets(first_targets);  // A volatile key differs in each attempt.
@@ -367,7 +385,12 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
     }
     const std::span<const ShardTarget> targets =
         &step == &first_step ? first_targets : listed_targets;
-    if (locks_first && !ScansOptimistically(step, targets)) scan_locks_.AddTargets(targets);
+    if (locks_first && !ScansOptimistically(step, targets)) {
+      scan_locks_.AddTargets(targets);
+    } else if (locks_first && step.route != sql::Route::kPlainShard &&
+               std::any_of(plan_.steps.data(), &step, HasIrreversibleEffects)) {
+      for (const ShardTarget& target : targets) later_write_shard_ids.insert(target.shard_id);
+    }
     if (whole_group_ids.contains(group->id)) continue;
     if (targets.size() == group->shard_map.shard_count()) whole_group_ids.insert(group->id);
     for (const ShardTarget& target : targets) options.shard_ids.push_back(target.shard_id);
@@ -375,6 +398,12 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
   if (const std::vector<ShardTarget> targets = scan_locks_.ListTargets(); !targets.empty()) {
     const Result<bool> result = co_await AcquireLocks(targets);
     CO_RETURN_IF_ERROR(result.status());
+  }
+  if (!later_write_shard_ids.empty()) {
+    has_written_ = true;
+    CallOptions call_options = MakeCallOptions(first_step);
+    call_options.reads_reference_tables = false;
+    CO_RETURN_IF_ERROR(co_await BeginOnShards(session_, later_write_shard_ids, call_options));
   }
   options.holds_shard_locks = session_.shard_transaction != nullptr;
   // On a single shard, a LIMIT could make each attempt lock other rows.
