@@ -60,8 +60,8 @@ std::vector<std::string> SnapshotWorkload::ListSetupStatements() const {
        "SELECT create_reference_table('tariffs')",
        "CREATE TABLE charges (key bigint, charge_id bigint, tariff_id bigint)",
        "SELECT create_distributed_table('charges', 'key', colocate_with => 'lists')",
-       "ALTER TABLE charges ADD FOREIGN KEY (tariff_id) REFERENCES tariffs ON DELETE CASCADE "
-       "ON UPDATE CASCADE",
+       ("ALTER TABLE charges ADD FOREIGN KEY (tariff_id) REFERENCES tariffs ON DELETE CASCADE "
+        "ON UPDATE CASCADE"),
        "INSERT INTO charges VALUES (100, 0, NULL)"});
   return statements;
 }
