@@ -19,10 +19,14 @@ namespace kintsugi::metadata {
 namespace {
 
 // How long an exclusive lock may stop new statements while it waits for running ones. The timeout
-// doubles after kShortAttemptCount attempts, because overlapping long statements would starve it.
+// doubles after kShortAttemptCount attempts, because overlapping long transactions would starve it.
+// It exceeds kMaxDrainTimeoutUs only while a LOCK_DRAIN takes over half of that.
 constexpr int64_t kFirstDrainTimeoutUs = 30 * kMicrosecondsPerMillisecond;
 constexpr int64_t kMaxDrainTimeoutUs = 1600 * kMicrosecondsPerMillisecond;
 constexpr int kShortAttemptCount = 8;
+// Fewer attempts suffice if they have taken this long.
+constexpr int kMinShortAttemptCount = 2;
+constexpr int64_t kMaxShortAttemptsDurationUs = 5 * kMicrosecondsPerSecond;
 // An announcement that takes longer is withdrawn until the slow coordinator has answered or lost
 // its session, because it makes the readers of its columns pass barriers.
 constexpr int64_t kAnnouncementTimeoutUs = 250 * kMicrosecondsPerMillisecond;
@@ -392,9 +396,18 @@ Task<Result<bool>> Client::WaitUntilDrained(LockId lock_id, int64_t deadline_us)
       co_return true;
     }
     const int64_t remaining_us = deadline_us - loop_.GetMonotonicTimeUs();
-    if (remaining_us <= 0) co_return false;
+    const auto owner = lock_owners_.find(lock_id);
+    if (remaining_us <= 0 || (owner != lock_owners_.end() && owner->second.must_yield))
+      co_return false;
     co_await WaitForChange(remaining_us);
   }
+}
+
+void Client::EndLockAttempt(int32_t process_id) {
+  for (auto& [lock_id, owner] : lock_owners_) {
+    owner.must_yield |= owner.process_id == process_id && owner.can_yield;
+  }
+  for (const auto& [id, waiter] : change_waiters_) waiter.Set();
 }
 
 Task<Status> Client::WaitForRunningStatements(std::vector<TableId> table_ids, int64_t deadline_us,
@@ -416,30 +429,36 @@ Task<Result<LockHandle>> Client::AcquireLocks(LockMode mode, std::vector<TableId
     co_return MarkAcquired(std::move(handle));
   }
   int64_t drain_timeout_us = kFirstDrainTimeoutUs;
-  int64_t min_wait_us = kMaxDrainTimeoutUs;
+  int64_t min_wait_us = std::numeric_limits<int64_t>::max();
+  const int64_t short_attempts_end_us = loop_.GetMonotonicTimeUs() + kMaxShortAttemptsDurationUs;
   for (int attempt = 0;; ++attempt) {
     const int64_t start_time_us = loop_.GetMonotonicTimeUs();
     // Also waits, without blocking statements, until a silent coordinator's session has expired.
     CO_RETURN_IF_ERROR(co_await WaitForRunningStatements(table_ids, deadline_us, process_id));
     // The exclusive lock waits about as long, so a shorter timeout would block statements in vain.
-    min_wait_us = std::min(min_wait_us, loop_.GetMonotonicTimeUs() - start_time_us);
-    if (attempt >= kShortAttemptCount) {
-      drain_timeout_us = std::min(2 * std::max(drain_timeout_us, min_wait_us), kMaxDrainTimeoutUs);
+    const int64_t wait_us = loop_.GetMonotonicTimeUs() - start_time_us;
+    min_wait_us = std::min(min_wait_us, wait_us);
+    if (attempt >= kShortAttemptCount ||
+        (attempt >= kMinShortAttemptCount && start_time_us >= short_attempts_end_us)) {
+      drain_timeout_us = std::min(2 * std::max(drain_timeout_us, min_wait_us),
+                                  std::max(2 * wait_us, kMaxDrainTimeoutUs));
     } else if (min_wait_us > drain_timeout_us) {
       continue;
     }
     CO_ASSIGN_OR_RETURN(LockHandle handle,
                         co_await RequestLocks(mode, table_ids, deadline_us, process_id));
     KINTSUGI_PROBE("metadata.exclusive_lock_granted");
-    const int64_t drain_deadline_us =
-        std::min(deadline_us, loop_.GetMonotonicTimeUs() + drain_timeout_us);
+    if (process_id != 0) lock_owners_[handle.id()].can_yield = true;
+    const int64_t grant_time_us = loop_.GetMonotonicTimeUs();
+    const int64_t drain_deadline_us = std::min(deadline_us, grant_time_us + drain_timeout_us);
     CO_ASSIGN_OR_RETURN(bool is_drained, co_await WaitUntilDrained(handle.id(), drain_deadline_us));
     if (is_drained) co_return MarkAcquired(std::move(handle));
 
     KINTSUGI_PROBE("metadata.exclusive_lock_backed_off");
     handle.Release();
-    const auto pause_us =
-        drain_timeout_us + static_cast<int64_t>(loop_.GetRandom() % drain_timeout_us);
+    const int64_t blocked_us = std::clamp(loop_.GetMonotonicTimeUs() - grant_time_us,
+                                          kFirstDrainTimeoutUs, drain_timeout_us);
+    const auto pause_us = blocked_us + static_cast<int64_t>(loop_.GetRandom() % blocked_us);
     const int64_t remaining_us = deadline_us - loop_.GetMonotonicTimeUs();
     if (remaining_us <= 0) co_return MakeLockTimeoutError();
     co_await Sleep(loop_, std::min(pause_us, remaining_us));

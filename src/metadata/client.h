@@ -65,6 +65,8 @@ class AnnouncementDelay {
 struct LockOwner {
   int32_t process_id = 0;
   bool is_acquired = false;  // Otherwise the process waits for the lock's grant or drain.
+  bool can_yield = false;    // Until it is acquired, AcquireLocks() may release it and start again.
+  bool must_yield = false;
 };
 
 // first_value, first_value + increment, ...: at least one value.
@@ -153,6 +155,8 @@ class Client {
                                                int64_t timeout_us);
   // Of the locks that AcquireLocks() has requested with a `process_id`, until their release.
   const std::map<LockId, LockOwner>& lock_owners() const { return lock_owners_; }
+  // Makes AcquireLocks() start again, if an exclusive lock of `process_id` waits for its drain.
+  void EndLockAttempt(int32_t process_id);
   // Says that this loop has ended the statements that an element of
   // snapshot()->draining_locks waits for. Idempotent.
   void AcknowledgeLock(LockId lock_id);

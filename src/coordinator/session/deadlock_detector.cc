@@ -54,7 +54,10 @@ class ConfirmedGraph {
       if (earlier_edges.erase({edge.source(), edge.target()}) == 0) continue;
       targets_[edge.source()].push_back(edge.target());
       roots_.insert(edge.target());
-      if (edge.is_yielding()) yielding_edges_.emplace(edge.source(), edge.target());
+      if (!edge.is_yielding()) continue;
+      yielding_edges_.emplace(edge.source(), edge.target());
+      if (snapshot.FindLock(static_cast<metadata::LockId>(edge.target())) != nullptr)
+        attempt_owners_[edge.target()] = edge.source();
     }
     AddLockTable(snapshot);
   }
@@ -65,6 +68,7 @@ class ConfirmedGraph {
     for (const WaitVertex root : roots_) {
       const Statement* victim = nullptr;
       const std::vector<WaitVertex> cycle = FindCycle(root, visited);
+      if (auto request = TakeLockAttempt(cycle)) return request;
       for (size_t index = 0; index < cycle.size(); ++index) {
         const WaitVertex vertex = cycle[index];
         const auto entry = statements_.find(vertex);
@@ -90,6 +94,17 @@ class ConfirmedGraph {
     request.set_statement_start_us(statement.start_time_us());
     statements_.erase(request.backend_pid());
     return request;
+  }
+
+  // An attempt at an exclusive lock can start again, so a cycle through it needs no victim.
+  std::optional<rpc::SessionRequest> TakeLockAttempt(const std::vector<WaitVertex>& cycle) {
+    for (const WaitVertex vertex : cycle) {
+      const auto owner = attempt_owners_.find(vertex);
+      if (owner == attempt_owners_.end() || !statements_.contains(owner->second)) continue;
+      locks_.erase(vertex);
+      return TakeStatement(statements_.at(owner->second), rpc::SessionRequest::END_YIELDING);
+    }
+    return std::nullopt;
   }
 
   void AddLockTable(const metadata::Snapshot& snapshot) {
@@ -175,6 +190,7 @@ class ConfirmedGraph {
   std::map<WaitVertex, const metadata::Lock*> locks_;
   std::map<WaitVertex, std::vector<WaitVertex>> targets_;  // Without the advisory queues.
   std::set<std::pair<WaitVertex, WaitVertex>> yielding_edges_;
+  std::map<WaitVertex, WaitVertex> attempt_owners_;  // By their exclusive locks.
   // Every cycle has an edge that a loop has reported, and so one of these.
   std::set<WaitVertex> roots_;
 };

@@ -179,8 +179,10 @@ SessionGroup::RequestResult SessionGroup::ApplyRequest(const rpc::SessionRequest
       TerminateClient(client, MakeShutdownError());
     if (request.action() == rpc::SessionRequest::END_DEADLOCK)
       client.session->EndDeadlock(request.statement_start_us());
-    if (request.action() == rpc::SessionRequest::END_YIELDING)
+    if (request.action() == rpc::SessionRequest::END_YIELDING) {
       context_.shard_client().EndYielding(identity.backend_pid);
+      context_.metadata().EndLockAttempt(identity.backend_pid);
+    }
   }
   return result;
 }
@@ -193,7 +195,7 @@ void SessionGroup::DescribeWaits(rpc::WaitGraph& graph) const {
   for (const auto& [lock_id, owner] : context_.metadata().lock_owners()) {
     const auto lock = static_cast<WaitVertex>(lock_id);
     owner.is_acquired ? AddWaitEdge(lock, owner.process_id, graph)
-                      : AddWaitEdge(owner.process_id, lock, graph);
+                      : AddWaitEdge(owner.process_id, lock, graph, owner.can_yield);
   }
 }
 
