@@ -49,6 +49,20 @@ def test_empty_statement_and_discard_begin_no_transaction_in_a_pipeline(module_c
             connection.execute(sql)
 
 
+@pytest.mark.parametrize("sql", ["LOCK TABLE locked", "DECLARE ids CURSOR FOR TABLE locked"])
+def test_pipeline_is_no_transaction_block(module_cluster, postgres_url, sql):
+    for connection in (module_cluster.connect(), psycopg.connect(postgres_url, autocommit=True)):
+        with connection:
+            connection.execute("DROP TABLE IF EXISTS locked; CREATE TABLE locked (id int)")
+            connection.execute(f"{sql}; SELECT 1")
+            with pytest.raises(psycopg.errors.NoActiveSqlTransaction), connection.pipeline():
+                for statement in ["SELECT 1", sql]:
+                    connection.execute(statement)
+            with connection.pipeline():
+                for statement in ["DO 'BEGIN LOCK TABLE locked; END'", "BEGIN", sql, "COMMIT"]:
+                    connection.execute(statement)
+
+
 def test_repeated_column_of_a_view_has_its_own_number(module_cluster):
     module_cluster.query("CREATE TABLE single (id int); INSERT INTO single VALUES (7)")
     module_cluster.query("CREATE VIEW twice AS SELECT id, id AS copy FROM single")

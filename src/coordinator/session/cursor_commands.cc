@@ -157,7 +157,8 @@ Task<Result<CommandTag>> ExecuteDeclareCursor(SessionContext& session,
   if ((options & kBinaryOption) != 0) co_return sql::MakeUnsupportedError("DECLARE BINARY");
   if ((options & kScrollOption) != 0) co_return sql::MakeUnsupportedError("DECLARE SCROLL");
   const bool is_holdable = (options & kHoldOption) != 0;
-  if (!is_holdable && session.transaction.state() == TransactionBlock::State::kNone) {
+  if (!is_holdable && (session.transaction.state() == TransactionBlock::State::kNone ||
+                       (session.call_depth == 0 && !session.transaction.AcceptsBlockCommands()))) {
     co_return MakeError(sqlstate::kNoActiveSqlTransaction,
                         "DECLARE CURSOR can only be used in transaction blocks");
   }

@@ -52,7 +52,8 @@ sql::Plan MakeLockPlan(const sql::Plan& query, TableLockMode mode) {
 Task<Result<CommandTag>> ExecuteLock(SessionContext& session,
                                      const sql::ParsedStatement& statement) {
   const pg_query::LockStmt& lock = statement.node->lock_stmt();
-  if (!session.executor.is_in_transaction()) {
+  if (!session.executor.is_in_transaction() ||
+      (session.call_depth == 0 && !session.transaction.AcceptsBlockCommands())) {
     co_return MakeError(sqlstate::kNoActiveSqlTransaction,
                         "LOCK TABLE can only be used in transaction blocks");
   }

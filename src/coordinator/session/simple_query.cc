@@ -45,7 +45,7 @@ Task<Status> Session::RunParsedStatements(std::string_view query) {
   const std::vector<types::Oid> no_parameter_types;
   const bool is_single = statements.size() == 1;
   for (const sql::ParsedStatement& parsed : statements) {
-    if (!is_single) state_.transaction.BeginImplicit();
+    if (!is_single) state_.transaction.BeginMultiStatementQuery();
     UpdateTransactionTimer(/*is_running=*/true);
     const bool is_last = &parsed == &statements.back();
     for (int attempt = 1;; ++attempt) {

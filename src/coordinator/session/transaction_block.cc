@@ -24,6 +24,11 @@ void TransactionBlock::BeginImplicit() {
   state_ = State::kImplicit;
 }
 
+void TransactionBlock::BeginMultiStatementQuery() {
+  BeginImplicit();
+  is_multi_statement_query_ = true;
+}
+
 void TransactionBlock::BeginExplicit() {
   BeginImplicit();
   state_ = State::kExplicit;
@@ -54,7 +59,7 @@ void TransactionBlock::End(bool is_committed) {
   sequence_locks_.Release();
   savepoints_.clear();
   state_ = State::kNone;
-  has_run_query_ = false;
+  has_run_query_ = is_multi_statement_query_ = false;
   ++ended_count_;
   failed_settings_ = nullptr;
 }

@@ -36,6 +36,8 @@ class TransactionBlock {
 
   State state() const { return state_; }
   bool is_in_block() const { return state_ == State::kExplicit || state_ == State::kFailed; }
+  // Whether the client may send a command that needs a block, such as LOCK TABLE.
+  bool AcceptsBlockCommands() const { return is_in_block() || is_multi_statement_query_; }
   size_t savepoint_count() const { return savepoints_.size(); }
   // How many transactions have ended, including those of single statements.
   uint64_t ended_count() const { return ended_count_; }
@@ -50,6 +52,8 @@ class TransactionBlock {
 
   // No effect inside a transaction.
   void BeginImplicit();
+  // The same for the statements of one Query message, which PostgreSQL treats as a block.
+  void BeginMultiStatementQuery();
   // An implicit transaction becomes explicit.
   void BeginExplicit();
   // Requires that the state is not kFailed. Ends the transaction whatever the result.
@@ -80,6 +84,7 @@ class TransactionBlock {
   AdvisoryLocks& advisory_locks_;
   SequenceLocks& sequence_locks_;
   State state_ = State::kNone;
+  bool is_multi_statement_query_ = false;
   bool has_run_query_ = false;
   uint64_t ended_count_ = 0;
   // Set from a failed Commit(), which rolls the settings back, until Fail().
