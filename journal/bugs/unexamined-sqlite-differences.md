@@ -16,7 +16,10 @@ failed with `XX001`, and the placement was quarantined. SQLite takes that column
 calls the old, shorter records corrupt (upstream's 8351ef7256). The generator now hides such a column from the index if
 the statement may search a primary key with a list (`generator/added_columns.h`). The catalog does not say which columns
 were added, so this applies to the first column after any leading key, and to a subquery's columns. Cost: such a
-statement cannot take its order from an index on that column. Not measured.
+statement cannot take its order from an index on that column.
+
+A tester, a model, met that cost in a queue: `id IN (SELECT ... ORDER BY priority, id LIMIT 1 FOR UPDATE SKIP LOCKED)` took 56 ms for 100,000 jobs, against 0.7 ms with `id = (...)`.
+SQLite moves no condition below a `LIMIT`, so only the lists below it count now. `test_outer_list_does_not_keep_an_index_from_ordering_a_limited_subquery` in `test_explain.py` shows it.
 
 **A descending `RANGE` frame that ends with `PRECEDING` included the current row at the smallest `bigint`.** SQLite's
 subtraction rounds to that value. The other frames with this fault were already refused with `0A000` for that one value,

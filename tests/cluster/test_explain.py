@@ -53,3 +53,12 @@ def test_explain_follows_a_private_schema_change(connection):
         connection.execute("CREATE INDEX by_name ON settings (name)")
         assert list_accesses(connection, query, ["a"]) == ["Search settings using by_name"]
     assert list_accesses(connection, query, ["a"]) == ["Scan settings"]
+
+
+def test_outer_list_does_not_keep_an_index_from_ordering_a_limited_subquery(connection):
+    connection.execute("CREATE TABLE jobs (id int PRIMARY KEY, priority int, is_done bool); "
+                       "CREATE INDEX by_priority ON jobs (priority, id)")
+    assert list_accesses(
+        connection, "UPDATE jobs SET is_done = true WHERE id IN (SELECT id FROM jobs "
+        "WHERE NOT is_done ORDER BY priority, id LIMIT 1 FOR UPDATE SKIP LOCKED)") == [
+            "Scan jobs using by_priority", "Search jobs using jobs_pkey"]

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/generator/access_paths.h"
+#include "sql/generator/added_columns.h"
 #include "sql/generator/sql_generator.h"
 #include "sql/tree/table_layout.h"
 
@@ -132,10 +133,15 @@ SqlGenerator::Block SqlGenerator::BuildOrder(const Relation& order) {
     block = Wrap(block, child.used_variables);
   }
   std::vector<std::string> terms;
+  // SQLite moves no condition of an outer query below a LIMIT.
+  const std::optional<bool> may_root_search_key_list = may_search_key_list_;
+  if (order.limit != nullptr && !order.order_keys.empty())
+    may_search_key_list_ = MaySearchKeyList(order);
   for (const OrderKey& key : order.order_keys) {
     if (!child.used_variables.contains(key.expression->id)) continue;  // Of an outer query.
     terms.push_back(RenderSortTerm(key.expression, key.order));
   }
+  may_search_key_list_ = may_root_search_key_list;
   block.order_by = fmt::format("{}", fmt::join(terms, ", "));
   if (is_cut) block.limit = RenderRowCount(order.limit, true);
   if (order.offset != nullptr) {

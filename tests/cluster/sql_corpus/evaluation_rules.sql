@@ -354,6 +354,9 @@ SELECT user_id, rank() OVER (ORDER BY rank) FROM members WHERE team_id = 1 AND u
 SELECT rank FROM (SELECT rank, (SELECT 1) FROM members WHERE team_id = 1 AND user_id IN (1, 4)) s ORDER BY rank LIMIT 1;
 SELECT m.rank FROM members a JOIN members m ON m.team_id = a.team_id AND m.user_id IN (a.user_id, 4)
   WHERE a.team_id = 1 AND a.user_id = 2 ORDER BY m.rank LIMIT 1;
+SELECT * FROM (SELECT * FROM members WHERE team_id = 1 ORDER BY rank LIMIT 9) s WHERE user_id IN (1, 4);
+SELECT * FROM members WHERE user_id IN (SELECT user_id FROM members WHERE team_id = 1 ORDER BY rank LIMIT 1);
+SELECT * FROM members WHERE user_id IN (SELECT user_id FROM members WHERE team_id = 1 AND user_id IN (1, 4) ORDER BY rank LIMIT 1);
 UPDATE members SET rank = (SELECT min(rank) FROM members WHERE team_id = 1 AND user_id IN (1, 2)) WHERE team_id = 1 RETURNING *;
 
 -- a correlated WITH query is evaluated once for all its references
