@@ -36,6 +36,6 @@ A keyless `FOR UPDATE` below an aggregate, a union or `IN` becomes a step of its
 
 With 32 consumers, the slowest transaction took up to 1.7 s instead of 0.2 s, because they all race for the first row.
 
-**Not done.** An `UPDATE` or `DELETE` whose own condition needs the coordinator still locks the rows that it gathers. The second plan would send the identities of a mass write to every shard, and so fail at 256 MiB where the statement works today.
+An `UPDATE` or `DELETE` whose own condition needs the coordinator uses the second plan [only on one shard](write-locks-unchanged-rows.md).
 
 **D68**, rows left unlocked in a `WITH` query, below an outer `LIMIT` or an `OFFSET`, was [fixed before](row-lock-differences.md). The generated statements cover it, also in `MERGE` and in PL/pgSQL.

@@ -208,6 +208,8 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   RETURN_IF_ERROR(locking_queries.DistributeQueries(roots, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));
+  if (statement.write != nullptr && statement.modifying_tables.empty())
+    RETURN_IF_ERROR(locking_queries.NarrowWriteLocks(statement.write.get()));
   RETURN_IF_ERROR(locking_queries.CheckRemainingQueries());
   AddRowLocks(roots, context);
   for (Relation* root : roots) MarkUsedVariables(root, {columns.begin(), columns.end()});

@@ -121,6 +121,37 @@ def test_overlapping_transactions_do_not_starve_an_insert_with_two_parents(creat
     assert insert.result(0) == "INSERT 0 1"
 
 
+@pytest.mark.parametrize("write", ["UPDATE orders SET amount = amount + 1", "DELETE FROM orders"])
+def test_write_locks_only_the_rows_that_pass_the_coordinator(create_tables, write):
+    writer, other = create_tables(2)
+    writer.execute("INSERT INTO orders VALUES (1, 2, 5), (1, 3, 5), (1, 4, 5)")
+    other.execute(f"BEGIN; {LOCK_ORDER}; UPDATE orders SET amount = 9 - id * 3 "
+                  "WHERE tenant = 1 AND id IN (2, 3)")
+    # It waits for the rows 2 and 3, of which only the former then matches.
+    outcome = writer.start_statement(
+        f"BEGIN; {write} WHERE tenant = 1 AND amount * 1e10 > extract(epoch FROM clock_timestamp())"
+        " RETURNING id, amount")
+    assert not outcome.done()
+    other.execute("COMMIT")
+    increment = 1 if write.startswith("UPDATE") else 0
+    assert sorted(outcome.result(20)) == [(2, 3 + increment), (4, 5 + increment)]
+    assert other.execute(f"{LOCK_ORDER} NOWAIT") == [(1,)]
+    assert other.execute("SELECT FROM orders WHERE tenant = 1 AND id = 4 FOR SHARE NOWAIT") == (
+        "55P03")
+
+
+@mark_open_bug("write-locks-unchanged-rows", is_strict=True)
+def test_write_of_several_shards_locks_only_the_rows_that_pass_the_coordinator(module_cluster):
+    with open_sessions(module_cluster, 2) as (writer, other):
+        writer.execute(SCHEMA)
+        distribute_table(writer.connection, "orders", "c", "tenant")
+        writer.execute("INSERT INTO orders VALUES (1, 1, 0), (2, 1, 5)")
+        assert writer.execute("BEGIN; DELETE FROM orders WHERE "
+                              "amount * 1e10 > extract(epoch FROM clock_timestamp())") == "DELETE 1"
+        outcome = other.execute(f"{LOCK_ORDER} NOWAIT")
+        expect_fixed(outcome == [(1,)], f"NOWAIT got {outcome}")
+
+
 def test_nowait_succeeds_beside_a_long_write_of_another_table(module_cluster):
     with open_sessions(module_cluster, 2) as (writer, reader):
         writer.execute(f"{SCHEMA}; INSERT INTO orders VALUES (1, 2, 0)")

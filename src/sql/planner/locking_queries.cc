@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/generator/access_paths.h"
 #include "sql/parser.h"
 #include "sql/planner/lock_points.h"
 #include "sql/planner/normalize.h"
@@ -161,6 +162,31 @@ Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& root
     if (is_read_first) reads->push_back(query->children[0]);
   }
   return {};
+}
+
+Status LockingQueryPlanner::NarrowWriteLocks(Relation* write) {
+  if (write->write->target_variables.empty() || !write->table->triggers().empty() ||
+      ContainsInAnyStep(*write, PreventsRestart)) {
+    return {};
+  }
+  Relation* source = write->children[0].get();
+  const VariableSet scan_ids = {write->write->target_variables[0]};
+  const auto scans_target = [&](const Relation& node) { return IsScanOf(node, scan_ids); };
+  // Each shard would get the identities of all rows, which a mass write has too many of.
+  const auto reads_several_shards = [&](const Relation& node) {
+    return node.kind == Kind::kGather && ContainsRelation(*node.children[0], scans_target) &&
+           !node.children[0]->location.IsSingleShard();
+  };
+  // The writers of one row queue for its lock, where they would otherwise restart.
+  const auto reads_one_row = [&](const Relation& node) {
+    return node.kind == Kind::kFilter && scans_target(*node.children[0]) &&
+           IsUniqueLookup(node, {});
+  };
+  if (!LocksDroppedRows(*source, scan_ids) || ContainsInAnyStep(*source, reads_several_shards) ||
+      ContainsInAnyStep(*source, reads_one_row)) {
+    return {};
+  }
+  return LockAfterReading(source, scan_ids);
 }
 
 Status LockingQueryPlanner::CheckRemainingQueries() const {

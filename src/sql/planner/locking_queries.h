@@ -22,6 +22,9 @@ class LockingQueryPlanner {
 
   // Call it before anything else is distributed. See Distributor::GatherEarlyReads() for `reads`.
   Status DistributeQueries(const std::vector<Relation*>& roots, std::vector<RelationPtr>* reads);
+  // Call it once `write`, the statement's only one, is distributed. If one shard has its rows, but
+  // a later step evaluates its condition, it then locks only the rows that it changes.
+  Status NarrowWriteLocks(Relation* write);
   // Call it once the roots are distributed. Fails if another query would make SKIP LOCKED lock rows
   // that it does not return.
   Status CheckRemainingQueries() const;
