@@ -17,7 +17,12 @@ The same held for errors of index expressions. Foreign keys are checked after th
 
 **Cost.** One function call for each row of such an `UPDATE`, and about 70 bytes of SQL; neither was measured. Its shortest assigned value can nest less deeply before `54001`: 27 calls of `abs` instead of 29, and 16 of `CASE` instead of 17. If it violates `NOT NULL` or `CHECK`, it now first waits for the row, which PostgreSQL does not.
 
-**Open.** The duplicate is still reported at once if the row is only held `FOR KEY SHARE`: the stronger mode depends on whether the key's value changes, which the call does not know.
-By reading, so is a duplicate that a referential action causes in a locked referencing row, because the stored triggers have that `UPDATE`.
+**`FOR KEY SHARE` and referential actions** still got the duplicate at once. The stronger mode depends on whether the key's value changes, which the call does not know, and the stored triggers have an action's `UPDATE`.
 
-**Tests.** `test_update_waits_for_its_row_before_it_fails_in_an_index` in `tests/cluster/test_row_lock_schedules.py`. `test_update_of_a_key_waits_for_key_share_before_it_fails` is an expected failure.
+- An `UPDATE` that assigns a referenceable key now locks each such key of its row, and marks those locks. A duplicate shows that the key changes, so it upgrades the marked rows that are still unchanged to `FOR UPDATE`. A successful statement locks nothing more.
+  Comparing the old and new value in SQL was rejected: it evaluates the value twice, and nests it more deeply.
+- An action that fails with a duplicate or a data error then deletes its rows, which gives the hook their values. The statement's failure undoes that, and its locks are only awaited.
+
+That costs one call for each further unique key of a row, and an action's failure a second pass over its rows; neither was measured. A failing statement may wait for a row that PostgreSQL would not have reached, or for `FOR KEY SHARE` although its duplicate is in a partial index.
+
+**Tests.** In `tests/cluster/test_row_lock_schedules.py`: `test_update_waits_for_its_row_before_it_fails_in_an_index`, `test_update_of_a_key_waits_for_key_share_before_it_fails` and `test_referential_action_waits_for_its_row_before_it_fails_in_an_index`.

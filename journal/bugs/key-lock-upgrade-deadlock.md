@@ -17,7 +17,17 @@ We rejected a short attempt at the shard locks first: a shard with earlier write
 Such locks now [stop at their tables](../table-scoped-locks.md), so different tables no longer deadlock. A statement that is known to find over 10,000 rows also locks rows after its transaction's first write,
 and so does an `INSERT` of up to 128 rows for each shard. Beside other writers, the former runs twice to compare its outcomes, and up to twice more after restarts.
 
-**Still open** if both transactions have written one table on a shard, and each then changes over 10,000 keys or 30,000 unique values of it there, or inserts more rows than that. Row locks then escalate to the table.
-Running the statement again without escalation was rejected by reasoning: it would add millions of locks in one callback of the event loop, whenever a short transaction has a row of that table.
+Two transactions that had written one table on a shard still deadlocked if each then changed over 10,000 of its keys there, because their row locks escalated to the table.
+A statement whose escalated locks meet another transaction now runs again, with limits of 100,000 keys and 300,000 values. One callback of the event loop adds all those locks, which rules out no limit at all.
+Two deletes on one shard, in two alternating runs on a loaded machine:
 
-**Tests.** `test_writes_of_different_rows_without_keys_do_not_deadlock`, of whose 12 cases 8 failed on 0.6.0, and `test_mass_writes_of_different_rows_do_not_deadlock`. `test_mass_writes_that_escalate_to_one_table_do_not_deadlock` is expected to fail.
+| rows of each | before | now | the slowest read of another table (ms), before and now |
+|---|---|---|---|
+| 30,000 | `40P01` | both commit, in 0.6 s at most | 9, 8; 35, 43 |
+| 90,000 | `40P01` | both commit, in 2.0 s at most | 16, 9; 111, 112 |
+| 150,000 | `40P01` | `40P01`, a second later | 11, 15; 12, 13 |
+
+**Still open** beyond those limits, or the worker's 500,000 locks, and if each inserts over 10,000 rows, which locks whole shards. The inserts were not tried.
+The rest needs a lock set that the statement's thread builds and the lock table adopts as a whole.
+
+**Tests.** `test_writes_of_different_rows_without_keys_do_not_deadlock`, of whose 12 cases 8 failed on 0.6.0, and `test_mass_writes_of_different_rows_do_not_deadlock`. `test_mass_inserts_into_one_table_do_not_deadlock` is expected to fail.

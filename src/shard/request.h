@@ -161,7 +161,8 @@ struct PendingRequest {
 
   std::vector<ShardLock> locks;  // See GetLocks().
   bool locks_several_rows = false;
-  bool escalates_locks = false;  // See LockTotals::MustEscalate().
+  bool escalates_locks = false;       // See LockTotals::MustEscalate().
+  bool postpones_escalation = false;  // Its escalated locks have met another transaction.
   bool is_waiting_for_locks = false;
   std::unique_ptr<storage::LockCollector> lock_collector;  // Of the current execution, or null.
   bool has_collected_locks = false;  // `locks` cover the rows that its last execution has changed.

@@ -379,6 +379,7 @@ std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction
   // An error in the data may not occur once the blockers have ended.
   if (!result.ok() && result.outcome != storage::ExecuteOutcome::kUserError) return std::nullopt;
   std::vector<ShardLock> table_locks;
+  const bool has_escalated = collector->HasEscalated();
   if (collector->is_complete()) {
     request.locks = MakeKeyLocks(request.key_hashes(), request.GetKeyLockMode());
     collector->AppendLocks(&request.locks);
@@ -395,6 +396,14 @@ std::optional<Step> ShardExecutor::LockRows(PendingRequest& request, Transaction
         KINTSUGI_SAFETY_RULE("writes_see_own_writes")))) {
     KINTSUGI_PROBE("transaction.omitted_writes_needed");
     request.needs_own_writes = true;
+    request.locks.clear();
+    queues_.RequestWake();
+  } else if (collector->is_complete() && has_escalated && transaction != nullptr &&
+             !request.postpones_escalation &&
+             !transactions_.FindBlockers(transaction, request.locks).empty()) {
+    // The blockers may have only other rows, and may escalate too, which would be a deadlock.
+    KINTSUGI_PROBE("row_locks.escalation_postponed");
+    request.postpones_escalation = true;
     request.locks.clear();
     queues_.RequestWake();
   } else if (collector->is_complete()) {

@@ -20,6 +20,9 @@ constexpr uint64_t kMemoryCheckIntervalBytes = 16 << 20;
 // locks, the second limit applies.
 const ShrinkableLimit<size_t> kMaxLockedValueCount("transaction.max_locked_value_count", 30'000, 3);
 constexpr size_t kMaxFurtherValueCount = 32;
+// For PendingRequest::postpones_escalation. One callback of the event loop adds all these locks.
+const ShrinkableLimit<size_t> kMaxContendedValueCount("transaction.max_contended_value_count",
+                                                      300'000, 9);
 constexpr uint32_t kPreciseLockTimeoutMs = 50;
 // A transaction that is busy on other shards sends a keep-alive only each second.
 constexpr int64_t kMinIdleTimeoutMs = 2000;
@@ -112,9 +115,10 @@ std::unique_ptr<storage::LockCollector> TransactionParticipant::MakeLockCollecto
       transaction != nullptr && transaction->lock_tags.size() > kMaxLockedValueCount;
   // A wider lock would wait for the rows that it has skipped.
   const bool may_escalate = !skips_rows || !transactions_.HasKeyHolders(transaction, {});
-  const size_t max_value_count = !may_escalate    ? SIZE_MAX
-                                 : has_many_locks ? kMaxFurtherValueCount
-                                                  : kMaxLockedValueCount.value();
+  const size_t max_value_count = !may_escalate                  ? SIZE_MAX
+                                 : request.postpones_escalation ? kMaxContendedValueCount.value()
+                                 : has_many_locks               ? kMaxFurtherValueCount
+                                                                : kMaxLockedValueCount.value();
   return std::make_unique<storage::LockCollector>(message, max_value_count, std::move(is_locked));
 }
 

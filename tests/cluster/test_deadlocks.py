@@ -149,14 +149,18 @@ def run_mass_deletes(cluster, row_count):
                              "DELETE FROM {table} WHERE size = {key}")
 
 
-def test_mass_writes_of_different_rows_do_not_deadlock(cluster):
-    assert run_mass_deletes(cluster, row_count=30_000) == ["COMMIT", "COMMIT"]
+@pytest.mark.parametrize("row_count", [30_000, 90_000])
+def test_mass_writes_of_different_rows_do_not_deadlock(cluster, row_count):
+    assert run_mass_deletes(cluster, row_count) == ["COMMIT", "COMMIT"]
     assert cluster.query_value("SELECT count(*) FROM items") == 2
 
 
 @mark_open_bug("key-lock-upgrade-deadlock", is_strict=True)
-def test_mass_writes_that_escalate_to_one_table_do_not_deadlock(cluster):
-    results = run_mass_deletes(cluster, row_count=90_000)
+def test_mass_inserts_into_one_table_do_not_deadlock(cluster):
+    create_items(cluster, ["items"])
+    results = run_after_inserts(
+        cluster, ["items"] * 2, [0, 1],
+        "INSERT INTO {table} SELECT 2 * n + {key}, 0 FROM generate_series(1, 20000) n")
     expect_fixed("40P01" not in results, f"the transactions ended with {results}")
     assert results == ["COMMIT", "COMMIT"]
 

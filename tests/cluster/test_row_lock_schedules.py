@@ -10,7 +10,6 @@ from contextlib import ExitStack, contextmanager
 import psycopg
 import pytest
 
-from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
 
 SESSION_COUNT = 3
@@ -226,12 +225,42 @@ def test_update_waits_for_its_row_before_it_fails_in_an_index(schedule, is_in_bl
         schedule.compare_step(0, ROLLBACK)
 
 
-@mark_open_bug("duplicate-error-skips-row-lock", is_strict=True)
-def test_update_of_a_key_waits_for_key_share_before_it_fails(schedule):
-    holder, writer = schedule.sides[0][:2]
-    holder.execute("SELECT FROM parents WHERE tenant = 1 AND id = 5 FOR KEY SHARE")
-    outcome = get_outcome(writer, FAILING_UPDATES[0])[0]
-    expect_fixed(outcome == b"55P03", f"the update gave {outcome}")
+@pytest.mark.parametrize("lock", [
+    "SELECT FROM parents WHERE tenant = 1 AND id = 5 FOR KEY SHARE",
+    "INSERT INTO children VALUES (1, 9, 5, 0)",
+    "INSERT INTO notes VALUES (1, 9, 5, 0)",
+    "SELECT FROM parents WHERE tenant = 1 AND id = 6 FOR KEY SHARE"])
+def test_update_of_a_key_waits_for_key_share_before_it_fails(schedule, lock):
+    schedule.compare_step(0, lock)
+    schedule.compare_step(1, "UPDATE parents SET id = id, code = code, amount = 1 "
+                             "WHERE tenant = 1 AND id = 5")
+    for update in FAILING_UPDATES[:3] + [
+            "UPDATE parents p SET code = 6 FROM notes n WHERE n.tenant = p.tenant "
+            "AND p.id = n.id + 4 AND n.id = 1"]:
+        for start in ("ROLLBACK; BEGIN", ROLLBACK):
+            schedule.compare_step(1, start)
+            assert schedule.compare_step(1, update) == (b"23505" if "6" in lock else b"55P03")
+
+
+@pytest.mark.parametrize("mode", LOCK_MODES)
+def test_referential_action_waits_for_its_row_before_it_fails_in_an_index(schedule, mode):
+    for index in range(SESSION_COUNT):
+        schedule.compare_step(index, "COMMIT")
+    for statement in (
+            "SET lock_timeout = 0", "ALTER TABLE notes DROP CONSTRAINT notes_tenant_code_fkey",
+            "INSERT INTO notes VALUES (1, 9, 9, 0)", "CREATE UNIQUE INDEX ON notes (tenant, code)",
+            "ALTER TABLE notes ADD FOREIGN KEY (tenant, code) REFERENCES parents (tenant, code) "
+            "ON UPDATE CASCADE NOT VALID"):
+        schedule.compare_step(0, statement)
+    for locked_id, expected in [(1, b"55P03"), (2, b"23505")]:
+        schedule.compare_step(
+            0, f"BEGIN; SELECT FROM notes WHERE tenant = 1 AND id = {locked_id} FOR {mode}")
+        for start in (f"{ROLLBACK}; BEGIN", ROLLBACK):
+            schedule.compare_step(1, start)
+            assert schedule.compare_step(
+                1, "UPDATE parents SET code = 9 WHERE tenant = 1 AND id = 1") == expected
+        schedule.compare_step(0, ROLLBACK)
+    schedule.compare_step(0, "SELECT * FROM notes ORDER BY id")
 
 
 def test_an_evicted_transaction_sees_its_own_writes(schedule):

@@ -1,11 +1,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "common/shard_lock.h"
 #include "sql/generator/hoist_subqueries.h"
 #include "sql/generator/sql_generator.h"
+#include "sql/tree/locked_keys.h"
 #include "sql/tree/table_layout.h"
 
 namespace kintsugi::sql {
@@ -46,23 +46,28 @@ bool MayFailInIndex(const WriteAction& update, const catalog::Index& index) {
 
 // Locks the row that an UPDATE is about to change. `prefix` qualifies the table's columns. See
 // storage::LockCollector::LockRow.
-std::string RenderUpdateLock(const catalog::Table& table, std::string_view prefix) {
+std::string RenderUpdateLock(const catalog::Table& table, const WriteAction& update,
+                             std::string_view prefix) {
   const auto render_value = [&](catalog::ColumnId id) {
     return id == 0 ? fmt::format("{}, {}rowid", types::oid::kInt8, prefix)
                    : fmt::format("{}, {}{}", catalog::FindColumn(table, id)->type_oid(), prefix,
                                  catalog::GetPhysicalColumnName(id));
   };
-  std::set<catalog::ColumnId> ids = {0};
-  if (const catalog::Index* clustering_key = catalog::FindClusteringKey(table)) {
-    ids.clear();
-    for (const catalog::IndexKey& key : clustering_key->keys()) ids.insert(key.column_id());
+  ColumnIds assigned_ids;
+  for (const auto& value : update.values) assigned_ids.insert(value.first);
+  const bool assigns_key = HasKeyColumn(table, assigned_ids);
+  // See storage::RowLockSet::UpgradeKeyUpdates.
+  const LockModes modes = lock_mode::kNoKeyUpdate | (assigns_key ? lock_mode::kAwaitWrite : 0);
+  std::vector<std::string> calls;
+  for (const ColumnIds& key : ListLockedKeys(table, /*has_all_keys=*/assigns_key)) {
+    std::string call = fmt::format("kintsugi_lock_row({}, {}, {}", table.id(), modes,
+                                   table.kind() == catalog::TABLE_DISTRIBUTED
+                                       ? render_value(table.distribution_column_id())
+                                       : fmt::format("{}, NULL", types::oid::kInt8));
+    for (const catalog::ColumnId id : key) call += fmt::format(", {}, {}", id, render_value(id));
+    calls.push_back(call + ")");
   }
-  std::string call = fmt::format(
-      "kintsugi_lock_row({}, {}, {}", table.id(), lock_mode::kNoKeyUpdate,
-      table.kind() == catalog::TABLE_DISTRIBUTED ? render_value(table.distribution_column_id())
-                                                 : fmt::format("{}, NULL", types::oid::kInt8));
-  for (const catalog::ColumnId id : ids) call += fmt::format(", {}, {}", id, render_value(id));
-  return call + ")";
+  return fmt::format("{}", fmt::join(calls, " AND "));
 }
 
 }  // namespace
@@ -149,7 +154,7 @@ std::string SqlGenerator::RenderUpdateOrDelete(const Relation& write) {
     // The shortest value is the least likely to be near the limit of SQLite's parser stack.
     std::string& value = *std::ranges::min_element(values, {}, &std::string::size);
     value = fmt::format("CASE WHEN {} THEN {} END",
-                        RenderUpdateLock(table, is_direct ? "" : target + "."), value);
+                        RenderUpdateLock(table, *write_, is_direct ? "" : target + "."), value);
   }
   for (size_t i = 0; i < values.size(); ++i) assignments[i] += " = " + values[i];
   return fmt::format("UPDATE {} SET {}{}{}", target, fmt::join(assignments, ", "), from, where);

@@ -1,6 +1,5 @@
 #include "sql/planner/row_locks.h"
 
-#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -11,28 +10,15 @@ namespace kintsugi::sql {
 namespace {
 
 using Kind = Relation::Kind;
-using ColumnIds = std::set<catalog::ColumnId>;  // Id 0 stands for the row id.
 
-// Only FOR UPDATE conflicts with the lock of a referencing row, which may be on any unique key.
 std::set<ColumnIds> ListLockedKeys(const Relation& scan) {
-  std::set<ColumnIds> keys;
-  const catalog::Index* clustering_key = catalog::FindClusteringKey(*scan.table);
-  if (clustering_key == nullptr) keys.insert(ColumnIds{0});
-  for (const catalog::Index& index : scan.table->indexes()) {
-    if (&index == clustering_key || (scan.lock_modes & lock_mode::kUpdate) != 0)
-      keys.insert(ListKeyColumns(index));
-  }
-  keys.erase(ColumnIds());
-  return keys;
+  return sql::ListLockedKeys(*scan.table, (scan.lock_modes & lock_mode::kUpdate) != 0);
 }
 
 bool AssignsKeyColumn(const catalog::Table& table, const ConflictClause& conflict) {
-  return std::ranges::any_of(table.indexes(), [&](const catalog::Index& index) {
-    const ColumnIds key = ListKeyColumns(index);
-    return std::ranges::any_of(conflict.assignments, [&](const auto& assignment) {
-      return key.contains(assignment.first);
-    });
-  });
+  ColumnIds column_ids;
+  for (const auto& assignment : conflict.assignments) column_ids.insert(assignment.first);
+  return HasKeyColumn(table, column_ids);
 }
 
 void InsertFilter(Relation* relation, ExpressionList conditions) {
@@ -121,12 +107,6 @@ class RowLocker {
 };
 
 }  // namespace
-
-std::set<catalog::ColumnId> ListKeyColumns(const catalog::Index& index) {
-  ColumnIds ids;
-  for (const catalog::IndexKey& key : index.keys()) ids.insert(key.column_id());
-  return index.is_unique() && !index.has_predicate() && !ids.contains(0) ? ids : ColumnIds();
-}
 
 void AddRowLocks(const std::vector<Relation*>& roots, StatementContext* context) {
   const RowLocker locker(context);

@@ -305,6 +305,7 @@ void LockCollector::AwaitSkippedRow() {
 void LockCollector::NoteUniqueViolation(const Error& error, std::string_view note) {
   // SQLite names an index only if that has an expression.
   const bool has_expression = error.detail.find("index '") != std::string::npos;
+  if (!has_expression) locks_.UpgradeKeyUpdates();
   if (!AwaitNotedValues(note) || has_expression) AwaitAllRemovals();
 }
 

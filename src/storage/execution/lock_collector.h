@@ -49,6 +49,8 @@ class LockCollector final : public RowChangeConsumer {
   bool has_digest() const { return digest_.has_value(); }
   uint64_t HashOutcome(const Status& status, std::string_view rows) const;
 
+  // Whether it has locked more than the rows, because they were too many.
+  bool HasEscalated() const { return locks_.HasEscalated(); }
   // Replaces the locks so far with those of their whole tables.
   void EscalateToTables() { locks_.EscalateToTables(); }
   // Appends the locks. Call it after the execution, even if that has failed.

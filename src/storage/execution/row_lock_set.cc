@@ -11,6 +11,8 @@ namespace kintsugi::storage {
 namespace {
 
 const ShrinkableLimit<size_t> kMaxKeyCount("row_locks.max_key_count", 10'000, 2);
+// A higher limit of values raises that of keys in this ratio.
+constexpr size_t kValuesPerKey = 3;
 
 // A PREPARE entry stores these tags, so they must never change.
 uint64_t MakeTag(TableId table_id, uint64_t level, uint64_t hash) {
@@ -105,6 +107,26 @@ void RowLockSet::AddIntentions(TableId table_id, uint64_t key_hash, LockModes mo
   AddKeyLock(table, key_hash, GetIntention(modes));
 }
 
+void RowLockSet::UpgradeKeyUpdates() {
+  constexpr LockModes kMarker = lock_mode::kNoKeyUpdate | lock_mode::kAwaitWrite;
+  const auto upgrade_intention = [](LockModes& modes) {
+    if ((modes & GetIntention(kMarker)) == GetIntention(kMarker))
+      modes |= GetIntention(lock_mode::kUpdate);
+  };
+  for (Table& table : tables_) {
+    upgrade_intention(table.modes);
+    for (auto& [tag, modes] : table.key_locks) upgrade_intention(modes);
+    for (auto& [tag, modes] : table.value_locks) {
+      if ((modes & (kMarker | lock_mode::kWrite)) == kMarker) modes |= lock_mode::kUpdate;
+    }
+  }
+}
+
+bool RowLockSet::HasEscalated() const {
+  return std::ranges::any_of(
+      tables_, [](const Table& table) { return !table.locks_keys || !table.locks_values; });
+}
+
 void RowLockSet::AppendLocks(std::vector<ShardLock>* locks) const {
   for (const Table& table : tables_) {
     locks->push_back(
@@ -123,7 +145,8 @@ RowLockSet::Table& RowLockSet::GetTable(TableId table_id) {
 void RowLockSet::AddKeyLock(Table& table, uint64_t key_hash, LockModes modes) const {
   if (!table.locks_keys) return;
   table.key_locks[MakeKeyTag(table.id, key_hash)] |= modes;
-  table.locks_keys = table.key_locks.size() <= kMaxKeyCount || max_value_count_ == SIZE_MAX;
+  table.locks_keys =
+      table.key_locks.size() <= std::max(kMaxKeyCount.value(), max_value_count_ / kValuesPerKey);
 }
 
 }  // namespace kintsugi::storage

@@ -74,6 +74,11 @@ class RowLockSet {
   // Takes only the intentions that LockValue() would.
   void AddIntentions(TableId table_id, uint64_t key_hash, LockModes modes);
 
+  // An UPDATE that assigns a key first locks each row in kNoKeyUpdate and kAwaitWrite. This adds
+  // kUpdate for those that it has not changed yet, since a duplicate shows that their key changes.
+  void UpgradeKeyUpdates();
+
+  bool HasEscalated() const;
   void EscalateToTables() {
     for (Table& table : tables_) table.locks_keys = false;
   }

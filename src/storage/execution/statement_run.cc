@@ -424,6 +424,7 @@ bool StatementRun::RunDeferredStatement(const DeferredStatement& deferred) {
   if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) {
     if (!types::IsPostponedViolation(statement_.sql(), result_->status) &&
         !DeferViolation(deferred)) {
+      LockRowsOfFailedAction(deferred);
       return false;
     }
     result_->outcome = ExecuteOutcome::kOk;
@@ -431,6 +432,34 @@ bool StatementRun::RunDeferredStatement(const DeferredStatement& deferred) {
   }
   prepared_.Release();
   return WritePostings();
+}
+
+// An error in an index precedes the row hook, so the collector lacks the row on which the action
+// "UPDATE table SET ... WHERE condition" has failed. Deleting its rows reports them. The statement
+// has failed, so that is undone, and the locks are only awaited.
+void StatementRun::LockRowsOfFailedAction(const DeferredStatement& failed) {
+  constexpr std::string_view kPrefix = "UPDATE ";
+  const std::string_view sql = failed.sql;
+  const size_t table_end = sql.find(" SET ");
+  const size_t condition_start = sql.rfind(" WHERE ");
+  const Status status = result_->status;
+  const bool may_be_index_error =
+      result_->outcome == ExecuteOutcome::kUserError &&
+      (status.HasCode(sqlstate::kUniqueViolation) || status.error().sqlstate.starts_with("22"));
+  const bool can_undo = has_savepoint_ && sqlite3_get_autocommit(connection_.handle()) == 0;
+  if (lock_collector() == nullptr || !can_undo || !may_be_index_error ||
+      !sql.starts_with(kPrefix) || condition_start == std::string_view::npos) {
+    return;
+  }
+  const std::string deletion =
+      fmt::format("DELETE FROM {}{}", sql.substr(kPrefix.size(), table_end - kPrefix.size()),
+                  sql.substr(condition_start));
+  prepared_.Release();
+  // Any other outcome, such as a missing page, makes the caller run the statement again.
+  if ((!Prepare(deletion, failed.parameters) || !StepToEnd()) &&
+      result_->outcome == ExecuteOutcome::kUserError) {
+    result_->status = status;
+  }
 }
 
 bool StatementRun::DeferViolation(const DeferredStatement& failed) {

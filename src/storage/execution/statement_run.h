@@ -90,6 +90,7 @@ class StatementRun {
   // Returns whether the failure belongs to a deferred constraint, and then adds it to the result.
   bool RunDeferredStatement(const DeferredStatement& deferred);
   bool DeferViolation(const DeferredStatement& failed);
+  void LockRowsOfFailedAction(const DeferredStatement& failed);
   bool EndWrite();
   bool CheckControlStatus(Status status);
   bool Fail(ExecuteOutcome outcome, Status status);
