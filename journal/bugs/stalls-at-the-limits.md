@@ -10,4 +10,4 @@ Testers, which were models, found L1 to L11 on e8f966f. Each fixed one has a fil
 | L9 | Repairs delay other shards on shared machines. | See [the main job](../main-job.md). | |
 | L11 | A new leader serves nothing while it replays a mass write. | | [Two designs, on paper](handover-after-mass-write.md). |
 
-`SilenceInAMixedCommitDoesNotDelayReaders` in `simulator_test` is the expected failure of L1. The rates of L2 and L9 are measured by benchmarks, and the load of L8 has no test.
+`SilenceInAMixedCommitDoesNotDelayReaders` in `simulator_test` is the expected failure of L1. The rates of L2 and L9 are measured by benchmarks, and the load of L8 has [its own file](load-holds-colocated-writers.md).
