@@ -23,7 +23,7 @@ A stress test showed that one arena is not enough. Three clients each sent 30 ra
 |---|---|
 | One arena, and a trial allocation in the check | 8 of the 19 that ended; 131 statements of the other 11 were refused for the rlimit |
 | The same with `retain:false` | 0 of 24; 22 statements of all were refused |
-| The fix below | 1 of 24, and 1 of 24 again with a check before a request copies its parameters |
+| The fix below | 1 of 24, also with each of the two checks of parameters |
 
 jemalloc maps ever larger ranges and does not merge them, so their free parts do not hold a large value.
 
@@ -32,5 +32,8 @@ A subscription's command gets `53000` if its thread cannot start, and its worker
 
 **Cost.** Under an rlimit, the heap grows by more system calls; that was not timed. Other nodes keep jemalloc's retention.
 
-**What remains.** Both remaining aborts were of the coordinator, while it built a request with a parameter of tens of MB. We suspect that concurrent sessions pass the same check, which reserves nothing.
-`test_concurrent_large_parameters_fit_or_are_refused` is expected to fail. Also, jemalloc reads that option only at its start. A limit that `prlimit` gives a running node has the first row's behaviour.
+**Parameters.** A request copies its parameters up to four times. A check before that did not help: four clients with parameters of 40 to 60 MB aborted the coordinator in 3 of 3 runs, and in 0 of 3 with one SQL thread.
+So the threads counted on the same room. The check now includes what the others are about to copy (`ParameterCopies`), and that case passed 9 of 9 runs.
+
+**What remains.** The mixed stress test still aborted the coordinator at the same place. We suspect allocations of other kinds, whose checks reserve nothing either.
+So `test_concurrent_large_parameters_fit_or_are_refused`, which has those four clients, is still allowed to fail. Also, jemalloc reads that option only at its start. A limit that `prlimit` gives a running node has the first row's behaviour.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <optional>
 #include <utility>
@@ -22,6 +23,36 @@ namespace {
 // A session keeps no larger messages between statements.
 constexpr size_t kMaxRetainedMessageBytes = 16 << 10;
 const ShrinkableLimit<uint64_t> kMaxUnbatchedBytes("plan_run.max_unbatched_bytes", 16 << 20, 256);
+
+// The memory that SQL threads are about to allocate for requests with large parameters. A check of
+// the process alone would let all of them count on the same room.
+class ParameterCopies {
+ public:
+  ParameterCopies() = default;
+  ParameterCopies(const ParameterCopies&) = delete;
+  ParameterCopies& operator=(const ParameterCopies&) = delete;
+  ~ParameterCopies() { Release(); }
+
+  Status Reserve(size_t parameter_bytes) {
+    // The statement, and its serialized form, whose buffer may double while the old one exists.
+    constexpr size_t kCopyCount = 4;
+    constexpr size_t kMinReservedBytes = 1 << 20;
+    if (parameter_bytes < kMinReservedBytes) return {};
+    size_bytes_ = kCopyCount * parameter_bytes;
+    return CheckRowsInTransit(GetTotalBytes() += size_bytes_);
+  }
+  void Release() {
+    if (size_bytes_ != 0) GetTotalBytes() -= std::exchange(size_bytes_, 0);
+  }
+
+ private:
+  static std::atomic<size_t>& GetTotalBytes() {
+    static std::atomic<size_t> total_bytes = 0;
+    return total_bytes;
+  }
+
+  size_t size_bytes_ = 0;
+};
 
 std::optional<int> FindKeyInput(const sql::Step& step) {
   const auto input =
@@ -96,12 +127,11 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
     session_.context.shard_client().traffic().CountKey(request.shard_id(), step.key_type.oid,
                                                        GetValue(step.keys[0].value));
   }
-  // The statement, its serialized form and the connection's buffer each have the parameters.
-  constexpr size_t kParameterCopyCount = 3;
   size_t parameter_bytes = 0;
   for (const sql::ValueSource& source : step.parameters)
     parameter_bytes += GetValue(source).bytes().size();
-  CO_RETURN_IF_ERROR(CheckRowsInTransit(kParameterCopyCount * parameter_bytes));
+  ParameterCopies copies;
+  CO_RETURN_IF_ERROR(copies.Reserve(parameter_bytes));
   FillStatement(step, *request.mutable_statement());
   AddReadLocks(step, request);
 
@@ -140,6 +170,7 @@ Task<Status> PlanRun::RunSingleShardStep(const sql::Step& step, RowSink* sink) {
   std::optional<AdvisoryLockGuard> guard;
   if (step.IsWrite() && transaction == nullptr) guard.emplace(session_, request.shard_id());
   call.Start(MakeCallOptions(step));
+  copies.Release();
   Status status = co_await call.Wait();
   if (guard) guard->RecordOutcome(status);
   if (transaction != nullptr) transaction->RecordWrite(call);
