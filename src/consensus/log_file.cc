@@ -196,6 +196,7 @@ Status LogFile::Write(const PersistentState& write) {
   AppendRecord(record, size_bytes_, bytes);
   RETURN_IF_ERROR(file_->Write(size_bytes_, bytes));
   RETURN_IF_ERROR(file_->Sync());
+  RETURN_IF_ERROR(file_->CheckPath());
   size_bytes_ += bytes.size();
   return {};
 }

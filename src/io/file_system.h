@@ -64,6 +64,9 @@ class File {
   }
   // Makes the content and size durable, but not the directory entry.
   virtual Status Sync() = 0;
+  // Fails with 58P01 if the path that opened the file now names another file, or none. Writes and
+  // syncs still succeed then, but the next process will not find them.
+  virtual Status CheckPath() { return {}; }
   virtual Result<uint64_t> GetSize() = 0;
   // Shrinks the file, or extends it with zeros.
   virtual Status Truncate(uint64_t size_bytes) = 0;

@@ -215,6 +215,21 @@ class PosixFile final : public File {
     return fdatasync(descriptor_.get()) == 0 ? Status() : MakeFileError("sync", path_);
   }
 
+  // With multigrain timestamps, a query of the times would make the next write update the inode.
+  Status CheckPath() override {
+    struct statx opened {};
+    struct statx named {};
+    if (statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO, &opened) != 0) return {};
+    const bool exists = statx(AT_FDCWD, path_.c_str(), 0, STATX_INO, &named) == 0;
+    if (!exists && errno != ENOENT && errno != ENOTDIR) return {};
+    if (exists && named.stx_ino == opened.stx_ino && named.stx_dev_major == opened.stx_dev_major &&
+        named.stx_dev_minor == opened.stx_dev_minor) {
+      return {};
+    }
+    return MakeError(sqlstate::kUndefinedFile, "\"{}\" was deleted or replaced while in use",
+                     path_);
+  }
+
   Status Lock(FileLockMode mode) override {
     const int operation = (mode == FileLockMode::kExclusive ? LOCK_EX : LOCK_SH) |
                           (mode == FileLockMode::kShared ? 0 : LOCK_NB);

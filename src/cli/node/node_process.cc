@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "cli/node/certificate_monitor.h"
+#include "cli/node/directory_monitor.h"
 #include "cli/node/huge_pages.h"
 #include "cli/node/memory_holder.h"
 #include "cli/node/memory_limits.h"
@@ -210,7 +211,11 @@ void StartLaneThreads(EventLoop& loop) {
 template <typename Node>
 [[noreturn]] void StartAndServe(const NodeConfig& config, EventLoops& loops,
                                 SystemEventLoop& probe_loop, Node& node) {
-  if (Status status = node.Start(); !status.ok()) ExitOnFatalError(std::move(status));
+  Status status = node.Start();
+  if (status.ok()) {
+    status = StartDirectoryMonitor(GetPosixFileSystem(), config.data_directory, ExitOnFatalError);
+  }
+  if (!status.ok()) ExitOnFatalError(std::move(status));
   StartCertificateMonitor(loops[0]->metrics());
   StartProbeThread(probe_loop);
   ServeUntilSignal(config, loops, [&](Callback done) { node.Shutdown(std::move(done)); });

@@ -32,6 +32,7 @@ struct BatchWrite {
     status = file->Write(file_offset, bytes);
     is_out_of_space = status.HasCode(sqlstate::kDiskFull);
     if (status.ok() && KINTSUGI_SAFETY_RULE("log_sync")) status = file->Sync();
+    if (status.ok()) status = file->CheckPath();
   }
 
   BatchHeader header;
