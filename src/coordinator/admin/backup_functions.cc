@@ -39,9 +39,54 @@ Result<rpc::BackupSettings> ParseSettings(const std::vector<types::Value>& argum
   return settings;
 }
 
+// Returns the name of a worker that writes to the running backup's archive after this call has
+// begun, or "" if they all fail.
+Task<Result<std::string>> FindArchivingWorker(AdminCall& call) {
+  CO_ASSIGN_OR_RETURN(const metadata::CommandResult barrier,
+                      co_await call.context.metadata().ProposeBarrier());
+  EventLoop& loop = call.context.loop();
+  const int64_t deadline_us = loop.GetMonotonicTimeUs() + 2 * kMaxErrorAgeUs;
+  while (true) {
+    const auto snapshot = call.context.snapshot();
+    bool is_undecided = false;
+    for (const NodeId id : backup::CombineReports(*snapshot).leader_node_ids) {
+      const rpc::BackupReport* report = snapshot->observations.backups.Find(id);
+      if (report == nullptr || !snapshot->FindNode(id)->is_up || !report->error().empty()) continue;
+      if (report->closed_index() >= barrier.index() && report->covered_index() >= barrier.index()) {
+        co_return std::string(snapshot->GetNodeName(id));
+      }
+      is_undecided = true;
+    }
+    if (!is_undecided || loop.GetMonotonicTimeUs() >= deadline_us) co_return std::string();
+    CO_RETURN_IF_ERROR(co_await WaitForInterval(call, kPollIntervalUs));
+  }
+}
+
+// A coordinator that lacks the mount would replace the archive with one that no other node has.
+Task<Status> CheckArchiveIsShared(AdminCall& call, std::string directory) {
+  const auto snapshot = call.context.snapshot();
+  if (snapshot->backup_settings.directory() != directory) co_return Status();
+  auto check = [archive = backup::Archive(call.context.file_system(), snapshot->backup_settings,
+                                          snapshot->cluster_id)] {
+    return archive.CheckIdentity();
+  };
+  if (const Status status = co_await AccessArchive(call, std::move(check)); status.ok()) {
+    co_return status;
+  }
+  CO_ASSIGN_OR_RETURN(const std::string worker_name, co_await FindArchivingWorker(call));
+  if (worker_name.empty()) co_return Status();
+  Error error{
+      .sqlstate = std::string(sqlstate::kObjectNotInPrerequisiteState),
+      .message = fmt::format("{} is writing backups to {}, but {} does not find them there",
+                             worker_name, directory, call.context.config().name),
+      .hint = "Mount the directory on that coordinator, or call kintsugi.stop_backup first."};
+  co_return error;
+}
+
 Task<Result<RowBatch>> StartBackup(AdminCall call) {
   metadata::Command command;
   CO_ASSIGN_OR_RETURN(*command.mutable_backup_settings(), ParseSettings(call.arguments));
+  CO_RETURN_IF_ERROR(co_await CheckArchiveIsShared(call, command.backup_settings().directory()));
   const backup::Archive archive(call.context.file_system(), command.backup_settings().directory(),
                                 call.context.snapshot()->cluster_id);
   auto initialize = [archive, id = call.context.loop().GetRandom()] {
