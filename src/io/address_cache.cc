@@ -41,7 +41,7 @@ void LookUpAddress(EventLoop& loop, const std::string& address,
                    Function<void(Result<SocketAddress>)> on_result) {
   auto result = std::make_shared<Result<SocketAddress>>(SocketAddress());
   loop.RunInBackground(
-      Lane::kArchive, [result, address] { *result = ResolveAndCache(address); },
+      Lane::kLookups, [result, address] { *result = ResolveAndCache(address); },
       [result, on_result = std::move(on_result)]() mutable { on_result(*result); });
 }
 

@@ -15,12 +15,12 @@
 namespace kintsugi {
 namespace {
 
-constexpr std::array<const char*, 6> kThreadNames = {"log-sync", "statements", "background",
-                                                     "bulk",     "archive",    "page-reads"};
+constexpr std::array<const char*, 7> kThreadNames = {"log-sync", "statements", "background", "bulk",
+                                                     "archive",  "lookups",    "page-reads"};
 constexpr int kBulkNiceIncrement = 10;
 constexpr size_t kPageReadThreadFactor = 4;
-// A job that hangs in an abandoned backup directory keeps its thread. The callers bound the others.
-constexpr size_t kMaxArchiveThreadCount = 64;
+// A job that hangs in an abandoned backup directory, or waits for a name server, keeps its thread.
+constexpr size_t kMaxRemoteThreadCount = 64;
 
 size_t CountUsableCores() {
   cpu_set_t cores;
@@ -58,8 +58,8 @@ BackgroundPool::~BackgroundPool() {
 void BackgroundPool::Submit(Lane lane, Callback job) {
   if (lane == Lane::kLong) return SubmitLongJob(++last_group_id_, std::move(job));
   const size_t max_thread_count =
-      lane == Lane::kArchive
-          ? kMaxArchiveThreadCount
+      lane == Lane::kArchive || lane == Lane::kLookups
+          ? kMaxRemoteThreadCount
           : max_thread_count_ * (lane == Lane::kPageReads ? kPageReadThreadFactor : 1);
   Queue& queue = queues_[static_cast<size_t>(lane)];
   {

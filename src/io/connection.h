@@ -69,6 +69,9 @@ class Connection {
 
   virtual void AddToWorkingSet(WorkingSet& /*set*/) const {}
 
+  // How long TCP's handshake of an outgoing connection took, which is a round trip or more. Zero
+  // until it has ended.
+  virtual int64_t GetConnectDurationUs() const { return 0; }
   // "host:port", for logs.
   virtual std::string GetPeerAddress() const = 0;
 };

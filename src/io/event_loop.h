@@ -27,6 +27,7 @@ enum class Lane {
   kGeneral,     // Bounded work that a client waits for: replay, commits, spill files.
   kBulk,        // Repair copies, scrubbing and deletion, at a lower CPU priority.
   kArchive,     // Access to the backup directory, which may hang. At that priority too.
+  kLookups,     // Lookups of host names, which may hang independently of that directory.
   kPageReads,   // Reads of pages and log records that short statements wait for.
   kLong,        // Unbounded statements, in time slices at the lower priority: see LongJobPool.
 };

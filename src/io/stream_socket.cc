@@ -64,6 +64,7 @@ void StreamSocket::Connect(const Result<SocketAddress>& address) {
     return HandleError("connect to", errno);
   }
   state_ = State::kConnecting;
+  connect_start_time_us_ = loop_.GetMonotonicTimeUs();
   UpdateInterest();
 }
 
@@ -80,6 +81,7 @@ void StreamSocket::HandleConnectResult() {
   socklen_t size = sizeof(error);
   if (getsockopt(descriptor(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
   if (error != 0) return HandleError("connect to", error);
+  connect_duration_us_ = loop_.GetMonotonicTimeUs() - connect_start_time_us_;
   state_ = State::kOpen;
   UpdateInterest();
   ScheduleFlush();

@@ -81,6 +81,7 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   void StartTls(const TlsContext& context, TlsRole role);
   std::string GetTlsBinding() const { return tls_ == nullptr ? "" : tls_->GetBinding(); }
   const std::string& peer_address() const { return peer_address_; }
+  int64_t connect_duration_us() const { return connect_duration_us_; }
   // Called when the Connection is destroyed.
   void Abandon();
 
@@ -132,6 +133,8 @@ class StreamSocket : public std::enable_shared_from_this<StreamSocket> {
   EventLoop& loop_;
   SocketDriver& driver_;
   std::string peer_address_;
+  int64_t connect_start_time_us_ = 0;
+  int64_t connect_duration_us_ = 0;
   FileDescriptor descriptor_;
   State state_ = State::kResolving;
   Connection::Handlers handlers_;

@@ -58,6 +58,7 @@ class SocketConnection final : public BulkConnection {
     socket_->StartTls(*context, role);
   }
   std::string GetTlsBinding() const override { return socket_->GetTlsBinding(); }
+  int64_t GetConnectDurationUs() const override { return socket_->connect_duration_us(); }
   std::string GetPeerAddress() const override { return socket_->peer_address(); }
   void AddToWorkingSet(WorkingSet& set) const override {
     set.AddObject(*this);

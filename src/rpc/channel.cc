@@ -150,6 +150,9 @@ class FramedChannel final : public Channel {
 
   bool was_opened() const override { return was_opened_; }
   int64_t last_receive_time_us() const override { return last_receive_time_us_; }
+  int64_t GetConnectDurationUs() const override {
+    return connection_ == nullptr ? 0 : connection_->GetConnectDurationUs();
+  }
   const std::string& peer_name() const override { return peer_name_; }
   Service service() const override { return service_; }
 

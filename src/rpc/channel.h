@@ -97,6 +97,8 @@ class Channel {
   virtual bool was_opened() const = 0;
   // Monotonic time at which bytes last arrived, even part of a message; 0 before that.
   virtual int64_t last_receive_time_us() const = 0;
+  // See Connection::GetConnectDurationUs. Zero once the channel is closed.
+  virtual int64_t GetConnectDurationUs() const = 0;
   virtual const std::string& peer_name() const = 0;
   virtual Service service() const = 0;
 };

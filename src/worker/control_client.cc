@@ -15,6 +15,8 @@ namespace {
 constexpr int64_t kSilenceTimeoutUs = 1200 * kMicrosecondsPerMillisecond;
 // The primary may be registering hundreds of workers at once.
 constexpr int64_t kRegistrationTimeoutUs = 5 * kMicrosecondsPerSecond;
+// The round trips before a coordinator's first frame: of TCP, TLS and the channel.
+constexpr int64_t kHandshakeRoundCount = 3;
 constexpr int64_t kOverdueCheckIntervalUs = 100 * kMicrosecondsPerMillisecond;
 constexpr int64_t kRecentAttemptUs = 300 * kMicrosecondsPerMillisecond;
 constexpr int64_t kReconnectStepUs = 3 * kMicrosecondsPerMillisecond;
@@ -330,7 +332,9 @@ void ControlClient::Reconnect() {
 
 void ControlClient::WatchSilence() {
   const bool is_registering = channel_->was_opened() && host_.cluster().own_incarnation == 0;
-  const int64_t timeout_us = is_registering ? kRegistrationTimeoutUs : kSilenceTimeoutUs;
+  int64_t timeout_us = is_registering ? kRegistrationTimeoutUs : kSilenceTimeoutUs;
+  if (!channel_->was_opened())
+    timeout_us += kHandshakeRoundCount * channel_->GetConnectDurationUs();
   const int64_t silence_us = host_.loop().GetMonotonicTimeUs() -
                              std::max(connect_time_us_, channel_->last_receive_time_us());
   if (replication::HasPeerTimedOut(host_.loop(), silence_us, timeout_us))

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "io/address_cache.h"
 #include "io/future.h"
 #include "io/system_event_loop.h"
 
@@ -77,6 +78,19 @@ TEST_F(EventLoopTest, BlockedLanesDoNotDelayLogSyncs) {
   }
   Future<int> synced = RunInBackground(*loop_, Lane::kLogSync, [] { return 1; });
   EXPECT_TRUE(RunUntil([&] { return synced.is_ready(); }));
+  release.set_value();
+}
+
+TEST_F(EventLoopTest, HungArchiveJobsDoNotDelayLookups) {
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future();
+  for (int i = 0; i < 100; ++i) {
+    loop_->RunInBackground(
+        Lane::kArchive, [released] { released.wait(); }, [] {});
+  }
+  bool has_result = false;
+  LookUpAddress(*loop_, "127.0.0.1:1", [&](const auto& /*result*/) { has_result = true; });
+  EXPECT_TRUE(RunUntil([&] { return has_result; }));
   release.set_value();
 }
 
