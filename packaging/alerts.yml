@@ -40,6 +40,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot write its metadata log."}
+      - alert: KintsugiWorkersUnreachable
+        expr: max(kintsugi_workers_unreachable) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} workers answer no coordinator at their advertise_address."}
       - alert: KintsugiNodeDown
         expr: up{job="kintsugi"} == 0 or kintsugi_ready == 0
         for: 2m

@@ -53,8 +53,9 @@ Result<Observation> Observe(SqlClient& client) {
   ASSIGN_OR_RETURN(
       observation.nodes,
       client.Read(
-          "SELECT node_name, role, rack, is_up, is_primary, membership, is_voter, free_disk_bytes "
-          "FROM kintsugi.nodes ORDER BY role, length(node_name), node_name"));
+          "SELECT node_name, role, rack, is_up, is_primary, membership, is_voter, free_disk_bytes, "
+          "upper(coalesce(fault, '')) FROM kintsugi.nodes ORDER BY role, length(node_name), "
+          "node_name"));
   ASSIGN_OR_RETURN(
       observation.placement_counts,
       client.Read("SELECT node_name, count(*), count(*) FILTER (WHERE is_leader) "
@@ -99,13 +100,16 @@ std::string FormatNodes(const Observation& observation) {
     const bool is_worker = nodes.GetText(row, 1) == "worker";
     const bool is_up = nodes.GetText(row, 3) == "t";
     const bool is_draining = nodes.GetText(row, 5) == "draining";
-    if (is_worker && is_up && !is_draining && nodes.row_count() > 2 * kMaxRowCount) {
+    const std::string_view fault = nodes.GetText(row, 8);
+    if (is_worker && is_up && !is_draining && fault.empty() &&
+        nodes.row_count() > 2 * kMaxRowCount) {
       ++hidden_count;
       continue;
     }
-    const char* up_state = nodes.GetText(row, 6) == "t" ? "up, voter" : "up";
+    std::string_view up_state = nodes.GetText(row, 6) == "t" ? "up, voter" : "up";
     if (nodes.GetText(row, 4) == "t") up_state = "up, primary";
     if (is_draining) up_state = "up, draining";
+    if (!fault.empty()) up_state = fault;
     const auto [placement_count, leader_count] = counts_by_name[nodes.GetText(row, 0)];
     text += fmt::format(kRow, nodes.GetText(row, 0), nodes.GetText(row, 1), nodes.GetText(row, 2),
                         is_up ? up_state : "DOWN", is_worker ? std::to_string(placement_count) : "",

@@ -23,6 +23,8 @@ class StallSupervisor {
   // Call it on each heartbeat.
   void Poll(bool has_primary);
   bool is_disk_stalled() const { return is_disk_stalled_; }
+  // Whether this worker answers no coordinator at its advertise_address.
+  bool IsUnreachable() const { return unreachable_ids_.contains(host_.cluster().own_node_id); }
 
  private:
   void MeasureDiskStall();

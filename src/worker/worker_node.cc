@@ -249,7 +249,7 @@ void WorkerNode::SendHeartbeat() {
   // An operator restarts the next voter once this one is ready, so it must count toward a quorum.
   has_started_ |= control_.is_synchronized() && !standby_voter_.is_recovering();
   loop_.metrics().set_ready(has_started_ && control_.is_synchronized() && !has_failed_ &&
-                            !stalls_.is_disk_stalled());
+                            !stalls_.is_disk_stalled() && !stalls_.IsUnreachable());
   storage::DiskBudget& disk_budget = directory_->pool()->disk_budget();
   disk_budget.Refresh();
   snapshots_.Poll(GetRunningTimeUs(), log_->GetSizeBytes(), disk_budget.GetRetentionLimitBytes());

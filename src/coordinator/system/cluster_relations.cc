@@ -14,6 +14,13 @@ namespace {
 
 using metadata::Snapshot;
 
+Cell DescribeFault(const Snapshot& snapshot, const metadata::Node& node) {
+  const rpc::WorkerFaults* faults = snapshot.observations.faults.Find(node.id);
+  if (!node.is_up || faults == nullptr) return nullptr;
+  if (faults->is_disk_stalled()) return "stalled disk";
+  return faults->is_unreachable() ? Cell("unreachable") : Cell(nullptr);
+}
+
 void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.nodes.Visit([&](const metadata::Node& node) {
     const bool is_worker = node.role == NodeRole::kWorker;
@@ -24,7 +31,7 @@ void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
               absl::AsciiStrToLower(metadata::Membership_Name(node.membership)), node.is_stopping,
               disk == nullptr ? Cell(nullptr) : Cell(disk->free_bytes), node.incarnation,
               std::ranges::count(snapshot.voter_names, node.name) != 0, KeepIfNotEmpty(node.zone),
-              KeepIfNotEmpty(node.release_name)});
+              KeepIfNotEmpty(node.release_name), DescribeFault(snapshot, node)});
   });
 }
 
@@ -156,7 +163,7 @@ constexpr RelationDefinition kRelations[] = {
     {13100, "nodes",
      "node_name text, role text, rack text, is_up bool, is_primary bool, address text, "
      "membership text, is_stopping bool, free_disk_bytes int8, incarnation int8, is_voter bool, "
-     "zone text, release_name text",
+     "zone text, release_name text, fault text",
      nullptr, ReadNodes},
     {13101, "shards",
      "shard_id int8, colocation_id int4, active_placement_count int4, size_bytes int8, "

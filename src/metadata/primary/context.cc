@@ -5,6 +5,8 @@ namespace kintsugi::metadata {
 PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
     : is_primary(registry.AddGauge("kintsugi_is_primary", "1 on the primary coordinator.")),
       workers_down(registry.AddGauge("kintsugi_workers_down", "Workers that send no heartbeat.")),
+      workers_unreachable(registry.AddGauge("kintsugi_workers_unreachable",
+                                            "Workers that are up, and answer no coordinator.")),
       workers_suspected(registry.AddGauge("kintsugi_workers_suspected",
                                           "Workers that their observers find silent or slow.")),
       suspicions(registry.AddCounter("kintsugi_agreed_suspicions_total",
@@ -37,8 +39,8 @@ PrimaryMetrics::PrimaryMetrics(MetricRegistry& registry)
 
 void PrimaryMetrics::ClearGauges() {
   for (Metric* gauge :
-       {&is_primary, &workers_down, &workers_suspected, &shards_degraded, &shards_without_witness,
-        &shards_unavailable, &repairs_queued, &repairs_running}) {
+       {&is_primary, &workers_down, &workers_unreachable, &workers_suspected, &shards_degraded,
+        &shards_without_witness, &shards_unavailable, &repairs_queued, &repairs_running}) {
     gauge->Set(0);
   }
 }

@@ -25,6 +25,7 @@ struct PrimaryMetrics {
 
   Metric& is_primary;
   Metric& workers_down;
+  Metric& workers_unreachable;
   Metric& workers_suspected;
   Metric& suspicions;
   Metric& shards_degraded;

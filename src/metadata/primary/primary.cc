@@ -330,16 +330,19 @@ void Primary::SendToCoordinators(const CoordinatorMessage& message) {
 void Primary::UpdateGauges() {
   const State& state = context_.state();
   int64_t down_count = 0;
+  int64_t unreachable_count = 0;
   int64_t unavailable_count = 0;
   int64_t unwitnessed_count = 0;
   state.nodes.Visit([&](const Node& node) {
     down_count += node.role == NodeRole::kWorker && node.membership != REMOVED && !node.is_up;
+    unreachable_count += node.is_up && context_.unreachable_ids.contains(node.id);
   });
   state.shards.Visit([&](const Shard& shard) {
     unwitnessed_count += shard.GetActiveCount() == 1 && !shard.members.HasWitness();
     unavailable_count += !state.DescribeUnavailability(shard).empty();
   });
   context_.metrics.workers_down.Set(down_count);
+  context_.metrics.workers_unreachable.Set(unreachable_count);
   context_.metrics.shards_without_witness.Set(unwitnessed_count);
   context_.metrics.shards_unavailable.Set(unavailable_count);
   context_.metrics.shards_degraded.Set(static_cast<int64_t>(planner_->degraded_count()));

@@ -1,0 +1,9 @@
+# A worker with a wrong advertise_address looked healthy
+
+**Found by** a model that followed the runbooks. Its placements had moved away, and it was `ready` and `up`, with no alert.
+
+**Cause.** The primary knew that it answered no coordinator, but showed that only as the reason of an unavailable shard, and once in its log.
+
+**Fix.** The worker's `/health` is 503. `kintsugi.nodes` has the column `fault`, which `kintsugi status` shows, also for a stalled disk. `kintsugi_workers_unreachable` has an alert.
+
+**Test.** `tests/cluster/test_advertised_address.py`.

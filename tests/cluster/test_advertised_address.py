@@ -1,0 +1,30 @@
+"""A worker that no coordinator reaches at its advertise_address does not look healthy."""
+
+import socket
+
+from harness import run_kintsugi, wait_until
+from slow_calls import get_listen_address
+
+FAULT_SQL = "SELECT node_name, fault FROM kintsugi.nodes WHERE fault IS NOT NULL"
+
+
+def test_a_wrong_address_is_reported_until_it_is_corrected(start_cluster):
+    cluster = start_cluster(workers=3)
+
+    def count_unreachable_workers():
+        return sum(cluster.get_metrics(name)["kintsugi_workers_unreachable"]
+                   for name in cluster.get_node_names("coordinator"))
+
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        cluster.terminate("worker-1")
+        cluster.start_node("worker-1", advertise_address=f"127.0.0.1:{unused.getsockname()[1]}")
+        wait_until(lambda: cluster.fetch_health("worker-1")[0] == 503, 20, "503 from /health")
+        wait_until(count_unreachable_workers)
+        wait_until(lambda: cluster.query(FAULT_SQL) == [("worker-1", "unreachable")])
+        wait_until(lambda: "UNREACHABLE" in run_kintsugi("status", "--dir", cluster.directory,
+                                                         check=False).stdout)
+    cluster.terminate("worker-1")
+    cluster.start_node("worker-1", advertise_address=get_listen_address(cluster, "worker-1"))
+    wait_until(lambda: not count_unreachable_workers() and not cluster.query(FAULT_SQL))
+    wait_until(lambda: cluster.fetch_health("worker-1")[0] == 200)
