@@ -8,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import run_command, wait_until
 
 ROW_COUNT = 6000  # Enough for a checkpoint after two quiet seconds.
 SUM_QUERY = "SELECT sum(amount) FROM items"
@@ -116,6 +116,29 @@ def update_until_checkpoint(cluster, path, offset):
                and not path.with_suffix(".redo").exists() and not path.with_suffix(".tmp").exists(),
                description="a checkpoint")
     return old_page
+
+
+def test_a_file_with_an_outdated_page_is_served_once_its_digest_is_cleared(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, **FAST_SCRUB)
+    shard_id, worker = create_shard(cluster)
+    path, offset = wait_for_file(cluster, worker, shard_id), 500 * PAGE_SIZE
+    old_page = update_until_checkpoint(cluster, path, offset)
+    cluster.terminate(worker)
+    write_page(path, offset, old_page)
+    path.with_suffix(".db-checksums").unlink()
+    cluster.start_node(worker)
+    wait_for_unavailability(cluster, shard_id, "does not match its digest")
+
+    cluster.terminate(worker)
+    path.with_suffix(".db-checksums").unlink(missing_ok=True)
+    run_command("dd", "if=/dev/zero", f"of={path}", "bs=1", "seek=72", "count=8", "conv=notrunc")
+    cluster.start_node(worker)
+    wait_until(lambda: cluster.query_value("SELECT bool_and(is_available) FROM kintsugi.shards"))
+    assert cluster.query_value("SELECT count(*) FROM items") == ROW_COUNT
+    assert cluster.query("SELECT DISTINCT amount FROM items ORDER BY 1") == [(1,), (2,)]
+    cluster.query("UPDATE items SET amount = 3")
+    cluster.restart(worker)
+    assert cluster.query_value(SUM_QUERY) == 3 * ROW_COUNT
 
 
 def flip_bit(path, page_number=500):

@@ -81,7 +81,10 @@ def test_two_restarted_placements_serve_once_the_third_is_removed(start_cluster)
     wait_until_down(cluster, leader)
     with pytest.raises(psycopg.errors.ObjectInUse):
         cluster.query("SELECT kintsugi.remove_worker(%s)", [leader])
+    wait_until_down(cluster, followers[1])
     cluster.start_node(followers[1])
+    wait_until(lambda: cluster.query_value("SELECT is_up FROM kintsugi.nodes WHERE node_name = %s",
+                                           [followers[1]]))
     cluster.query("SELECT kintsugi.remove_worker(%s)", [leader])
     assert cluster.query_value(SUM_QUERY) == 10
     assert sorted(list_active_nodes(cluster, shard_id)) == sorted(followers)
