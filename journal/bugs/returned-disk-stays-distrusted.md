@@ -1,12 +1,16 @@
-# A worker's intact disk stays distrusted after one start without it (open)
+# A worker's intact disk stayed distrusted after one start without it
 
 **Found by** a model that followed the runbooks on the package. All workers started once without their volumes, and then with them. Their shards stayed stopped, although the error said to restore the disk, and the runbook led to a restore from the backup.
 
-**Cause.** A registration overwrites the worker's disk id and position, and nothing but an operator ends a shard's distrust.
+**Cause.** A registration overwrote the worker's disk id and position, and nothing but an operator ended a shard's distrust.
 
-**So far.** The hint and the runbook name the way out that loses nothing: `accept_data_loss` for the distrusted worker, once it has its disk.
+**Fix.** A shard that a registration stops remembers the replaced process. That process keeps its disk id, and the highest position that any coordinator reports of it, also later.
+A registration resumes the shard, as after an ordinary restart, if its disk has that id, at least that position, and a position of no later incarnation. The last rule matters: an old copy has the same id, and its first start raises its position above all earlier ones.
 
-**Not tried.** The metadata could keep the last trusted id and position, and trust a registration that matches them. That position must also include what the coordinators have seen of the ended process, which they may
-report later, and a shard that was stopped for other disks must stay stopped. A mistake there would silently lose writes.
+The new process becomes the replaced one's successor, so it waits for the live coordinators' reports, and an absent coordinator's report still stops the shard. Any other change of the shard's members, a late report of a rollback, and a new generation forget the disk.
 
-**Tests.** In `tests/cluster/test_returned_disk.py`, `test_the_returned_disk_is_trusted_again` is expected to fail.
+**Limits.** An operator must still accept the disk if a coordinator's report found the rollback, since the shard may have served from the old disk. The same holds for a worker that became inactive: its peer may have served alone.
+
+**Cost.** One pass over the shards for each registration, and new fields in the metadata. Entries without `trusts_returned_disk` replay as before.
+
+**Tests.** `tests/cluster/test_returned_disk.py`, and the simulator's rules `returned_disk_is_current` and `returned_disk_is_unused`.

@@ -82,6 +82,7 @@ void AdvanceEpoch(Shard& shard, LogIndex index) {
   shard.is_swap_requested = false;
   shard.members.set_witness({});
   shard.is_unconfirmed = true;
+  shard.intact_incarnation = 0;  // A lost entry may have accepted another disk.
   shard.is_rebuildable = false;  // A lost entry may have admitted a write.
 }
 

@@ -34,6 +34,8 @@ inline constexpr ShardId kPlainShardId = 1;
 // The first coordinators have the ids 1, 2, ... in the order of NodeConfig::coordinators. Workers
 // and added coordinators follow them, but have no id below this.
 inline constexpr NodeId kFirstWorkerId = 32;
+// An incarnation's positions start at a multiple of it: see StatementLog::GetDurablePosition.
+inline constexpr uint64_t kFirstRegisteredPosition = uint64_t{1} << 40;
 
 struct Node {
   bool IsForgotten() const { return membership == (role == NodeRole::kWorker ? REMOVED : RETIRED); }
@@ -63,7 +65,8 @@ struct Node {
   // Orders the values of that setting across coordinators: a later change has a higher version.
   uint64_t admin_password_version = 0;
   uint32_t voter_count = 0;  // A coordinator's setting in its latest session.
-  // Of a worker: the previous one, and earlier ones that awaited a coordinator when that ended.
+  // Of a worker: the previous one, and earlier ones that awaited a coordinator when that ended,
+  // or whose disk a shard waits for.
   std::vector<std::shared_ptr<const EndedProcess>> ended_processes;
   // Of its latest process. Releases before 0.6 have neither.
   std::string release_name;
@@ -124,6 +127,8 @@ struct Shard {
   NodeId newest_copy_node_id = 0;
   Epoch last_kept_epoch = 0;
   Epoch disputed_until_epoch = 0;
+  // Of a distrusted shard: the leader's ended process whose disk has all acknowledged writes, or 0.
+  Incarnation intact_incarnation = 0;
 };
 
 // A co-location group.

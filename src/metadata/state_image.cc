@@ -73,6 +73,7 @@ void Encode(const Shard& shard, image::Shard& output) {
     rpc::EncodeWitness(shard.members.witness(), *output.mutable_witness());
   }
   output.set_is_damaged(shard.is_damaged);
+  output.set_intact_incarnation(shard.intact_incarnation);
   output.set_displaced_node_id(shard.displaced_node_id);
   output.set_substitute_node_id(shard.substitute_node_id);
   output.set_repair_id(shard.repair_id);
@@ -127,7 +128,8 @@ Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) 
               .is_unconfirmed = input.is_unconfirmed(),
               .newest_copy_node_id = input.newest_copy_node_id(),
               .last_kept_epoch = input.last_kept_epoch(),
-              .disputed_until_epoch = input.disputed_until_epoch()};
+              .disputed_until_epoch = input.disputed_until_epoch(),
+              .intact_incarnation = input.intact_incarnation()};
   std::copy_n(input.former_node_ids().begin(),
               std::min<size_t>(input.former_node_ids_size(), shard.former_node_ids.size()),
               shard.former_node_ids.begin());

@@ -141,6 +141,14 @@ class StateMachine {
   // state_restarts.cc
   // Call it when `node` has just registered a new incarnation.
   void RecordEndedProcess(Node& node, bool is_rolled_back);
+  // By shard whose only placement is on `node`, which has just registered: the ended process whose
+  // disk has all acknowledged writes. Call it before the placements are distrusted.
+  std::map<ShardId, Incarnation> ListIntactIncarnations(const Node& node) const;
+  // Call it afterwards. Each of these shards that is distrusted resumes if the worker has that disk
+  // now, and otherwise waits for it. `previous` is the worker before its registration.
+  void AwaitIntactDisks(const Node& previous, const std::map<ShardId, Incarnation>& incarnations);
+  // Makes the running process of the worker the successor of that one.
+  void AdoptSuccessor(NodeId node_id, Incarnation incarnation);
   // Call it before a proposal of the placement on `proposer_id` is applied.
   void RecordResumption(const Shard& shard, NodeId proposer_id);
   void ApplyPositionReport(const PositionReport& report);

@@ -6,6 +6,9 @@
 // successor waits for the coordinators that have a session. One without a session reports when it
 // returns, and its shards may have resumed by then. Such a shard has lost writes only if the disks
 // of all the placements that compared their logs were rolled back, and only then is it stopped.
+//
+// A shard that a registration stops has acknowledged nothing since. If the replaced process's disk
+// returns, as after a missing mount, the shard continues as after an ordinary restart.
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
@@ -26,6 +29,15 @@ bool ArePeersRolledBack(const Snapshot& state, const EndedProcess::ResumedShard&
   return true;
 }
 
+// A disk on which a later process has synced is at that process's positions, whatever it lacks.
+bool HasDiskOf(const Node& node, const EndedProcess& process) {
+  return (node.disk_id == process.disk_id() || !KINTSUGI_SAFETY_RULE("distrust_replaced_disk")) &&
+         (node.durable_position >= process.known_position() ||
+          !KINTSUGI_SAFETY_RULE("returned_disk_is_current")) &&
+         (node.durable_position / kFirstRegisteredPosition <= process.incarnation() ||
+          !KINTSUGI_SAFETY_RULE("returned_disk_is_unused"));
+}
+
 }  // namespace
 
 EndedProcess& StateMachine::EditEndedProcess(NodeId node_id, Incarnation incarnation) {
@@ -41,8 +53,9 @@ void StateMachine::RecordEndedProcess(Node& node, bool is_rolled_back) {
   std::erase_if(node.ended_processes, [&](const auto& earlier) {
     const auto& ids = earlier->awaited_coordinator_ids();
     absent_ids.insert(ids.begin(), ids.end());
-    return absl::c_none_of(ids,
-                           [&](NodeId id) { return state_.FindNode(id)->IsCurrentCoordinator(); });
+    return earlier->disk_id() == 0 && absl::c_none_of(ids, [&](NodeId id) {
+             return state_.FindNode(id)->IsCurrentCoordinator();
+           });
   });
   EndedProcess process;
   process.set_incarnation(node.incarnation - 1);
@@ -57,6 +70,60 @@ void StateMachine::RecordEndedProcess(Node& node, bool is_rolled_back) {
     }
   });
   node.ended_processes.push_back(std::make_shared<const EndedProcess>(std::move(process)));
+}
+
+std::map<ShardId, Incarnation> StateMachine::ListIntactIncarnations(const Node& node) const {
+  std::map<ShardId, Incarnation> incarnations;
+  state_.shards.Visit([&](const Shard& shard) {
+    if (shard.leader().node_id != node.id || shard.members.HasFollower()) return;
+    if (!shard.IsBlocked()) incarnations[shard.id] = node.incarnation - 1;
+    if (shard.intact_incarnation != 0) incarnations[shard.id] = shard.intact_incarnation;
+  });
+  return incarnations;
+}
+
+void StateMachine::AwaitIntactDisks(const Node& previous,
+                                    const std::map<ShardId, Incarnation>& incarnations) {
+  EndedProcess& replaced = EditEndedProcess(previous.id, previous.incarnation);
+  replaced.set_disk_id(previous.disk_id);
+  replaced.set_known_position(previous.durable_position);
+  const Node node = *state_.FindNode(previous.id);
+  std::set<Incarnation> awaited;
+  std::set<Incarnation> returned;
+  for (const auto& [shard_id, incarnation] : incarnations) {
+    const Shard shard = *state_.FindShard(shard_id);
+    if (!shard.IsDistrusted()) continue;
+    if (HasDiskOf(node, *node.FindEndedProcess(incarnation))) {
+      KINTSUGI_PROBE("metadata.returned_disk_trusted");
+      returned.insert(incarnation);
+      SetPlacements(shard_id, shard.members, "");
+      EditShard(shard_id).state = ServiceState::kServing;
+      changes_.placement_events.push_back({shard_id, node.id, "active", shard.epoch + 1,
+                                           node.name + " restarted with its intact disk"});
+    } else {
+      awaited.insert(incarnation);
+      EditShard(shard_id).intact_incarnation = incarnation;
+    }
+  }
+  for (const Incarnation incarnation : returned) AdoptSuccessor(node.id, incarnation);
+  for (const auto& process : node.ended_processes) {
+    if (process->disk_id() == 0 || awaited.contains(process->incarnation())) continue;
+    EndedProcess& edited = EditEndedProcess(node.id, process->incarnation());
+    edited.clear_disk_id();
+    edited.clear_known_position();
+  }
+}
+
+// The live coordinators report again, since they report no later position of a rolled-back process.
+void StateMachine::AdoptSuccessor(NodeId node_id, Incarnation incarnation) {
+  EndedProcess& process = EditEndedProcess(node_id, incarnation);
+  process.set_end_index(state_.index);
+  process.set_successor_position(state_.FindNode(node_id)->durable_position);
+  process.set_is_rolled_back(false);
+  for (const Session& session : state_.sessions) {
+    if (absl::c_linear_search(process.awaited_coordinator_ids(), session.node_id)) continue;
+    process.add_awaited_coordinator_ids(session.node_id);
+  }
 }
 
 void StateMachine::RecordResumption(const Shard& shard, NodeId proposer_id) {
@@ -83,6 +150,10 @@ void StateMachine::ApplyPositionReport(const PositionReport& report) {
     const EndedProcess* process = node ? node->FindEndedProcess(seen.incarnation()) : nullptr;
     if (process == nullptr) continue;
     known_positions.push_back(&seen);
+    if (process->disk_id() != 0 && seen.position() > process->known_position()) {
+      EditEndedProcess(seen.node_id(), seen.incarnation()).set_known_position(seen.position());
+      continue;  // It is rolled back already.
+    }
     if (process->is_rolled_back() || seen.position() <= process->successor_position() ||
         !KINTSUGI_SAFETY_RULE("distrust_old_disk")) {
       continue;
@@ -119,6 +190,8 @@ void StateMachine::StopRolledBackShards(const std::string& reason) {
       const Shard* shard = state_.FindShard(resumed.shard_id());
       if (!ArePeersRolledBack(state_, resumed)) {
         *process.add_resumed_shards() = resumed;
+      } else if (shard != nullptr && shard->intact_incarnation != 0) {
+        EditShard(shard->id).intact_incarnation = 0;  // That disk lacks the same writes.
       } else if (shard != nullptr && !shard->IsDistrusted() &&
                  KINTSUGI_SAFETY_RULE("stop_rolled_back_shards")) {
         KINTSUGI_PROBE("metadata.resumed_shard_stopped");

@@ -157,6 +157,7 @@ void StateMachine::SetPlacements(ShardId id, Members members, const std::string&
   SetMembers(shard, members);
   shard.evicted_node_id = 0;
   shard.is_swap_requested = false;
+  shard.intact_incarnation = 0;
   shard.is_rebuildable &= !members.HasFollower();
   if (shard.leader() != previous.leader()) shard.leader_epoch = shard.epoch;
   auto add_event = [&](NodeId node_id, std::string_view state) {
@@ -193,6 +194,8 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
   Node& node = EditNode(is_new ? ++state_.last_node_id : known->id);
   const bool is_disk_replaced = !is_new && node.disk_id != registration.disk_id();
   const uint64_t known_position = std::max(node.durable_position, command.seen_position());
+  Node previous = node;
+  previous.durable_position = known_position;
   node.name = registration.node_name();
   node.rack = registration.rack();
   node.zone = registration.zone();
@@ -215,6 +218,8 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
     RecordEndedProcess(node, is_disk_replaced || node.durable_position < known_position);
   }
   AbandonRepairsOfNode(node.id, node.name + " restarted");
+  std::map<ShardId, Incarnation> intact_incarnations;
+  if (command.trusts_returned_disk()) intact_incarnations = ListIntactIncarnations(node);
   if (is_disk_replaced && KINTSUGI_SAFETY_RULE("distrust_replaced_disk")) {
     ForgetFormerPlacements(node.id, registration.keeps_inactive_placements());
     DistrustPlacements(node.id, node.name + " restarted with another disk");
@@ -223,6 +228,7 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
                        fmt::format("{} restarted with an old disk: durable position {} is below {}",
                                    node.name, node.durable_position, known_position));
   }
+  if (command.trusts_returned_disk()) AwaitIntactDisks(previous, intact_incarnations);
   return {};
 }
 

@@ -38,6 +38,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"deferred_constraints_checked", "interrupt_migrations"},
       {"deliver_committed_decisions", "lose_uncommitted_decision"},
       {"distrust_old_disk", "roll_back_sole_placement"},
+      {"returned_disk_is_current", "return_disks_of_sole_placement"},
+      {"returned_disk_is_unused", "return_disks_of_sole_placement"},
       {"retired_shard_keeps_results", "lose_answers_before_split"},
       {"retired_shard_refuses", "interrupt_splits"},
       {"schema_change_abandons_split", "interrupt_splits"},

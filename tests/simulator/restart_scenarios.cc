@@ -85,4 +85,32 @@ void Simulation::RollBackBehindAbsentCoordinator(const Cast& cast) {
   RunUntil([&] { return reads.empty(); }, kNodeStateTimeoutUs);
 }
 
+void Simulation::RestartWithDisk(Machine& worker, Disk disk) {
+  worker.ReplaceDisk(std::move(disk));
+  worker.Crash(/*is_power_loss=*/false);
+  RunFor(3 * kSecondUs);
+}
+
+// The sole placement's worker starts with an empty disk, twice with an old one, and then perhaps
+// with its intact one.
+void Simulation::ReturnDisksOfSolePlacement(const Cast& cast) {
+  may_lose_data_ = cast.leader.may_have_lost_data = true;
+  Impose("crash", cast.follower);
+  RunFor(50 * kMillisecondUs);
+  cast.leader.backup = cast.leader.disk().CreateBackup(random_);
+  WriteThrough(cast.primary, kSecondUs);
+  Disk intact_disk = cast.leader.disk().CreateBackup(random_);
+  RestartWithDisk(cast.leader, Disk());
+  if (random_.DrawPercent(50)) {
+    // They forget the positions that they have seen.
+    for (Machine* coordinator : cluster_.coordinators())
+      coordinator->Crash(/*is_power_loss=*/false);
+    RunFor(6 * kSecondUs);
+  }
+  RestartWithDisk(cast.leader, cast.leader.backup->CreateBackup(random_));
+  cast.leader.Crash(/*is_power_loss=*/false);
+  ReadThrough(cast.primary, 4 * kSecondUs);
+  if (random_.DrawPercent(70)) RestartWithDisk(cast.leader, std::move(intact_disk));
+}
+
 }  // namespace kintsugi::simulator

@@ -48,6 +48,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"suspect_briefly", &Simulation::SuspectBriefly},
       {"restart_all_with_old_disk", &Simulation::RestartAllWithOldDisk},
       {"roll_back_sole_placement", &Simulation::RollBackSolePlacement},
+      {"return_disks_of_sole_placement", &Simulation::ReturnDisksOfSolePlacement},
       {"restart_all_with_old_sole_placement", &Simulation::RestartAllWithOldSolePlacement},
       {"swap_disk_of_sole_placement", &Simulation::SwapDiskOfSolePlacement},
       {"delay_proposal_past_restart", &Simulation::DelayProposalPastRestart},

@@ -68,6 +68,8 @@ class Simulation {
   void RestartAllWithOldDisk(const Cast& cast);
   void WriteAfterBackupOfSolePlacement(const Cast& cast);
   void RollBackSolePlacement(const Cast& cast);
+  void RestartWithDisk(Machine& worker, Disk disk);
+  void ReturnDisksOfSolePlacement(const Cast& cast);
   void RestartAllWithOldSolePlacement(const Cast& cast);
   void SwapDiskOfSolePlacement(const Cast& cast);
   void DelayProposalPastRestart(const Cast& cast);

@@ -213,8 +213,8 @@ void ShardClient::DispatchCall(ShardCall& call) {
                     .message = fmt::format("the only active placement of shard {} is on a worker "
                                            "that returned with an old or empty disk",
                                            request.shard_id()),
-                    .hint = "Start that worker with its intact disk, if that exists, and then call "
-                            "kintsugi.accept_data_loss for it."});
+                    .hint = "Start that worker with its intact disk, or have an operator accept "
+                            "the loss."});
   }
   if (location->state == ServiceState::kDiverged) {
     return InterruptCall(

@@ -14,8 +14,6 @@ namespace {
 
 constexpr int64_t kKeepAliveIntervalUs = 200 * kMicrosecondsPerMillisecond;
 constexpr int64_t kRegistrationTimeoutUs = 15 * kMicrosecondsPerSecond;
-// See storage::StatementLog::GetDurablePosition.
-constexpr uint64_t kFirstRegisteredPosition = uint64_t{1} << 40;
 // A running worker tries a coordinator every 100 ms.
 constexpr int64_t kHistoryCheckTimeoutUs = kMicrosecondsPerSecond;
 constexpr size_t kMaxCandidateCount = 8192;
@@ -236,6 +234,7 @@ void WorkerRegistrar::Advance(uint64_t id) {
     output.mutable_registration()->clear_worker_name_hashes();
     if (node != nullptr) output.set_seen_position(get_position_(node->id));
     output.set_records_ended_process(true);
+    output.set_trusts_returned_disk(true);
     candidate.ticket = context_.Propose(std::move(command));
   }
 }
