@@ -5,6 +5,8 @@
 #include <set>
 #include <thread>
 
+#include "io/thread_stacks.h"
+
 namespace kintsugi::cli {
 namespace {
 
@@ -36,7 +38,7 @@ Status StartDirectoryMonitor(FileSystem& file_system, const std::string& data_di
                    file_system.Open(data_directory, OpenMode::kReadOnly));
   std::set<std::string> known_paths;
   RETURN_IF_ERROR(CheckEntries(file_system, data_directory, known_paths));
-  std::thread([=, &file_system, directory = std::move(directory)]() mutable {
+  return StartDetachedThread([=, &file_system, directory = std::move(directory)]() mutable {
     pthread_setname_np(pthread_self(), "data-directory");
     Status status;
     while (status.ok()) {
@@ -45,8 +47,7 @@ Status StartDirectoryMonitor(FileSystem& file_system, const std::string& data_di
       if (status.ok()) status = CheckEntries(file_system, data_directory, known_paths);
     }
     fatal_handler(std::move(status));
-  }).detach();
-  return {};
+  });
 }
 
 }  // namespace kintsugi::cli
