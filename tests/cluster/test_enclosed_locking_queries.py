@@ -60,3 +60,20 @@ def test_locked_rows_are_those_of_postgres(module_cluster, postgres_url, kind, c
     differences = [f"{statement}\n expected {expected[statement]}\n got {actual[statement]}"
                    for statement in STATEMENTS if actual[statement] != expected[statement]]
     assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("statement", [
+    "WITH l AS (SELECT * FROM accounts FOR UPDATE) "
+    "UPDATE accounts a SET n = l.n + 1 FROM l WHERE l.id = a.id",
+    "DELETE FROM accounts WHERE id IN (SELECT id FROM accounts WHERE n = 0 FOR UPDATE)",
+    "WITH l AS (SELECT id FROM accounts WHERE id IN (1, 2, 3) FOR UPDATE) "
+    "SELECT (SELECT sum(n) FROM mirror m WHERE m.id = l.id) FROM l"])
+def test_query_that_cannot_be_skipped_shares_its_step(module_cluster, statement):
+    with module_cluster.connect() as connection:
+        connection.execute("DROP TABLE IF EXISTS accounts, mirror")
+        for table in ("accounts", "mirror"):
+            connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, n int)")
+            distribute_table(connection, table, "c", "id")
+        plans = [[line for line, in connection.execute(f"EXPLAIN {sql}") if line.startswith("Step")]
+                 for sql in (statement, statement.replace(" FOR UPDATE", ""))]
+        assert len(plans[0]) == len(plans[1]) > 0

@@ -98,8 +98,9 @@ bool CanSupplyKeys(const Relation& rows, const Expression& value, const Location
 }  // namespace
 
 void PreferKeys(const std::vector<ShardKey>& keys, Location* location) {
-  // Operators below may already rely on the one shard.
-  if (!location->IsSingleShard() && GetRank(keys) < GetRank(location->keys)) location->keys = keys;
+  // Operators below may already rely on the one shard, or must lock rows on all of theirs.
+  if (location->IsSingleShard() || location->has_locking_query) return;
+  if (GetRank(keys) < GetRank(location->keys)) location->keys = keys;
 }
 
 bool IsLongKeyList(const ExpressionPtr& condition, const Location& location) {

@@ -5,6 +5,7 @@
 #include "sql/generator/access_paths.h"
 #include "sql/parser.h"
 #include "sql/planner/lock_points.h"
+#include "sql/planner/locking_query_steps.h"
 #include "sql/planner/normalize.h"
 #include "sql/restart_error.h"
 #include "sql/tree/table_layout.h"
@@ -149,14 +150,21 @@ Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& root
       RETURN_IF_ERROR(LockAfterReading(SplitOffset(query), scan_ids));
       query->is_located = false;
     }
-    // The step of an enclosing query would run only on the keys that this needs, and a key search
-    // would not cover the locking query.
-    const bool needs_own_step = query->location.kind == Location::Kind::kShards &&
-                                !query->location.IsSingleShard() &&
-                                query != SkipSelectList(GetSource(roots.back()));
+    const bool is_written =
+        std::ranges::any_of(roots, [=](Relation* root) { return WritesSelectedRows(root, query); });
+    const bool may_be_skipped =
+        query->location.kind == Location::Kind::kShards && !query->location.IsSingleShard() &&
+        std::ranges::any_of(roots,
+                            [=](Relation* root) { return MaySkipLockingQuery(root, query); });
+    // In the step of an enclosing query, a key search would not cover it.
+    const bool needs_key_search = (has_writes || !skips_locked_rows) &&
+                                  IsOnAllShards(query->location) &&
+                                  query != SkipSelectList(GetSource(roots.back()));
+    const bool needs_own_step = !is_written && (may_be_skipped || needs_key_search);
     if ((is_read_first || needs_own_step) && !query->IsStep()) InsertParent(Kind::kGather, query);
     RETURN_IF_ERROR(distributor_->Distribute(query));
-    query->location.has_locking_query = query->location.IsSingleShard();
+    query->location.has_locking_query = query->location.kind == Location::Kind::kShards &&
+                                        (query->location.IsSingleShard() || !is_written);
     // Otherwise a write that joins these rows would read, and lock, its whole table.
     if (needs_own_step && has_writes) query->location.is_large = false;
     if (is_read_first) reads->push_back(query->children[0]);
