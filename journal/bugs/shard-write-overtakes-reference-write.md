@@ -52,3 +52,14 @@ The same benchmark, at load averages of 186 to 224. Nothing was measured on sepa
 
 **Tests.** `DelayedWriteTest` and `OverlappingReferenceWritesDoNotStarveASnapshot` in `simulator_test`. The scenario `overtake_announced_write` catches the removal of each of six rules.
 The new barrier also hid the removal of two older rules, so `hide_reference_write` has gained an earlier snapshot and an expired session.
+
+## Two regressions of this fix
+
+**A handover aborted a transaction whose first write was a join.** A tester, a model, got `40001` 40 and 33 times in 20 s of drains beside a reference writer. The write was to be sent to the new leader, an announcement
+had opened meanwhile, and the first attempt counted as possibly applied. But an unprepared first write cannot commit: it ends with its leader or connection, the next write undoes it, or its shard gets an `ABORT`.
+So the step now runs again with a snapshot, like a join that was never sent. The cost: a join without a snapshot no longer prepares its shard, which can add a round trip to the commit that follows at once.
+Test: `AnAnnouncementDoesNotAbortAFirstWriteThatMeetsAFailover`.
+
+**A client saw the internal `KS021`.** A reviewer, a model, found it by reading. The empty write that opens a transaction on shards before a side effect inherited `is_direct_join` from the statement's first step,
+so an announcement refused it twice. It reads nothing, and no longer has the flag. By reading, no other caller can return that code: a unique lookup has no reference table, and a key search has a snapshot or is a prediction.
+Test: `AnAnnouncementDoesNotFailAJoinThatPrecedesASideEffect`.

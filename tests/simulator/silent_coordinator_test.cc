@@ -115,6 +115,18 @@ TEST_F(SilentCoordinatorTest, ReadsDoNotQueueBehindTheFragmentsOfTheirCoordinato
   ExpectPromptReads();
 }
 
+TEST_F(SilentCoordinatorTest, AnAnnouncementDoesNotFailAJoinThatPrecedesASideEffect) {
+  CreateTables(6);
+  Execute("BEGIN; UPDATE items SET depot_id = 1 WHERE id = 1");
+  ASSERT_TRUE(AnnounceWrite(*third_, "UPDATE depots SET name = 'east'"));
+  Pause(*third_);
+  Execute(
+      "UPDATE items SET depot_id = 2 WHERE id IN (2, 3, 4) AND (SELECT pg_advisory_xact_lock(8) IS "
+      "NOT NULL FROM items i, depots d WHERE i.id = 1 AND d.id = i.depot_id AND d.name <> '')");
+  Execute("COMMIT");
+  EXPECT_EQ(FetchValue("SELECT count(*) FROM items WHERE depot_id = 2"), "3");
+}
+
 // A write commits while a coordinator with a lease, and the workers, have only its announcement.
 class DelayedWriteTest : public SilentCoordinatorTest {
  protected:
@@ -183,6 +195,29 @@ class DelayedWriteTest : public SilentCoordinatorTest {
     result = co_await query;
   }
 };
+
+TEST_F(DelayedWriteTest, AnAnnouncementDoesNotAbortAFirstWriteThatMeetsAFailover) {
+  CreateTables(6);
+  Machine& leader = *cluster_.FindMachine(
+      FetchValue("SELECT node_name FROM get_shard_id_for_distribution_column('items', '1') "
+                 "shard_id JOIN kintsugi.placements USING (shard_id) WHERE is_leader"));
+  Execute("BEGIN; TABLE items");
+  cluster_.network().CutLink(leader.name(), survivor_->name());
+  QueryResult result;
+  TaskScope query;
+  query.Spawn(StoreResult(session_,
+                          "UPDATE items SET depot_id = depot_id + 1 FROM depots d WHERE items.id = "
+                          "1 AND d.name <> ''",
+                          result));
+  scheduler_.RunFor(5 * kMillisecondUs);
+  ASSERT_TRUE(AnnounceWrite(*third_, "UPDATE depots SET name = 'east'"));
+  Pause(*third_);
+  Pause(leader);
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return query.empty(); }, 10 * kSecondUs));
+  EXPECT_EQ(result.message, "");
+  Execute("COMMIT");
+  EXPECT_EQ(FetchValue("SELECT depot_id FROM items WHERE id = 1"), "2");
+}
 
 TEST_F(DelayedWriteTest, FailsASerializableCommit) {
   CreateTables(6);

@@ -354,9 +354,11 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
     guard.emplace(session_, statement.targets[0].shard_id);
   }
   // A prepared transaction may not wait for a lock, as its deferred checks and validation could.
+  // Nor could it repeat a direct join with a snapshot.
   statement.write.set_is_last_write(
       precedes_commit_ && transaction != nullptr && !transaction->HasDeferredWork() &&
-      !session_.UsesTransactionSnapshot() && !session_.schema_transaction.is_active());
+      !statement.call_options.is_direct_join && !session_.UsesTransactionSnapshot() &&
+      !session_.schema_transaction.is_active());
   FanOut fan_out(client, statement, transaction, sink);
   const Result<uint64_t> changed_row_count = co_await fan_out.Write();
   if (guard) guard->RecordOutcome(changed_row_count.status());

@@ -403,6 +403,7 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
     has_written_ = true;
     CallOptions call_options = MakeCallOptions(first_step);
     call_options.reads_reference_tables = false;
+    call_options.is_direct_join = false;
     CO_RETURN_IF_ERROR(co_await BeginOnShards(session_, later_write_shard_ids, call_options));
   }
   options.holds_shard_locks = session_.shard_transaction != nullptr;

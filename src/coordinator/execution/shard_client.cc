@@ -310,8 +310,12 @@ Status ShardClient::StampAnnouncements(ShardCall& call) {
 }
 
 Status ShardClient::MakeAnnouncementError(const ShardCall& call) {
-  const bool has_effects =
-      call.delivered_rows_ != nullptr || (call.may_be_applied_ && call.request_.has_write());
+  // An unprepared attempt of a transaction's first write can never commit: it ends with its leader
+  // or connection, the next write undoes it (rpc::Write::write_count), or the shard gets an ABORT.
+  const rpc::Write& write = call.request_.write();
+  const bool is_repeatable = write.begins_transaction() && write.deciding_shard_id() == 0;
+  const bool has_effects = call.delivered_rows_ != nullptr ||
+                           (call.may_be_applied_ && call.request_.has_write() && !is_repeatable);
   return MakeError(has_effects ? kSnapshotLost : kSnapshotRequired,
                    "a reference write was announced during the statement");
 }

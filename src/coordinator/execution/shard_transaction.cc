@@ -239,7 +239,7 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
   } else if (call.status().HasCode(kSnapshotLost) && !call.may_be_applied()) {
     keeps_statement_locks_ = call.was_blocked() && call.request().snapshot().prefers_restart() &&
                              !call.request().write().is_lock_attempt();
-  } else if (call.may_be_applied() && failure_.ok()) {
+  } else if (call.may_be_applied() && !call.status().HasCode(kSnapshotRequired) && failure_.ok()) {
     failure_ = MakeError(sqlstate::kSerializationFailure, "the transaction was aborted: {}",
                          call.status().error().message);
     // Others wait for these locks, and no savepoint can save them.
