@@ -27,7 +27,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [D20: a backup with large reference tables could not be restored](restore-refuses-large-reference-tables.md)
 - [D21: the time just before `DROP TABLE` could not be restored](drop-table-truncates-archived-log.md)
 - [D22: a timed restore silently omitted acknowledged writes](timed-restore-omits-acknowledged-writes.md)
-- [D23: expiry deleted rows during `pg_restore` (open)](restored-expiry-starts-early.md)
+- [D23: expiry deleted rows during `pg_restore`](restored-expiry-starts-early.md)
 - [D24: `accept_data_loss` erases an intact log when its checkpoint fails](failed-checkpoint-discards-log.md)
 - [D25: Repair erases a copy before its replacement exists](repair-erases-copy-before-replacement.md)
 - [D26: A missing or old shard file is served as the truth](missing-shard-file-is-served.md)
@@ -159,7 +159,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [H19: a dead coordinator and one unavailable shard block healthy shards (open)](dead-coordinator-blocks-healthy-shards.md)
 - [H20: advisory locks within their limit deposed the primary](advisory-lock-traffic-deposes-primary.md)
 - [H21: expiry stalled on NULL keys and on a failing action](expiry-stalls.md)
-- [H21: expiry stayed off after a partial restore (open)](expiry-off-after-partial-restore.md)
+- [H21: expiry stayed off after a partial restore (no full fix exists)](expiry-off-after-partial-restore.md)
 - [H22: unrestorable times were reported as restorable](restore-time-in-archive-gap.md)
 - [H23: one damaged metadata copy of three failed a restore](damaged-metadata-copy-blocks-restore.md)
 - [H24: a restore locked out the new administrator, and dropped its memberships](restore-and-admin-role.md)
@@ -205,13 +205,13 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A failed copy removed the old file after one read error](install-removes-unreadable-file-early.md)
 - [A failed schema step makes an undamaged placement faulty](simulated-placement-faults.md)
 - [A flipped bit in a backup record's version is reported as another format](damaged-version-field.md)
-- [A follower with a small disk exited, or counted as faulty (open)](follower-with-small-disk.md)
+- [A follower with a small disk exited, or counted as faulty](follower-with-small-disk.md)
 - [A graceful stop after a mass write stopped the shard (open)](handover-after-mass-write.md)
 - [A key that one statement changes twice cascades only once](key-changed-twice-cascades-once.md)
 - [A lagging coordinator took retention for a fault of the backup](retention-fails-lagging-coordinator.md)
 - [A large reference write ends the lease of one slow coordinator](slow-coordinator-loses-lease.md)
 - [A large reference write on a slow link deposes the primary](large-reference-write-deposes-primary.md)
-- [A large upsert must fit in a statement's memory (open)](large-upsert-must-fit-in-memory.md)
+- [A large upsert must fit in a statement's memory](large-upsert-must-fit-in-memory.md)
 - [A migration commits a validated CHECK that a prepared row violates](check-misses-prepared-row.md)
 - [A migration loses a write that has outlived its table locks](migration-misses-outstanding-writes.md)
 - [A migration loses the delayed first write of a shard](migration-misses-delayed-first-write.md)
@@ -251,7 +251,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [An obsolete incarnation blocked the election after one fault](obsolete-incarnation-blocks-election.md)
 - [COPY into a self-referencing reference table gets a false 23503](reference-copy-refuses-forward-references.md)
 - [Compaction broke a schema history of version 0.3](compaction-breaks-old-history.md)
-- [Concurrent scans get `53200` (open)](concurrent-scans-are-refused.md)
+- [Concurrent scans get `53200`](concurrent-scans-are-refused.md)
 - [Constraints and old snapshots aborted nodes](remaining-memory-aborts.md)
 - [Coordinators with old disks added points to the backup](old-coordinator-disk-corrupts-backup.md)
 - [Each version of a reference table copies entries of all its indexes, and a node aborts](reference-versions-copy-index-entries.md)
@@ -267,7 +267,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [New shard files take the descriptors that checkpoints need, and writes hang](new-files-take-last-descriptors.md)
 - [ON CONFLICT DO NOTHING failed on the index expression of a skipped row](do-nothing-evaluates-skipped-row.md)
 - [One fast clock made expiry delete live rows](one-fast-clock-expires-live-rows.md)
-- [Reads and deletes of unwritten shards get `53100` (open)](unwritten-shards-need-space.md)
+- [Reads and deletes of unwritten shards get `53100` (open for mass deletes)](unwritten-shards-need-space.md)
 - [Sequences had other gaps than in PostgreSQL](sequence-gaps-differ.md)
 - [Short statements that expand to large values abort nodes](expanded-values-exhaust-memory.md)
 - [Small differences in statements that clients send](client-statement-differences.md)
@@ -299,18 +299,18 @@ The testers were models. The ids are labels by which these files refer to each o
 - [The restore of a new child of a split lost archived rows](restore-of-new-split-child.md)
 - [Three statements differed from PostgreSQL](sql-differences.md)
 - [A dump did not load, and databases shared a default group](dump-order-and-default-groups.md)
-- [A dump lost the schema of citext operators (two forms open)](citext-operators-in-dumps.md)
+- [A dump lost the schema of citext operators](citext-operators-in-dumps.md)
 - [An intact shard was reported as damaged](intact-shard-is-reported-damaged.md)
 - [D66, D70: former voters were elected, and overwrote committed metadata](removed-voter-is-elected.md)
 - [ThreadSanitizer reported a race on the catalog's indexes](once-flag-race-report.md)
-- [Four rare statements differ from PostgreSQL (open)](rare-statement-differences.md)
+- [Four rare statements differed from PostgreSQL](rare-statement-differences.md)
 - [A subscription stopped at two valid changes](subscription-stops-at-valid-changes.md)
-- [A split fails one kind of write, and long transactions postpone it (open)](transactions-beside-splits.md)
+- [A split failed one kind of write, and long transactions postponed it](transactions-beside-splits.md)
 - [D69: A very slow machine lost its placements before they were replaced](slow-machine-loses-placements.md)
 
 ## Found in e8f966f, or before the release of 0.7.0
 
-- [A `NOT VALID` foreign key is not checked on a row's second update (open)](not-valid-key-on-second-update.md)
+- [A `NOT VALID` foreign key was not checked on a row's second update](not-valid-key-on-second-update.md)
 - [A dump with a subscription did not load](dump-with-subscription-does-not-load.md)
 - [A false report of lost metadata, and a log record above 2 GiB](metadata-log-leads.md)
 - [A migration with a global index failed beside unrelated schema changes](global-index-migration-beside-other-ddl.md)
@@ -359,7 +359,6 @@ The testers were models. The ids are labels by which these files refer to each o
 - [H58: a restore dropped the time zone rules](restore-drops-time-zone-rules.md)
 - [H66: false or missing signals of backups](false-backup-signals.md)
 - [H67: a volatile or materialized recursion ignored its LIMIT](with-query-ignores-limit.md)
-- [Hangs and false signals (open)](open-hangs.md)
 - [L12: a deadlock of over 128 transactions was not detected](long-deadlock-cycle-undetected.md)
 - [L7: large parameters stall other sessions](large-parameter-blocks-event-loop.md)
 - [Nested functions in a check exhausted the memory](nested-functions-exhaust-memory.md)
@@ -374,7 +373,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [W50: a correlated volatile subquery ran once for each shard](correlated-volatile-subquery-runs-once.md)
 - [W51: sequence calls ran in the wrong order, or twice](sequence-calls-in-wrong-order.md)
 - [W52, W53, W58: values and definitions lost a name, a length or a collation](names-and-types-printed-wrongly.md)
-- [W54: expressions ran where PostgreSQL never runs them (one form is open)](expressions-run-for-skipped-rows.md)
+- [W54: expressions ran where PostgreSQL never runs them](expressions-run-for-skipped-rows.md)
 - [W55, W56, H59, H60: row locks that were too early, too late or too wide](false-row-lock-conflicts.md)
 - [W55: `NOWAIT` fails on an unlocked row beside a write of over a second (open)](nowait-beside-long-write.md)
 - [W56: an upsert ignored a second partial index, and refused a parameter in its target](arbiter-inference.md)
@@ -390,7 +389,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [After a large load, a one-row write locks another whole table](large-load-locks-other-tables.md)
 - [A large `regclass` parameter aborted a coordinator](large-object-name-aborts-coordinator.md)
 - [A LIMIT over a sorted view sorted every row](limit-over-sorted-view-sorts-all-rows.md)
-- [A migration's statement used another session's new table or sequence (one form is open)](migration-uses-foreign-objects.md)
+- [A migration's statement used another session's new table or sequence](migration-uses-foreign-objects.md)
 - [Removed workers kept their seats among five voters](removed-workers-stay-among-five-voters.md)
 - [Address space that the allocator retained aborted nodes (one form is open)](retained-address-space-aborts-nodes.md)
 - [A leader aborted when its last follower was removed](witness-start-precedes-file.md)
@@ -418,3 +417,42 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A shard write overtook an acknowledged reference write](shard-write-overtakes-reference-write.md)
 - [A socket test timed out under ThreadSanitizer](socket-test-times-out-under-load.md)
 - [A test failed when a returning zone had led an unwritten shard](returned-zone-test-copies-unwritten-shard.md)
+- [Part of L1: a silent coordinator stopped the readers of a table during its cascade](cascade-stalls-readers.md)
+- [H65: three faults of certificate reloads](certificate-reload-faults.md)
+- [T4, T5: the checkers accepted any refusal, and some rules had no check](checkers-accepted-any-refusal.md)
+- [H70: a damaged page stops its shard while the peer is down but active (open)](damaged-page-beside-absent-peer.md)
+- [A node without its data_directory kept acknowledging writes](deleted-data-directory-acknowledges-writes.md)
+- [No repair ended from a source with a round trip of 800 ms](distant-source-never-repairs.md)
+- [A worker with a round trip of 600 ms never registered](distant-worker-never-registers.md)
+- [A follower without a link to the primary could not take over](follower-without-link-to-primary.md)
+- [A lower `retained_count` did not free a full backup directory](full-backup-directory-is-not-freed.md)
+- [A worker whose disk another program had filled kept its shards, and looked healthy](full-worker-keeps-its-shards.md)
+- [A lost page of a GIN index was not rebuilt](gin-page-is-not-rebuilt.md)
+- [Part of L8: removing a reference key waited for the writers of other keys](key-removal-waits-for-other-keys.md)
+- [H68: `PG*` variables broke `cluster start`, and could redirect its login](libpq-variables-redirect-logins.md)
+- [A load holds the writers of co-located tables until its last batch (open)](load-holds-colocated-writers.md)
+- [A locking subquery ignored the constant of its join](locking-subquery-ignores-join-constant.md)
+- [Name lookups and backups could stall each other](lookups-share-backup-threads.md)
+- [After a coordinator had moved, no worker could become a voter](moved-coordinator-blocks-voter-change.md)
+- [A schema change never ended beside overlapping transactions of 2 s](overlapping-transactions-starve-schema-change.md)
+- [`LOCK TABLE` and `DECLARE` succeeded in a pipeline without `BEGIN`](pipeline-counts-as-block.md)
+- [A later error in a pipeline undid `DISCARD ALL`](pipeline-error-undoes-discard.md)
+- [H61: a drain never ended beside a postponed handover or a quarantined follower](postponed-handover-blocks-drain.md)
+- [Repairs and moves retried unreachable targets for ever](repair-retries-unreachable-targets.md)
+- [A restarted coordinator called a complete backup `NOT RESTORABLE`](restarted-coordinator-denies-backup.md)
+- [`DROP SUBSCRIPTION` on a restored copy dropped the original's slot](restored-subscription-drops-slot.md)
+- [A worker's intact disk stayed distrusted after one start without it](returned-disk-stays-distrusted.md)
+- [Rows that a statement locked without changing them were not locked](rows-locked-without-a-change.md)
+- [A slow voter's disk prevented every election](slow-voter-prevents-election.md)
+- [A sole coordinator's full disk stopped the cluster](sole-coordinator-with-full-disk.md)
+- [H70: a unique index refused writes after a change of its rules (partly open)](stale-unique-index-refuses-writes.md)
+- [start_backup on a coordinator without the mount stopped the backup](start-backup-without-mount.md)
+- [H67: `statement_timeout` started again after a wait for a migration](statement-timeout-restarts.md)
+- [A subscription fell far behind, and each failover discarded its batch](subscription-falls-behind.md)
+- [H58: a briefly truncated zone file removed the zone for good](truncated-zone-file-removes-zone.md)
+- [Two workers were suspected alternately](two-workers-suspected-alternately.md)
+- [A worker with a wrong advertise_address looked healthy](unreachable-worker-looks-healthy.md)
+- [Unread rows take the memory of other statements (open for results of several large rows)](unread-rows-take-statement-memory.md)
+- [H63: a coordinator without metadata looked healthy, and held logins](waiting-coordinator-looks-healthy.md)
+- [H70: waits that no rule can shorten safely](waits-that-protect-data.md)
+- [A write whose condition the coordinator evaluates locked more rows than it changed (partly open)](write-locks-unchanged-rows.md)

@@ -10,6 +10,8 @@
 
 **A failed attempt.** Moving only the leaderships did not help: a leader also refuses inserts for a full follower, which then gets no entry that would deactivate it.
 
+**A gap.** A tester, a model, found that a full worker that was alone in its rack kept its shards, since a move may not bring two placements into one rack. It now leaves as a draining worker does.
+
 **Cost.** Inserts on a shard fail until its move ends, unless another write deactivates the placement first. Free space is reported in steps of 8 MiB, so a slow fill below a small `min_free_disk_bytes` may be missed.
 
 **Test.** `test_a_full_worker_reports_it_and_hands_its_shards_over` in `tests/cluster/test_filled_disks.py`.

@@ -10,3 +10,5 @@ Schema changes had the same gap. They now check the functions of a validated che
 PostgreSQL prepares an index's keys and a domain's check only for a first row. Here a table counts as empty only if no committed transaction has written it.
 
 **Tests.** `rules_of_functions_and_types.sql` and `executed_functions.sql` in `sql_corpus/objects`.
+
+**Still open.** A tester, a model, found that an expression index on an empty reference table now needs `EXECUTE`, since the editor does not know whether that has rows. A rewriting `ALTER COLUMN TYPE`, and a domain's check in `ADD COLUMN` of an empty table, still need none. No fix was tried.

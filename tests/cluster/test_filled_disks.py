@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 
 import psycopg
+import pytest
 
 from harness import run_kintsugi, wait_until
 from limit_checks import MIB
@@ -20,15 +21,17 @@ def fill_volume(cluster, name):
     return path
 
 
-def test_a_full_worker_reports_it_and_hands_its_shards_over(start_cluster,
+@pytest.mark.parametrize("rack_count", [3, 2])
+def test_a_full_worker_reports_it_and_hands_its_shards_over(start_cluster, rack_count,
                                                             restart_on_volume):  # noqa: F811
-    cluster = start_cluster(workers=3, racks=3)
+    """worker-2 is alone in its rack."""
+    cluster = start_cluster(workers=3, racks=rack_count)
     create_notes(cluster, shard_count=6)
-    restart_on_volume(cluster, ["worker-1"], VOLUME_BYTES)
+    restart_on_volume(cluster, ["worker-2"], VOLUME_BYTES)
 
     def is_leading():
         return cluster.query_value("SELECT count(*) > 0 FROM kintsugi.placements "
-                                   "WHERE node_name = 'worker-1' AND is_leader AND shard_id > 1")
+                                   "WHERE node_name = 'worker-2' AND is_leader AND shard_id > 1")
 
     def try_insert():
         try:
@@ -39,12 +42,12 @@ def test_a_full_worker_reports_it_and_hands_its_shards_over(start_cluster,
         return True
 
     wait_until(is_leading)
-    fill_volume(cluster, "worker-1")
+    fill_volume(cluster, "worker-2")
     wait_until(lambda: cluster.query_value(
-        "SELECT free_disk_bytes <= 1 FROM kintsugi.nodes WHERE node_name = 'worker-1'"))
+        "SELECT free_disk_bytes <= 1 FROM kintsugi.nodes WHERE node_name = 'worker-2'"))
     wait_until(lambda: not is_leading())
     wait_until(try_insert)
-    assert "LOW DISK SPACE: worker-1" in run_kintsugi("status", "--dir", cluster.directory).stdout
+    assert "LOW DISK SPACE: worker-2" in run_kintsugi("status", "--dir", cluster.directory).stdout
 
 
 def test_a_sole_coordinator_with_a_full_disk_serves(start_cluster, restart_on_volume):  # noqa: F811

@@ -189,7 +189,9 @@ NodeId Balancer::ChooseTarget(const Shard& shard, NodeId leaving_id, int64_t min
   const State& state = context_.state();
   const PlacementPolicy& policy = context_.GetPolicy();
   const int overlap = policy.GetOverlap(leaving_id, shard.members.ListPeers(leaving_id));
-  const bool is_member = state.FindNode(leaving_id)->membership == MEMBER;
+  // A full worker serves no write, so it leaves like a draining one, also for a peer's rack.
+  const bool is_member =
+      state.FindNode(leaving_id)->membership == MEMBER && !IsDiskFull(leaving_id);
   return ChooseMoveTarget(
       {.shard = shard,
        .leaving_id = leaving_id,
