@@ -166,7 +166,8 @@ Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& root
     query->location.has_locking_query = query->location.kind == Location::Kind::kShards &&
                                         (query->location.IsSingleShard() || !is_written);
     // Otherwise a write that joins these rows would read, and lock, its whole table.
-    if (needs_own_step && has_writes) query->location.is_large = false;
+    if (needs_own_step && has_writes && ContainsInAnyStep(*query, DropsRows))
+      query->location.is_large = false;
     if (is_read_first) reads->push_back(query->children[0]);
   }
   return {};
