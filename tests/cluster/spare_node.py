@@ -4,6 +4,7 @@ import json
 import subprocess
 import tempfile
 import tomllib
+import urllib.request
 from pathlib import Path
 
 import psycopg
@@ -58,6 +59,12 @@ class SpareNode:
 
     def wait_for_log(self, text):
         wait_until(lambda: text in self.read_log(), 30, f"the log line {text!r}")
+
+    def is_ready(self):
+        url = f"http://{self.settings['metrics_listen_address']}/metrics"
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(url, timeout=10) as response:
+            return "kintsugi_ready 1" in response.read().decode().splitlines()
 
     def connect(self):
         return psycopg.connect(

@@ -190,6 +190,8 @@ def test_a_worker_becomes_a_voter_beside_a_coordinator_at_a_new_address(start_cl
                                           "WHERE is_voter AND is_up").fetchall()
 
         wait_until(lambda: ("coordinator-3",) in list_voters())
+        # A session can precede the end of its recovery, which needs both other voters.
+        wait_until(replacement.is_ready)
         cluster.kill(min({"coordinator-1", "coordinator-2"} - {cluster.get_primary_name()}))
         wait_until(lambda: ("worker-1",) in list_voters())
 

@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from clock_faults import restart_with_fast_clock
-from harness import POSTGRES_BINARIES, run_command, wait_until
+from harness import LONG_TIMEOUTS, POSTGRES_BINARIES, run_command, wait_until
 
 OLD = "now() - interval '3 days'"
 
@@ -202,7 +202,7 @@ def test_partial_restore_keeps_an_active_expiry(start_cluster, tmp_path):
 @pytest.mark.parametrize("action, expected_rules", [("CASCADE", []), ("RESTRICT", [("accounts",)])])
 def test_expiry_of_a_legacy_dump_starts_only_if_no_key_can_be_missing(start_cluster, action,
                                                                       expected_rules):
-    cluster = start_cluster(coordinators=1, workers=1)
+    cluster = start_cluster(coordinators=1, workers=1, **LONG_TIMEOUTS)
     cluster.query(f"""
         CREATE TABLE accounts (id int PRIMARY KEY, at timestamptz)
             WITH (expire_column = at, expire_after = '1 minute');

@@ -83,6 +83,7 @@ def test_retention_needs_no_new_directory(start_cluster, restart_on_volume, tmp_
                       DISK_FAULTS_MKDIR_MARKER=str(marker))
     start_backup(cluster, directory)
     [first_backup] = directory.glob("[0-9]*")
+    wait_until((directory / "removed").exists, description="the first pass of retention")
     start_backup(cluster, directory)
     marker.touch()
     cluster.query("SELECT kintsugi.start_backup(%s, retained_count => 1)", [str(directory)])

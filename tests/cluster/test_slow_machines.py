@@ -163,11 +163,13 @@ def test_a_former_placement_replaces_a_leader_that_reaches_no_witness():
 def test_a_distant_sole_placement_is_repaired():
     with run_routed_cluster(1, 3, 3, balance_leaders=False, use_witnesses=False) as cluster:
         cluster.query("CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)")
+        cluster.wait_for_redundancy()
         (leader,), (follower,) = cluster.query(
             "SELECT node_name FROM kintsugi.placements ORDER BY is_leader DESC")
         target, = set(cluster.get_node_names("worker")) - {leader, follower}
         with cluster.network.apply_conditions(list_links([leader], [target]),
                                               LinkConditions(delay_ms=400)):
             cluster.kill(follower)
-            wait_until(lambda: cluster.query("SELECT 1 FROM kintsugi.repairs WHERE phase = 'done'"),
-                       description="a repair")
+            wait_until(lambda: cluster.query(
+                "SELECT 1 FROM kintsugi.repairs WHERE phase = 'done' AND target_node_name = %s",
+                [target]), description="a repair")

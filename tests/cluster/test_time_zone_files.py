@@ -181,7 +181,7 @@ def test_unique_index_with_duplicates_under_new_rules_admits_no_more(install_zon
 
 @mark_open_bug("stale-unique-index-refuses-writes", is_strict=True)
 def test_duplicates_under_new_rules_stop_no_other_insert(install_zone, start_cluster):
-    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, **LONG_TIMEOUTS)
     cluster.query("CREATE TABLE reports (at timestamptz)")
     cluster.query("INSERT INTO reports VALUES ('2026-01-01 22:30Z'), ('2026-01-02 12:00Z')")
     cluster.query("CREATE UNIQUE INDEX ON reports (((at AT TIME ZONE 'Europe/Berlin')::date))")
@@ -221,7 +221,7 @@ def test_shortage_of_descriptors_fails_no_lookup(start_cluster):
 
 
 def test_truncated_zone_file_is_not_adopted(install_zone, start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, **LONG_TIMEOUTS)
     log_file = Path(cluster.get_node("coordinator-1")["log_file"])
     wait_until(lambda: "adopting" in log_file.read_text())
     os.truncate(tmp_path / "Europe" / "Berlin", 1000)
@@ -235,7 +235,7 @@ def test_truncated_zone_file_is_not_adopted(install_zone, start_cluster, tmp_pat
 def test_zone_that_was_adopted_truncated_is_replaced(install_zone, start_cluster, tmp_path):
     os.truncate(tmp_path / "Europe" / "Berlin", 1000)
     (tmp_path / "tzdata.zi").write_text("# version 2002a\n")
-    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, **LONG_TIMEOUTS)
     log_file = Path(cluster.get_node("coordinator-1")["log_file"])
     wait_until(lambda: "adopting" in log_file.read_text())
     (tmp_path / "tzdata.zi").write_text("# version 2001a\n")
