@@ -11,3 +11,6 @@ A worker that is only a repair target may now be silent for five times `failure_
 Two workers with such a round trip still cannot stay peers, so one of them is removed again.
 
 **Test.** `test_a_distant_sole_placement_is_repaired` in `tests/cluster/test_slow_machines.py`.
+
+**A regression.** A target without space for its first entry only refused, and so its repair now ended after 20 failure timeouts instead of 5. `test_a_worker_starts_on_a_full_disk` showed that, and was first changed to pause repairs.
+A reviewer, a model, objected. The test is as it was, and such a target reports its failure at once.

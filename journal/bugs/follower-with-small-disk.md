@@ -30,7 +30,6 @@ So a load of many shards that nearly fills equal disks is refused sooner: by cal
 Large single statements of different leaders that end within one round trip can still overcommit a follower.
 
 **A start on a full disk** failed, because the log began a new segment. It now continues in the allocated rest of its last one, and then waits for space as a running worker does.
-A repair that starts to such a worker can fail its first entry without an answer. It is abandoned only after 20 times `failure_timeout_ms`, even if space is freed meanwhile. That was not fixed, and the test pauses repairs while the disk is full.
 
 **Cost.** The shards that a completely full worker leads fail over like those of a stalled disk, instead of at its exit.
 

@@ -63,3 +63,6 @@ Test: `AnAnnouncementDoesNotAbortAFirstWriteThatMeetsAFailover`.
 **A client saw the internal `KS021`.** A reviewer, a model, found it by reading. The empty write that opens a transaction on shards before a side effect inherited `is_direct_join` from the statement's first step,
 so an announcement refused it twice. It reads nothing, and no longer has the flag. By reading, no other caller can return that code: a unique lookup has no reference table, and a key search has a snapshot or is a prediction.
 Test: `AnAnnouncementDoesNotFailAJoinThatPrecedesASideEffect`.
+
+**A suspicion that we rejected by reading.** A new leader starts without its predecessor's highest announcement, and a retried write keeps its first metadata index. But a sender that can address that leader has applied the failover,
+which follows every reference write that preceded a write of the old leader, and a retry does carry the sender's current reference version.

@@ -52,6 +52,9 @@ void Follower::HandleAppend(ConnectionId connection_id, const rpc::Append& appen
       store_.log().AppendReceived(append.first_lsn(), append.entries(), is_repair_target_);
   if (store_.last_lsn() != previous_lsn) last_append_time_us_ = host_.GetRunningTimeUs();
   if (status.HasCode(sqlstate::kProtocolViolation)) return SendResult(rpc::AppendResult::REFUSED);
+  // The source would otherwise wait for the stream to open.
+  if (is_repair_target_ && status.HasCode(sqlstate::kDiskFull))
+    SendResult(rpc::AppendResult::FAILED);
   if (!status.ok()) return store_.ReportFault(status);
   commit_lsn_ = std::max<Lsn>(commit_lsn_, append.commit_lsn());
   if (append.is_replay_awaited()) awaited_lsn_ = commit_lsn_;

@@ -61,8 +61,9 @@ def test_packet_loss_on_all_links_removes_no_worker_and_no_primary(cluster):
     with cluster.network.apply_conditions(
             list_links(names, names), LinkConditions(tcp_loss_percent=1, udp_loss_percent=1)):
         assert_never_holds(has_acted_on_loss, 10)
-    # A pause of the test machine is another fault, which may change roles.
-    has_paused = max(end - start for start, end in zip(poll_times, poll_times[1:])) > 0.3
+    # A pause of the test machine or of its disk is another fault, which may change roles.
+    has_paused = max(end - start for start, end in zip(poll_times, poll_times[1:])) > 0.3 or any(
+        "symptom=STALL" in Path(node["log_file"]).read_text() for node in cluster.nodes)
     assert has_paused or list_roles() == roles
 
 

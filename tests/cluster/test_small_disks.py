@@ -140,8 +140,6 @@ def test_a_worker_starts_on_a_full_disk(start_cluster, restart_on_volume,  # noq
     create_table(cluster, "items")
     insert_rows(cluster, 1, 10)
     cluster.wait_for_redundancy(timeout=30)
-    # A repair whose target cannot log its first entry ends only after 20 failure timeouts.
-    cluster.query("SELECT kintsugi.pause_repairs()")
     cluster.kill("worker-1")
     foreign_path = Path(cluster.get_node("worker-1")["data_directory"]) / "foreign"
     with foreign_path.open("wb") as file:
@@ -150,9 +148,6 @@ def test_a_worker_starts_on_a_full_disk(start_cluster, restart_on_volume,  # noq
         restart_on_volume(cluster, ["worker-1"], 40 * MIB)
     assert cluster.query_value("SELECT count(*) FROM items") == 10
     foreign_path.unlink()
-    wait_until(lambda: cluster.query("SELECT FROM kintsugi.nodes WHERE node_name = 'worker-1' "
-                                     "AND free_disk_bytes > %s", [8 * MIB]), 30)
-    cluster.query("SELECT kintsugi.resume_repairs()")
     assert_intact_placements(cluster)
 
     wait_until(lambda: try_insert_rows(cluster, 11, 10), 30)
