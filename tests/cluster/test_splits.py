@@ -213,6 +213,30 @@ def test_later_statement_with_side_effects_does_not_fail_beside_a_split(module_c
     assert count_shards(cluster, table) == 2
 
 
+def test_later_join_with_side_effects_does_not_fail_beside_reference_writes(module_cluster):
+    cluster = module_cluster
+    create_items(cluster, "later_joined")
+    create_items(cluster, "later_joined_first")
+    cluster.query("CREATE TABLE limits AS SELECT 0 AS value; "
+                  "SELECT create_reference_table('limits')")
+
+    def raise_limit():
+        with cluster.connect(1) as connection:
+            for _ in range(200):
+                connection.execute("UPDATE limits SET value = value + 1")
+
+    with ThreadPoolExecutor(1) as pool, open_sessions(cluster, 1) as [writer]:
+        reference_writes = pool.submit(raise_limit)
+        while not reference_writes.done():
+            writer.execute("BEGIN; UPDATE later_joined_first SET value = 1 WHERE id = 1")
+            outcome = writer.execute(
+                "UPDATE later_joined j SET value = 0 FROM limits l WHERE j.id = 1 AND "
+                "l.value >= j.value AND (SELECT pg_advisory_xact_lock(8) IS NOT NULL)")
+            writer.execute("ROLLBACK")
+            assert outcome in ("UPDATE 1", "40001")
+        reference_writes.result()
+
+
 def test_consecutive_long_transactions_do_not_postpone_a_split(module_cluster):
     """Each commits only once the next has written the shard, or has waited for 2 s."""
     cluster = module_cluster
