@@ -9,8 +9,11 @@ A registration resumes the shard, as after an ordinary restart, if its disk has 
 
 The new process becomes the replaced one's successor, so it waits for the live coordinators' reports, and an absent coordinator's report still stops the shard. Any other change of the shard's members, a late report of a rollback, and a new generation forget the disk.
 
-**Limits.** An operator must still accept the disk if a coordinator's report found the rollback, since the shard may have served from the old disk. The same holds for a worker that became inactive: its peer may have served alone.
+**A loss in the first version.** A tester, a model, found it by reading, and its script showed it. The worker starts with an old disk, then with the intact one, dies before it reports a sync, and starts with the old one again.
+The registration had lowered the worker's position to the intact disk's, so the old disk, whose first start had raised its own, passed as current. A resumption now raises the position to the start of the new incarnation.
+
+**Limits.** An intact disk whose worker dies again before its first sync counts as old for good. An operator must still accept the disk if a coordinator's report found the rollback, since the shard may have served from the old disk. The same holds for a worker that became inactive: its peer may have served alone.
 
 **Cost.** One pass over the shards for each registration, and new fields in the metadata. Entries without `trusts_returned_disk` replay as before.
 
-**Tests.** `tests/cluster/test_returned_disk.py`, and the simulator's rules `returned_disk_is_current` and `returned_disk_is_unused`.
+**Tests.** `tests/cluster/test_returned_disk.py`, `OldDiskIsNotTrustedAfterAShortStartWithTheIntactOne`, and the simulator's rules `returned_disk_is_current` and `returned_disk_is_unused`.

@@ -97,6 +97,7 @@ class StateFixture : public testing::Test {
     Command command;
     command.mutable_worker_registration()->set_seen_position(seen_position);
     command.mutable_worker_registration()->set_records_ended_process(true);
+    command.mutable_worker_registration()->set_trusts_returned_disk(true);
     rpc::Registration& registration =
         *command.mutable_worker_registration()->mutable_registration();
     registration.set_node_name(name);

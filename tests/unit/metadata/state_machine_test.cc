@@ -410,6 +410,21 @@ TEST_F(StateMachineTest, OldDiskLosesPlacementAndLastOneAwaitsOperator) {
   EXPECT_TRUE(Propose(kShardId, leader_id_, leader_id_, 0));
 }
 
+TEST_F(StateMachineTest, OldDiskIsNotTrustedAfterAShortStartWithTheIntactOne) {
+  RegisterWorker(GetName(follower_id_), "r1", /*disk_id=*/2);
+  const auto get_position = [this](uint64_t sync_count) {
+    return state().FindNode(leader_id_)->incarnation * kFirstRegisteredPosition + sync_count;
+  };
+  const uint64_t intact_position = get_position(9);
+  RegisterWorker(GetName(leader_id_), "r0", 1, get_position(5), intact_position);
+  ASSERT_TRUE(GetShard(kShardId).IsDistrusted());
+  const uint64_t old_position = get_position(1);
+  RegisterWorker(GetName(leader_id_), "r0", 1, intact_position, old_position);
+  ASSERT_FALSE(GetShard(kShardId).IsDistrusted());
+  RegisterWorker(GetName(leader_id_), "r0", 1, old_position);
+  EXPECT_TRUE(GetShard(kShardId).IsDistrusted());
+}
+
 TEST_F(StateMachineTest, ShardThatStartsEmptyOnAnotherWorkerIsNotDamaged) {
   const NodeId empty_id = RegisterWorker("empty", "r2");
   State damaged = state();
