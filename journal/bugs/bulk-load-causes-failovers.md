@@ -30,3 +30,6 @@ The volume cannot tell the two apart: by estimate a worker of the load above log
 for that long. A slow disk is then waited for about 20 s. The load above was not measured again, and one that leaves no faster sync for 10 s can cause a failover again.
 The finder's script then had 8 and 36 updates a second in the first 20 s of two runs, and over 360 afterwards.
 `BulkWriteDetectorTest` covers the rule. Four attempts at a test in the simulator passed without the fix too.
+
+**A test that passed by chance.** `SlowDiskRemovesNoPlacementUntilTenSecondsAfterABulkWrite` failed after unrelated changes had shifted the simulator's random numbers. Its client gave up after 5 s, although the rule lets a write wait for the slow follower for 10 s.
+With 40 other seeds, that happened 4 times on 67fa20fd and 3 times afterwards. The client now waits for 15 s; the bounds on the removal are unchanged. Those hold for about half of the other seeds on both builds, which also draw other settings; that was not examined.

@@ -212,7 +212,10 @@ TEST_F(SuspectedLeaderTest, SlowDiskRemovesNoPlacementUntilTenSecondsAfterABulkW
                   .QueryBlocking("INSERT INTO notes SELECT md5(random()::text) "
                                  "FROM generate_series(1, 10000)")
                   .ok());
-  follower_->process().set_disk_slowdown(1000);  // A sync takes 0.1 to 2 s.
+  // A sync takes 0.1 to 2 s, and another job up to 20 s. A write waits until the follower is
+  // removed.
+  follower_->process().set_disk_slowdown(1000);
+  session_.set_timeout_us(15 * kMicrosecondsPerSecond);
   const int64_t start_time_us = scheduler_.now_us();
   const auto get_elapsed_seconds = [&] {
     return (scheduler_.now_us() - start_time_us) / kMicrosecondsPerSecond;
