@@ -9,7 +9,7 @@
 | `check --overlapping-faults` accepted any `55000` and `55P03`. | The injector's faults are recorded. `55000` needs one on a worker of that shard within 10 s, and `55P03` one on any worker. |
 | Its test needed one acknowledged append. | It needs a quarter of them. Three runs had 71 to 81%. |
 | Two rules of row locks had no mutation. | `write_beside_decided_commit` and `insert_duplicates_during_index_build` each caught theirs with the fourth seed. |
-| The packet loss test read only the logs. | It compares the primary and the active placements too. Running it found [a bug](two-workers-suspected-alternately.md). |
+| The packet loss test read only the logs. | It compares the primary and the active placements too, unless the test machine or its disk has stalled meanwhile, which a reviewer showed to change them. Running it found [a bug](two-workers-suspected-alternately.md). |
 
 `prepared_row_locks_restored` and the limit of an ordered aggregate on a shard (`test_refused_writes.py`) had got their checks with other fixes.
 

@@ -14,6 +14,8 @@ The registration had lowered the worker's position to the intact disk's, so the 
 
 **Limits.** An intact disk whose worker dies again before its first sync counts as old for good. An operator must still accept the disk if a coordinator's report found the rollback, since the shard may have served from the old disk. The same holds for a worker that became inactive: its peer may have served alone.
 
+A reviewer, a model, found one more sequence by reading, which is older than this fix. An operator accepts a disk whose worker has died before its first sync, and an older disk that had run in between then starts and serves. `accept_data_loss` refuses a worker that is down, so the call must come before that death is noticed. Raising the position at every rolled-back registration should close it; that was not tried.
+
 **Cost.** One pass over the shards for each registration, and new fields in the metadata. Entries without `trusts_returned_disk` replay as before.
 
 **Tests.** `tests/cluster/test_returned_disk.py`, `OldDiskIsNotTrustedAfterAShortStartWithTheIntactOne`, and the simulator's rules `returned_disk_is_current` and `returned_disk_is_unused`.

@@ -22,6 +22,8 @@ STATEMENTS = [
     "WITH l AS ({0}) " + SYNC.format("l"),
     "WITH l AS ({0}) " + SYNC.format("l") + " AND mirror.id IN (3, 4)",
     "WITH l AS ({0}) DELETE FROM mirror USING l WHERE mirror.id = l.id AND mirror.n <> l.n",
+    "WITH l AS ({0}) UPDATE accounts a SET n = 1 FROM l, (VALUES (1), (2)) v (id) "
+    "WHERE a.id = l.id AND a.id = v.id",
     SYNC.format("({0}) l"),
     SYNC.format("({0}) l") + " AND mirror.id = 3"]
 

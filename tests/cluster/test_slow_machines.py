@@ -56,14 +56,17 @@ def test_packet_loss_on_all_links_removes_no_worker_and_no_primary(cluster):
             "SELECT shard_id, node_name FROM kintsugi.placements "
             "WHERE state = 'active' AND shard_id > 1 ORDER BY 1, 2")
 
-    poll_times = [time.monotonic()]
-    roles = list_roles()
+    def count_stalls():
+        return sum(Path(node["log_file"]).read_text().count("symptom=STALL")
+                   for node in cluster.nodes)
+
+    poll_times, roles, stall_count = [], list_roles(), count_stalls()
     with cluster.network.apply_conditions(
             list_links(names, names), LinkConditions(tcp_loss_percent=1, udp_loss_percent=1)):
         assert_never_holds(has_acted_on_loss, 10)
     # A pause of the test machine or of its disk is another fault, which may change roles.
-    has_paused = max(end - start for start, end in zip(poll_times, poll_times[1:])) > 0.3 or any(
-        "symptom=STALL" in Path(node["log_file"]).read_text() for node in cluster.nodes)
+    has_paused = (max(end - start for start, end in zip(poll_times, poll_times[1:])) > 0.3
+                  or count_stalls() > stall_count)
     assert has_paused or list_roles() == roles
 
 

@@ -14,16 +14,20 @@ bool ContainsQuery(const Relation& relation, const Relation* query) {
       relation, [query](const Relation& node) { return &node == query; }, /*enters_steps=*/true);
 }
 
-// Whether `condition` only compares variables with some of `identity`.
-bool MatchesIdentity(const Expression& condition, const VariableSet& identity) {
+// Whether `condition` only compares some of `identity` with variables that are not in `columns`.
+bool MatchesIdentity(const Expression& condition, const VariableSet& identity,
+                     const std::vector<VariableId>& columns) {
   const auto is_identity = [&](const ExpressionPtr& argument) {
     return identity.contains(GetHashedVariable(argument));
   };
   if (condition.kind == Expression::Kind::kInSubquery)
     return std::ranges::all_of(condition.arguments, is_identity);
-  return IsNativeEquality(condition) &&
-         std::ranges::count_if(condition.arguments, is_identity) == 1 &&
-         std::ranges::all_of(condition.arguments, GetHashedVariable);
+  const auto is_foreign = [&](const ExpressionPtr& argument) {
+    const VariableId variable = GetHashedVariable(argument);
+    return variable != 0 && std::ranges::count(columns, variable) == 0;
+  };
+  return IsNativeEquality(condition) && std::ranges::any_of(condition.arguments, is_identity) &&
+         std::ranges::any_of(condition.arguments, is_foreign);
 }
 
 }  // namespace
@@ -56,9 +60,10 @@ bool WritesSelectedRows(Relation* root, Relation* query) {
                                node->children[0]->kind == Kind::kWindow &&
                                ContainsRelation(*node, is_target);
     if (selects_match || std::ranges::count(query_nodes, node) != 0) return true;
-    return (node->kind != Kind::kTable || is_target(*node)) &&
+    const bool is_source = node->children.empty() && node->common_table == nullptr;
+    return (!is_source || is_target(*node)) &&
            std::ranges::all_of(node->conditions, [&](const ExpressionPtr& condition) {
-             return MatchesIdentity(*condition, identity);
+             return MatchesIdentity(*condition, identity, columns);
            });
   };
   return std::ranges::any_of(query_nodes, locks_table) &&
