@@ -456,3 +456,4 @@ The testers were models. The ids are labels by which these files refer to each o
 - [H63: a coordinator without metadata looked healthy, and held logins](waiting-coordinator-looks-healthy.md)
 - [H70: waits that no rule can shorten safely](waits-that-protect-data.md)
 - [A write whose condition the coordinator evaluates locked more rows than it changed (partly open)](write-locks-unchanged-rows.md)
+- [Single statements that claim a row on all shards sometimes deadlock (open)](claims-on-many-shards-deadlock.md)

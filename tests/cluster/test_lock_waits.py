@@ -9,6 +9,7 @@ from psycopg import errors
 
 from accounts import INITIAL_BALANCE, add_to_balance, create_accounts, get_balance
 from background_session import open_sessions
+from open_bugs import expect_fixed, mark_open_bug
 
 # Runs on the shard for minutes.
 LONG_WRITE = """UPDATE accounts SET balance = (
@@ -117,6 +118,7 @@ def test_an_idle_transaction_ends_at_idle_transaction_timeout(start_cluster):
     assert cluster.query(f"SELECT id FROM accounts WHERE balance > {INITIAL_BALANCE}") == [(2,)]
 
 
+@mark_open_bug("claims-on-many-shards-deadlock")
 @pytest.mark.parametrize("shard_count", [8, 128])
 def test_concurrent_statements_that_lock_every_shard_do_not_deadlock(module_cluster, shard_count):
     def claim_accounts(_):
@@ -131,7 +133,10 @@ def test_concurrent_statements_that_lock_every_shard_do_not_deadlock(module_clus
 
     create_accounts(module_cluster, account_count=40, shard_count=shard_count)
     with ThreadPoolExecutor(8) as pool:
-        assert sorted(sum(pool.map(claim_accounts, range(8)), [])) == list(range(1, 41))
+        try:
+            assert sorted(sum(pool.map(claim_accounts, range(8)), [])) == list(range(1, 41))
+        except errors.DeadlockDetected as error:
+            expect_fixed(False, error)
 
 
 def test_schema_changes_of_a_colocated_table_do_not_restart_lock_timeout(module_cluster):
