@@ -27,10 +27,11 @@ std::string FormatNodeGauges(const metadata::Snapshot& snapshot) {
   Series node_counts;
   snapshot.nodes.Visit([&](const metadata::Node& node) {
     if (node.IsForgotten()) return;
+    const bool is_working = node.is_up && DescribeNodeFault(snapshot, node).empty();
     ++node_counts[fmt::format(R"({{zone="{}",rack="{}",role="{}",state="{}"}})",
                               EscapeLabel(node.zone), EscapeLabel(node.rack),
                               node.role == NodeRole::kWorker ? "worker" : "coordinator",
-                              node.is_up ? "up" : "down")];
+                              is_working ? "up" : "down")];
   });
   return FormatGauge("kintsugi_cluster_nodes", "The cluster's nodes.", node_counts);
 }
@@ -69,6 +70,13 @@ std::string FormatRedundancyGauges(const metadata::Snapshot& snapshot) {
 }
 
 }  // namespace
+
+std::string DescribeNodeFault(const metadata::Snapshot& snapshot, const metadata::Node& node) {
+  const rpc::WorkerFaults* faults = snapshot.observations.faults.Find(node.id);
+  if (!node.is_up || faults == nullptr) return "";
+  if (faults->is_disk_stalled()) return "stalled disk";
+  return faults->is_unreachable() ? "unreachable" : "";
+}
 
 std::string FormatClusterMetrics(const metadata::Snapshot& snapshot) {
   return FormatNodeGauges(snapshot) + FormatRedundancyGauges(snapshot);

@@ -15,6 +15,10 @@ def test_a_wrong_address_is_reported_until_it_is_corrected(start_cluster):
         return sum(cluster.get_metrics(name)["kintsugi_workers_unreachable"]
                    for name in cluster.get_node_names("coordinator"))
 
+    def count_down_nodes():
+        return sum(value for name, value in cluster.get_metrics("coordinator-1").items()
+                   if name.startswith("kintsugi_cluster_nodes") and 'state="down"' in name)
+
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))
         cluster.terminate("worker-1")
@@ -22,9 +26,10 @@ def test_a_wrong_address_is_reported_until_it_is_corrected(start_cluster):
         wait_until(lambda: cluster.fetch_health("worker-1")[0] == 503, 20, "503 from /health")
         wait_until(count_unreachable_workers)
         wait_until(lambda: cluster.query(FAULT_SQL) == [("worker-1", "unreachable")])
+        wait_until(lambda: count_down_nodes() == 1, description="a down node on the status page")
         wait_until(lambda: "UNREACHABLE" in run_kintsugi("status", "--dir", cluster.directory,
                                                          check=False).stdout)
     cluster.terminate("worker-1")
     cluster.start_node("worker-1", advertise_address=get_listen_address(cluster, "worker-1"))
     wait_until(lambda: not count_unreachable_workers() and not cluster.query(FAULT_SQL))
-    wait_until(lambda: cluster.fetch_health("worker-1")[0] == 200)
+    wait_until(lambda: cluster.fetch_health("worker-1")[0] == 200 and not count_down_nodes())

@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 
 #include "catalog/global_indexes.h"
+#include "coordinator/cluster_metrics.h"
 #include "coordinator/execution/dropped_groups.h"
 #include "coordinator/system/relation.h"
 #include "metadata/snapshot.h"
@@ -13,13 +14,6 @@ namespace kintsugi::coordinator {
 namespace {
 
 using metadata::Snapshot;
-
-Cell DescribeFault(const Snapshot& snapshot, const metadata::Node& node) {
-  const rpc::WorkerFaults* faults = snapshot.observations.faults.Find(node.id);
-  if (!node.is_up || faults == nullptr) return nullptr;
-  if (faults->is_disk_stalled()) return "stalled disk";
-  return faults->is_unreachable() ? Cell("unreachable") : Cell(nullptr);
-}
 
 void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
   snapshot.nodes.Visit([&](const metadata::Node& node) {
@@ -31,7 +25,8 @@ void ReadNodes(const Snapshot& snapshot, RowBuilder& rows) {
               absl::AsciiStrToLower(metadata::Membership_Name(node.membership)), node.is_stopping,
               disk == nullptr ? Cell(nullptr) : Cell(disk->free_bytes), node.incarnation,
               std::ranges::count(snapshot.voter_names, node.name) != 0, KeepIfNotEmpty(node.zone),
-              KeepIfNotEmpty(node.release_name), DescribeFault(snapshot, node)});
+              KeepIfNotEmpty(node.release_name),
+              KeepIfNotEmpty(DescribeNodeFault(snapshot, node))});
   });
 }
 
