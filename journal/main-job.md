@@ -125,3 +125,9 @@ One run each, at d6eba9ed. None lost a write or gave a wrong answer. The faults 
 | Four reference writes a second on one connection | Their median latency was 0.6 to 10.5 s in the three last runs. | A write waits twice for the slowest coordinator, and can take over 250 ms. |
 
 A backup during the loss was not run, since these machines share no directory. These bugs have no test, since only this cluster has shown them.
+
+## After the fixes of elections, slow disks and locks
+
+**Question.** Those fixes changed the election's timeouts, the detector's rule for bulk writes, witnesses, log syncs and the order of shard writes after reference writes. Does the main job on 400 workers still hold:
+no lost write, wrong answer or unavailable shard, and no more disruption, restore time, needless deactivations or changes of primary than on 67fa20fd? One machine cannot run 400 loaded workers at 99,000 operations/s, and
+the needless deactivations have only appeared on separate machines. The cluster is the same 278 cores as above, so that the figures replace those of af687536.
