@@ -1,10 +1,18 @@
-# Single statements that claim a row on all shards sometimes deadlock (open)
+# Single statements that claim a row on all shards sometimes deadlocked
 
 **Found by** `test_concurrent_statements_that_lock_every_shard_do_not_deadlock`, in a run of all tests.
 
-**How it shows.** Eight sessions repeat `UPDATE accounts ... WHERE id = (SELECT id FROM accounts WHERE balance > 0 LIMIT 1 FOR UPDATE)`, each as its transaction's only statement. One gets `40P01`, although single statements should not deadlock with each other.
-With 128 shards and two cores, the test failed in 3 of 64 runs of 67fa20fd, and in 12 of 160 runs of four later builds. With 8 shards it failed in 1 of 80.
+**How it showed.** Eight sessions repeat `UPDATE accounts ... WHERE id = (SELECT id FROM accounts WHERE balance > 0 LIMIT 1 FOR UPDATE)`, each as its transaction's only statement. One got `40P01`, although single statements should not deadlock with each other.
+On two cores, the test failed in 6 to 7% of its runs, with 8 shards (9 of 128) as with 128.
 
-**Cause.** Not found. A guess: a statement that has restarted twice locks every shard, while it keeps a row lock of an earlier attempt. No fix was tried.
+**Cause.** From its second restart on, a statement locks the keys of its earlier attempts before it takes its snapshot. It then selects another row, and waited for that key while it held the earlier ones, in whatever shard order.
+A statement that had escalated to all shards held the lower shard, and waited for the higher one. Outside a block the coordinator repeats the victim, which hid the bug there.
 
-**Test.** That test may fail, but only with `40P01`.
+**Fix.** If a transaction's first locking statement needs keys on a shard that does not follow all those that it holds, it only tries to lock them. After a conflict it restarts, which releases its locks and takes them all in shard order.
+That also covers a later step of the statement, and one that widens its row lock to the key.
+
+**Cost.** Such a conflict counts as a restart, even if the holder changes nothing. The third restart for keys locks all shards, as before.
+
+**Wrong guess.** The entry first blamed a row lock that a restart keeps. Only a statement with constant keys keeps one.
+
+**Tests.** `test_restarted_claim_does_not_wait_out_of_shard_order` builds the cycle step by step, and fails without the fix. With the sessions of the original test in a loop, one cluster had 2 deadlocks in 27 rounds before the fix, and four had none in 671 rounds after it.

@@ -2,14 +2,14 @@
 
 import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from psycopg import errors
 
-from accounts import INITIAL_BALANCE, add_to_balance, create_accounts, get_balance
-from background_session import open_sessions
-from open_bugs import expect_fixed, mark_open_bug
+from accounts import (INITIAL_BALANCE, add_to_balance, create_accounts,
+                      find_accounts_on_distinct_shards, get_balance)
+from background_session import BLOCKING_TIMEOUT_S, open_sessions
 
 # Runs on the shard for minutes.
 LONG_WRITE = """UPDATE accounts SET balance = (
@@ -77,9 +77,9 @@ def test_request_timeout_ends_a_lock_wait_unless_lock_timeout_is_set(start_clust
             add_to_balance(holder, 1, 0)
             time.sleep(0.2)
         holder.execute("COMMIT")
-        for wait in limited_waits:
+        for limited_wait in limited_waits:
             with pytest.raises(errors.LockNotAvailable, match="request_timeout_ms"):
-                wait.result()
+                limited_wait.result()
         longer_wait.result()
         assert get_balance(holder, 1) == INITIAL_BALANCE + 1
 
@@ -118,7 +118,6 @@ def test_an_idle_transaction_ends_at_idle_transaction_timeout(start_cluster):
     assert cluster.query(f"SELECT id FROM accounts WHERE balance > {INITIAL_BALANCE}") == [(2,)]
 
 
-@mark_open_bug("claims-on-many-shards-deadlock")
 @pytest.mark.parametrize("shard_count", [8, 128])
 def test_concurrent_statements_that_lock_every_shard_do_not_deadlock(module_cluster, shard_count):
     def claim_accounts(_):
@@ -133,10 +132,31 @@ def test_concurrent_statements_that_lock_every_shard_do_not_deadlock(module_clus
 
     create_accounts(module_cluster, account_count=40, shard_count=shard_count)
     with ThreadPoolExecutor(8) as pool:
-        try:
-            assert sorted(sum(pool.map(claim_accounts, range(8)), [])) == list(range(1, 41))
-        except errors.DeadlockDetected as error:
-            expect_fixed(False, error)
+        assert sorted(sum(pool.map(claim_accounts, range(8)), [])) == list(range(1, 41))
+
+
+def test_restarted_claim_does_not_wait_out_of_shard_order(module_cluster):
+    create_accounts(module_cluster, account_count=100, shard_count=8)
+    low_id, middle_id, high_id, *other_ids = find_accounts_on_distinct_shards(module_cluster, 5)
+    # The third attempt locks the key of high_id, and the fourth locks it again before its snapshot.
+    taken_ids = [*other_ids, high_id]
+    for balance, account_id in enumerate([*taken_ids, low_id], start=1):
+        module_cluster.query(f"UPDATE accounts SET balance = {balance} WHERE id = {account_id}")
+    with open_sessions(module_cluster, 6) as (claimer, writer, blocker, *holders):
+        for holder, account_id in zip(holders, taken_ids):
+            holder.execute(f"BEGIN; UPDATE accounts SET balance = 0 WHERE id = {account_id}")
+        blocker.execute(f"BEGIN; SELECT FROM accounts WHERE id = {middle_id} FOR UPDATE")
+        # It holds the shard of low_id, and asks for that of high_id after the blocker's commit.
+        write = writer.start_statement(
+            "BEGIN; UPDATE accounts SET balance = balance WHERE random() < 2; COMMIT")
+        # Outside a block, the coordinator would repeat the victim of a deadlock.
+        claim = claimer.start_statement(
+            "BEGIN; UPDATE accounts SET balance = 0 WHERE id = (SELECT id FROM accounts "
+            "WHERE balance > 0 ORDER BY balance LIMIT 1 FOR UPDATE) RETURNING id")
+        for holder in [*holders, blocker]:
+            holder.execute("COMMIT")
+            wait([claim], timeout=BLOCKING_TIMEOUT_S)
+        assert [write.result(20), claim.result(20)] == ["COMMIT", [(low_id,)]]
 
 
 def test_schema_changes_of_a_colocated_table_do_not_restart_lock_timeout(module_cluster):

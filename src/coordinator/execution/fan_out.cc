@@ -111,6 +111,15 @@ Task<Result<bool>> FanOut::Lock() {
   co_return has_later_changes_;
 }
 
+Task<Result<bool>> FanOut::TryLock() {
+  Indexes indexes(statement_.targets.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  CO_ASSIGN_OR_RETURN(const Indexes conflicts,
+                      co_await RequestLocks(indexes, /*includes_statement=*/false,
+                                            /*is_attempt=*/true));
+  co_return has_later_changes_ || !conflicts.empty();
+}
+
 Task<Status> FanOut::RunStatement(rpc::Operation operation) {
   const bool is_recorded = operation == rpc::Request::kWrite && transaction_ != nullptr;
   NodeMemoryCharge charge;

@@ -94,6 +94,8 @@ class FanOut {
   // Takes the locks as Write() does, without running the statement. Returns whether the locked rows
   // may differ from those of the statement's snapshot, if it has one.
   Task<Result<bool>> Lock();
+  // The same without waiting. It also returns true after a conflict, and then has only some locks.
+  Task<Result<bool>> TryLock();
   // The request whose error Write() returned, if any.
   std::optional<FailedWrite>& failed_write() { return failed_write_; }
 

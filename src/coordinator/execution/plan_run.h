@@ -194,8 +194,10 @@ class PlanRun final : private SchemaGuard {
                                      std::span<const ShardTarget> first_targets);
   // Whether the steps that have run determine the targets of `step`.
   bool AreTargetsKnown(const sql::Step& step) const;
-  // See FanOut::Lock().
-  Task<Result<bool>> AcquireLocks(std::span<const ShardTarget> targets);
+  // Whether the statement must restart rather than wait for `targets` out of shard order.
+  bool MustRestartBeforeWait(std::span<const ShardTarget> targets) const;
+  // See FanOut::Lock(), or FanOut::TryLock() without `may_wait`.
+  Task<Result<bool>> AcquireLocks(std::span<const ShardTarget> targets, bool may_wait = true);
   // Returns null if the step's requests carry no snapshot.
   const ClusterSnapshot* GetStepSnapshot(const sql::Step& step) const;
 

@@ -344,9 +344,10 @@ Task<Status> PlanRun::LockScannedKeys(const sql::Step& step, std::span<const Sha
       session_.UsesTransactionSnapshot()) {
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(const bool has_later_changes, co_await AcquireLocks(targets));
+  CO_ASSIGN_OR_RETURN(const bool needs_restart,
+                      co_await AcquireLocks(targets, !MustRestartBeforeWait(targets)));
   scan_locks_.AddTargets(targets);
-  if (!has_later_changes || !KINTSUGI_SAFETY_RULE("restart_on_later_changes")) co_return Status();
+  if (!needs_restart || !KINTSUGI_SAFETY_RULE("restart_on_later_changes")) co_return Status();
   if (changed_key_restart_count_++ >= kLockEscalationRestartCount) {
     KINTSUGI_PROBE("coordinator.locks_escalated");
     needs_shard_locks_ = true;
@@ -433,7 +434,15 @@ bool PlanRun::AreTargetsKnown(const sql::Step& step) const {
   return step.route != sql::Route::kPartitionedInput && std::ranges::all_of(step.keys, is_known);
 }
 
-Task<Result<bool>> PlanRun::AcquireLocks(std::span<const ShardTarget> targets) {
+// A restart releases the locks of earlier attempts and steps, and takes `scan_locks_` in shard
+// order. It would keep those of earlier statements.
+bool PlanRun::MustRestartBeforeWait(std::span<const ShardTarget> targets) const {
+  if (had_locks_ || session_.shard_transaction == nullptr || !CanRestart()) return false;
+  const ShardTransaction::Savepoint locked_shards = session_.shard_transaction->CreateSavepoint();
+  return locked_shards.lower_bound(targets.front().shard_id) != locked_shards.end();
+}
+
+Task<Result<bool>> PlanRun::AcquireLocks(std::span<const ShardTarget> targets, bool may_wait) {
   // NOWAIT applies to all of the plan's locks here.
   const sql::Step& step = *std::ranges::max_element(plan_.steps, {}, &sql::Step::fails_if_locked);
   ShardStatement statement;
@@ -447,7 +456,8 @@ Task<Result<bool>> PlanRun::AcquireLocks(std::span<const ShardTarget> targets) {
   has_written_ = true;
   FanOut fan_out(session_.context.shard_client(), statement, &session_.GetShardTransaction(),
                  nullptr);
-  co_return co_await fan_out.Lock();
+  Task<Result<bool>> locking = may_wait ? fan_out.Lock() : fan_out.TryLock();
+  co_return co_await locking;
 }
 
 const ClusterSnapshot* PlanRun::GetStepSnapshot(const sql::Step& step) const {
