@@ -33,3 +33,8 @@ The finder's script then had 8 and 36 updates a second in the first 20 s of two 
 
 **A test that passed by chance.** `SlowDiskRemovesNoPlacementUntilTenSecondsAfterABulkWrite` failed after unrelated changes had shifted the simulator's random numbers. Its client gave up after 5 s, although the rule lets a write wait for the slow follower for 10 s.
 With 40 other seeds, that happened 4 times on 67fa20fd and 3 times afterwards. The client now waits for 15 s; the bounds on the removal are unchanged. Those hold for about half of the other seeds on both builds, which also draw other settings; that was not examined.
+
+**An idle leader missed a single large write.** We ran `SlowDiskRemovesNoPlacementUntilTenSecondsAfterABulkWrite` with other seeds, and in 15 of 40 the leader removed its follower after 1.5 s.
+The first guess, that the simulator's shrunk limits split the write, was wrong: one row of 320 KB gave 35 of 80. The leader looked at the log's unsynced bytes before the polls that append,
+and if its next iteration was the end of that sync, it never saw them. It now looks after the polls, and no follower was removed early in 80 seeds. In one of them a write waited for over 15 s, which we did not examine.
+Test: `BulkWriteTest.IdleLeaderWaitsLongerForItsFollowerAfterOneLargeWrite`.

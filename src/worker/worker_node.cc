@@ -147,9 +147,9 @@ Status WorkerNode::OpenLog() {
 
 void WorkerNode::Flush() {
   if (has_failed_) return;
-  health_.NoteActivity();
   scheduler_.AlignNextTick(load_monitor_.next_sample_time_us());
   placements_.RunPolls();
+  health_.NoteActivity();  // It must see what the polls have appended, before that is synced.
   peers_.Flush();
   clients_.Flush();
   control_.Flush();

@@ -14,8 +14,8 @@ constexpr int64_t kStalledDiskSlowdown = 400'000;
 // A simulated cluster whose only shard holds one plain table.
 class FailureDetectionTest : public testing::Test {
  protected:
-  explicit FailureDetectionTest(bool tests_detector = false)
-      : cluster_(&scheduler_, &verdict_, tests_detector ? "detect_" : "none") {}
+  explicit FailureDetectionTest(bool tests_detector = false, uint64_t seed = 1)
+      : scheduler_(seed), cluster_(&scheduler_, &verdict_, tests_detector ? "detect_" : "none") {}
 
   void SetUp() override {
     scheduler_.RunFor(5 * kMicrosecondsPerSecond);
@@ -33,7 +33,7 @@ class FailureDetectionTest : public testing::Test {
         "SELECT node_name, is_leader FROM kintsugi.placements WHERE state = 'active'");
   }
 
-  Scheduler scheduler_{1};
+  Scheduler scheduler_;
   Verdict verdict_;
   Cluster cluster_;
   Session session_{&cluster_, &verdict_, "client"};
@@ -157,6 +157,26 @@ TEST_F(FailureDetectionTest, FollowerThatReachesOnlyOtherVotersTakesOver) {
   EXPECT_THAT(ListActivePlacements().rows,
               testing::Not(testing::Contains(testing::Contains(leader_->name()))));
 }
+
+// The seed decides whether the leader's loop runs between the append and the end of its sync.
+class BulkWriteTest : public FailureDetectionTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  BulkWriteTest() : FailureDetectionTest(/*tests_detector=*/false, GetParam()) {}
+};
+
+TEST_P(BulkWriteTest, IdleLeaderWaitsLongerForItsFollowerAfterOneLargeWrite) {
+  ASSERT_TRUE(session_.QueryBlocking("CREATE TABLE notes (body text)").ok());
+  ASSERT_TRUE(session_
+                  .QueryBlocking("INSERT INTO notes SELECT md5(random()::text) "
+                                 "FROM generate_series(1, 10000)")
+                  .ok());
+  follower_->process().set_disk_slowdown(kStalledDiskSlowdown);
+  session_.set_timeout_us(2500 * kMicrosecondsPerMillisecond);
+  EXPECT_FALSE(InsertRow());
+  EXPECT_EQ(ListActivePlacements().rows.size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BulkWriteTest, testing::Range<uint64_t>(1, 9));
 
 // The shard's leader has an open transaction, and observers that report it within 100 ms.
 class SuspectedLeaderTest : public FailureDetectionTest {
