@@ -55,7 +55,9 @@ loss of the voters' majority would block. That adds a Raft commit to each transa
 A shard has one active placement, and no other worker accepts its entries. It can acknowledge a write that is on one disk, or acknowledge none. The product promises to keep serving with one placement, so it does the first, and
 reports it in `kintsugi_shards_without_witness`. The number of failed witnesses only decides how long it waits before that.
 
-The primary could use more candidates: it passes over draining and suspected workers. That was not tried.
+The primary also passed over draining and suspected workers, which was no necessary limit. They are now its last choices. It still passes over a worker that is silent, stalled or deactivated: commits would
+wait for it until the leader removed it, and again at each retry. The cost is that a slow witness slows its shard until the detector deactivates it, and that stopping a drained witness pauses the shard like a follower's stop.
+The tests are `test_a_draining_worker_is_a_witness_if_there_is_no_other` and `SuspectedWorkerIsTheLastChoiceForAWitness`.
 
 **Review.** A model that had not written it checked each argument.
 
@@ -69,4 +71,4 @@ The primary could use more candidates: it passes over draining and suspected wor
 
 ## Expected to fail
 
-`tests/cluster/test_open_failover_issues.py` has a test for each wait that another design would avoid: the deciding shard, `nextval`, and a witness on a draining worker.
+`tests/cluster/test_open_failover_issues.py` has a test for each wait that another design would avoid: the deciding shard and `nextval`.

@@ -196,9 +196,19 @@ bool PlacementPolicy::CanReceive(const Snapshot& snapshot, NodeId node_id,
 }
 
 bool PlacementPolicy::HasRoom(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const {
+  return IsUsable(snapshot, node_id) && HasFreeBytes(snapshot, node_id, size_bytes);
+}
+
+bool PlacementPolicy::HasFreeBytes(const Snapshot& snapshot, NodeId node_id,
+                                   uint64_t size_bytes) const {
   const Observations::FreeDisk* disk = snapshot.observations.free_disk.Find(node_id);
-  return IsUsable(snapshot, node_id) &&
-         (disk == nullptr || disk->free_bytes >= min_free_disk_bytes_ + size_bytes);
+  return disk == nullptr || disk->free_bytes >= min_free_disk_bytes_ + size_bytes;
+}
+
+bool PlacementPolicy::CanStoreLog(const Snapshot& snapshot, NodeId node_id) const {
+  const Node& node = *snapshot.FindNode(node_id);
+  return node.role == NodeRole::kWorker && node.membership != REMOVED && node.is_up &&
+         !node.is_stopping && HasFreeBytes(snapshot, node_id, 0);
 }
 
 bool PlacementPolicy::CanTakeBack(const Snapshot& snapshot, NodeId node_id, ShardId shard_id,

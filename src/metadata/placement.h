@@ -67,6 +67,9 @@ class PlacementPolicy {
   bool CanTakeBack(const Snapshot& snapshot, NodeId node_id, ShardId shard_id,
                    uint64_t incoming_bytes = 0) const;
 
+  // Whether the worker is up and has room for a witness's log. It may be draining or suspected.
+  bool CanStoreLog(const Snapshot& snapshot, NodeId node_id) const;
+
   // Whether two workers may hold the placements of one shard. Workers that advertise the same host
   // are on one machine and may not, unless the cluster has no other machine.
   bool CanShareShard(NodeId left, NodeId right) const;
@@ -136,6 +139,7 @@ class PlacementPolicy {
   static std::vector<Location> IndexLocations(const Snapshot& snapshot);
   // Returns the equally good workers for a new shard's next placement.
   std::vector<NodeId> ListFollowerChoices(const Snapshot& snapshot, const Members& peers) const;
+  bool HasFreeBytes(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const;
   bool IsUsable(const Snapshot& snapshot, NodeId node_id) const;
   bool HasRoom(const Snapshot& snapshot, NodeId node_id, uint64_t size_bytes) const;
 

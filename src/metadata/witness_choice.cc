@@ -15,6 +15,8 @@ enum class RackRank {
   kInLeadersZone,
   kOfLeader,
   kFailing,
+  kDraining,
+  kSuspected,
   kNone
 };
 
@@ -31,7 +33,7 @@ bool IsRackFailing(const Snapshot& snapshot, const PlacementPolicy& policy, cons
 }  // namespace
 
 NodeId ChooseWitness(const Snapshot& snapshot, const PlacementPolicy& policy, const Shard& shard,
-                     const Member& leader) {
+                     const Member& leader, absl::FunctionRef<bool(NodeId)> is_responsive) {
   absl::InlinedVector<const Node*, 6> holders;
   for (const Member& placement : shard.members.placements())
     holders.push_back(snapshot.FindNode(placement.node_id));
@@ -46,9 +48,12 @@ NodeId ChooseWitness(const Snapshot& snapshot, const PlacementPolicy& policy, co
   std::map<const Node*, bool> is_rack_failing;  // By holder.
   const auto get_rank = [&](const Node& node) {
     if (&node == failed || absl::c_linear_search(holders, &node) ||
-        !policy.CanReceive(snapshot, node.id, 0) ||
-        !policy.CanShareShard(node.id, leader.node_id)) {
+        !policy.CanStoreLog(snapshot, node.id) || !policy.CanShareShard(node.id, leader.node_id)) {
       return RackRank::kNone;
+    }
+    if (!policy.CanReceive(snapshot, node.id, 0)) {
+      if (!is_responsive(node.id)) return RackRank::kNone;
+      return node.membership == DRAINING ? RackRank::kDraining : RackRank::kSuspected;
     }
     if (node.GetRackKey() == snapshot.FindNode(leader.node_id)->GetRackKey())
       return RackRank::kOfLeader;
@@ -69,17 +74,21 @@ NodeId ChooseWitness(const Snapshot& snapshot, const PlacementPolicy& policy, co
   };
   NodeId best_id = 0;
   RackRank best_rank = RackRank::kNone;
+  const auto compare_node = [&](const Node& node) {
+    const RackRank rank = get_rank(node);
+    if (rank >= best_rank) return;
+    best_rank = rank;
+    best_id = node.id;
+  };
   // The leader has connections to its partners. The start spreads its shards over them.
   const uint64_t start_index = shard.id * uint64_t{0x9E3779B97F4A7C15} >> 32;
   for (const auto* ids : {&policy.GetPartnerIds(leader.node_id), &policy.worker_ids()}) {
     for (size_t count = 0; count < ids->size() && best_rank != RackRank::kThird; ++count) {
-      const Node& node = *snapshot.FindNode((*ids)[(start_index + count) % ids->size()]);
-      const RackRank rank = get_rank(node);
-      if (rank >= best_rank) continue;
-      best_rank = rank;
-      best_id = node.id;
+      compare_node(*snapshot.FindNode((*ids)[(start_index + count) % ids->size()]));
     }
   }
+  // Those lists lack the draining workers.
+  if (best_rank > RackRank::kDraining) snapshot.nodes.Visit(compare_node);
   return best_id;
 }
 

@@ -55,17 +55,6 @@ def test_a_prepared_key_is_writable_without_its_deciding_shard(start_cluster):
 
 
 @mark_open_bug("waits-that-protect-data")
-def test_a_draining_worker_is_a_witness_if_there_is_no_other(start_cluster):
-    cluster = start_pair(start_cluster, workers=3, racks=3)
-    shard_id, leader, follower = create_shard(cluster, row_count=1)
-    other, = set(cluster.get_node_names("worker")) - {leader, follower}
-    cluster.query("SELECT kintsugi.drain_worker(%s)", [other])
-    cluster.kill(follower)
-    expect_fixed(does_hold_soon(lambda: cluster.query(
-        "SELECT 1 FROM kintsugi.witnesses WHERE shard_id = %s", [shard_id])), "it has no witness")
-
-
-@mark_open_bug("waits-that-protect-data")
 def test_nextval_does_not_wait_for_one_worker_after_a_declared_loss(start_cluster):
     cluster = start_cluster(workers=3)
     cluster.query("CREATE SEQUENCE numbers; SELECT nextval('numbers')")

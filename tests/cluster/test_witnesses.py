@@ -8,7 +8,7 @@ import pytest
 from harness import wait_until
 from test_backup import query_with_timeout, start_backup
 from test_page_recovery import wait_for_checkpoint
-from test_shard_files import (SUM_QUERY, create_shard, flip_bit, list_active_nodes,
+from test_shard_files import (SUM_QUERY, create_shard, flip_bit, list_active_nodes, start_pair,
                               wait_for_unavailability)
 
 ROW_COUNT = 100
@@ -58,6 +58,33 @@ def test_a_former_placement_replaces_a_sole_one_with_an_empty_disk(start_cluster
     wait_for_unavailability(cluster, shard_id, "empty disk")
     cluster.start_node(former)
     wait_for_takeover(cluster, shard_id, former)
+    assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+
+
+def test_a_draining_worker_is_a_witness_if_there_is_no_other(start_cluster):
+    cluster = start_pair(start_cluster, workers=3, racks=3)
+    shard_id, leader, follower = create_shard(cluster, row_count=ROW_COUNT)
+    other, = set(cluster.get_node_names("worker")) - {leader, follower}
+    cluster.query("SELECT kintsugi.drain_worker(%s)", [other])
+    cluster.kill(follower)
+    assert wait_for_witness(cluster, shard_id)[0] == other
+    cluster.query("UPDATE items SET amount = 2")
+    cluster.kill(leader)
+    cluster.start_node(follower)
+    wait_for_takeover(cluster, shard_id, follower)
+    assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+
+
+def test_a_shard_outlives_the_removal_of_its_drained_witness(start_cluster):
+    cluster = start_pair(start_cluster, workers=3, racks=3)
+    shard_id, leader, follower = create_shard(cluster, row_count=ROW_COUNT)
+    other, = set(cluster.get_node_names("worker")) - {leader, follower}
+    cluster.query("SELECT kintsugi.drain_worker(%s)", [other])
+    cluster.kill(follower)
+    wait_for_witness(cluster, shard_id)
+    cluster.query("SELECT kintsugi.remove_worker(%s)", [other])
+    cluster.query("UPDATE items SET amount = 2")
+    wait_until(lambda: not cluster.query("TABLE kintsugi.witnesses"))
     assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
 
 

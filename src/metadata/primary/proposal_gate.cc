@@ -72,9 +72,13 @@ bool ProposalGate::IsSuspicious(const Accuser& accuser) const {
 
 void ProposalGate::AppointWitness(rpc::ShardProposal& proposal) {
   const State& state = context_.state();
-  const Node* node = state.FindNode(ChooseWitness(state, context_.GetPolicy(),
-                                                  *state.FindShard(proposal.shard_id()),
-                                                  rpc::GetProposedMembers(proposal).leader()));
+  // Commits would wait for any other, until the leader has removed it again.
+  const auto is_responsive = [this](NodeId id) {
+    return SeemsAlive(id) && !context_.arbiter.IsSilent(id) && !context_.stalled_ids.contains(id);
+  };
+  const Node* node = state.FindNode(
+      ChooseWitness(state, context_.GetPolicy(), *state.FindShard(proposal.shard_id()),
+                    rpc::GetProposedMembers(proposal).leader(), is_responsive));
   if (node == nullptr) return;
   rpc::WitnessConfig& witness = *proposal.mutable_members()->mutable_witness();
   witness.set_node_id(node->id);

@@ -156,9 +156,25 @@ TEST_F(PlacementCountTest, WitnessIsInTheThirdZone) {
   const PlacementPolicy policy(state(), config_);
   for (ShardId id : state().FindGroup(kGroupId)->shard_map.ListShardIds()) {
     Members members = GetShard(id).members;
-    members.AddPlacement({ChooseWitness(state(), policy, GetShard(id), members.leader())});
+    members.AddPlacement({ChooseWitness(state(), policy, GetShard(id), members.leader(),
+                                        [](NodeId) { return true; })});
     EXPECT_EQ(CountDomains(members), std::pair(3, 3));
   }
+}
+
+TEST_F(PlacementCountTest, SuspectedWorkerIsTheLastChoiceForAWitness) {
+  AddWorkers(4, 4);
+  CreateParcelSchema(1, 2);
+  const Shard& shard = GetShard(state().FindGroup(kGroupId)->shard_map.ListShardIds().front());
+  std::vector<NodeId> ids = BuildRing(state());
+  std::erase_if(ids, [&](NodeId id) { return shard.IsActiveOn(id); });
+  const auto choose_witness = [&](std::set<NodeId> suspected_ids, NodeId responsive_id) {
+    return ChooseWitness(state(), PlacementPolicy(state(), config_, std::move(suspected_ids)),
+                         shard, shard.leader(), [&](NodeId id) { return id == responsive_id; });
+  };
+  EXPECT_EQ(choose_witness({ids[0]}, ids[0]), ids[1]);
+  EXPECT_EQ(choose_witness({ids[0], ids[1]}, ids[0]), ids[0]);
+  EXPECT_EQ(choose_witness({ids[0], ids[1]}, NodeId()), 0);
 }
 
 TEST_F(PlacementCountTest, ChangeSetsTheVoterCountAndSurvivesAnImage) {
