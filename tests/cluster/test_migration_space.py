@@ -1,11 +1,13 @@
 """A schema change that does not fit on the disk gets 53100, and no shard stops."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from psycopg import errors
+from psycopg import OperationalError, errors
 
-from harness import wait_until
+from harness import is_stopped, wait_until
 from limit_checks import MIB, start_pair
 from open_bugs import expect_fixed, mark_open_bug
 from schema_scripts import get_sqlstate
@@ -113,6 +115,68 @@ def test_conversions_do_not_share_the_free_space(start_on_small_volumes, concurr
             400 if outcome else 400 * 80000)
     cluster.assert_placements_match()
     assert cluster.list_placement_faults() == []
+
+
+def fill_disks_before_migration(start_cluster, restart_on_volume, fills_follower):  # noqa: F811
+    """Commits a conversion of notes, whose reserved space another program then takes.
+
+    Returns the cluster, the former follower and that program's files."""
+    cluster = start_cluster(workers=2, racks=2, balance_leaders=False, failure_timeout_ms=20000,
+                            min_free_disk_bytes=16 * MIB, cache_size_bytes=8 * MIB)
+    cluster.query("CREATE TABLE invoices (id int); INSERT INTO invoices VALUES (1); "
+                  "CREATE TABLE notes (id int, body text); "
+                  "INSERT INTO notes SELECT n, 'x' FROM generate_series(1, 400) n")
+    volume_bytes = 256 * MIB
+    restart_on_volume(cluster, WORKERS, volume_bytes,
+                      KINTSUGI_FAULT="pause:leader.drop_without_request")
+    (follower,), (leader,) = cluster.query(
+        "SELECT node_name FROM kintsugi.placements ORDER BY is_leader")
+    cluster.query("ALTER TABLE notes ALTER body TYPE text USING repeat(body, 150000)")
+    wait_until(lambda: is_stopped(cluster.get_node(leader)["pid"]), description="the migration")
+    filler_paths = []
+    for name in WORKERS if fills_follower else [leader]:
+        directory = Path(cluster.get_node(name)["data_directory"])
+        used_bytes = sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+        filler_paths.append(directory / "filler")
+        with filler_paths[-1].open("wb") as file:
+            file.truncate(volume_bytes - used_bytes - 6 * MIB)
+    cluster.resume(leader)
+    wait_until(lambda: "cannot migrate a shard" in Path(
+        cluster.get_node(leader)["log_file"]).read_text(), 30)
+    return cluster, follower, filler_paths
+
+
+def try_sum_lengths(cluster):
+    cluster.resume(*WORKERS)  # The next leader pauses before its migration too.
+    with cluster.connect(options="-c statement_timeout=1s") as connection:
+        with contextlib.suppress(OperationalError):
+            return connection.execute("SELECT sum(length(body)) FROM notes").fetchone()[0]
+
+
+def test_a_follower_replaces_a_leader_without_space_for_a_migration(
+        start_cluster, restart_on_volume):  # noqa: F811
+    cluster, follower, [filler_path] = fill_disks_before_migration(
+        start_cluster, restart_on_volume, fills_follower=False)
+    assert wait_until(lambda: try_sum_lengths(cluster), 60) == 400 * 150000
+    assert cluster.query("SELECT node_name FROM kintsugi.placements WHERE is_leader") == [
+        (follower,)]
+    filler_path.unlink()
+    cluster.wait_for_redundancy(timeout=60)
+    cluster.assert_placements_match()
+
+
+@mark_open_bug("migration-without-space", is_strict=True)
+def test_transactions_use_other_tables_while_no_placement_has_space_for_a_migration(
+        start_cluster, restart_on_volume):  # noqa: F811
+    cluster, _, filler_paths = fill_disks_before_migration(start_cluster, restart_on_volume,
+                                                           fills_follower=True)
+    with cluster.connect() as connection:
+        assert connection.execute("UPDATE invoices SET id = 2 RETURNING id").fetchall() == [(2,)]
+        sqlstate = get_sqlstate(connection, "BEGIN; UPDATE invoices SET id = 3; COMMIT")
+    for path in filler_paths:
+        path.unlink()
+    assert wait_until(lambda: try_sum_lengths(cluster), 60) == 400 * 150000
+    expect_fixed(sqlstate is None, f"the transaction gets {sqlstate}")
 
 
 def fail_first_write(cluster, definition):

@@ -278,6 +278,30 @@ void Balancer::MoveLeadershipsAway(NodeId node_id) {
   }
 }
 
+void Balancer::MoveFailedMigrationsAway(const rpc::WorkerFaults& faults) {
+  const State& state = context_.state();
+  // Reservations include the migrations that a follower has not replayed yet.
+  const auto get_unreserved_bytes = [&](NodeId id) {
+    const Observations::FreeDisk* disk = state.observations.free_disk.Find(id);
+    return disk == nullptr ? 0
+                           : static_cast<int64_t>(disk->free_bytes) -
+                                 static_cast<int64_t>(disk->reserved_bytes);
+  };
+  for (const rpc::PlacementFault& failure : faults.failed_migrations()) {
+    const Shard* shard = state.FindShard(failure.shard_id());
+    if (!failure.reason().starts_with(sqlstate::kDiskFull) || shard == nullptr ||
+        shard->leader().node_id != faults.node_id() || !IsSettled(*shard)) {
+      continue;
+    }
+    const NodeId successor_id = ChooseSuccessor(*shard);
+    if (MayLead(successor_id) && get_unreserved_bytes(successor_id) >
+                                     std::max<int64_t>(get_unreserved_bytes(faults.node_id()),
+                                                       context_.config.min_free_disk_bytes)) {
+      RequestSwap(*shard);
+    }
+  }
+}
+
 // The leader stays, since it is in one of the best spread pairs of any three placements.
 void Balancer::RemoveSurplusPlacements() {
   if (!std::exchange(may_have_surplus_placements_, false)) return;
@@ -588,6 +612,8 @@ void Balancer::Tick(bool are_repairs_pending, bool are_moves_pending) {
   for (const NodeId id : ListUsableWorkers()) {
     if (IsDiskFull(id)) MoveLeadershipsAway(id);
   }
+  state.observations.faults.Visit(
+      [this](const rpc::WorkerFaults& faults) { MoveFailedMigrationsAway(faults); });
   // A swap needs no copy, so it relieves a slow worker long before its drain ends.
   for (const auto& [id, verdict] : context_.suspects) {
     if (verdict.is_chronic) MoveLeadershipsAway(id);

@@ -87,6 +87,8 @@ class Balancer {
   bool ReplaceIneligibleFollower(const Shard& shard);
   // Swaps the worker's leaders with healthy followers that all coordinators reach.
   void MoveLeadershipsAway(NodeId node_id);
+  // Swaps the worker's leaders that lack the space for a migration with followers that have it.
+  void MoveFailedMigrationsAway(const rpc::WorkerFaults& faults);
   std::vector<NodeId> ListUsableWorkers();
 
   PrimaryContext& context_;
