@@ -27,6 +27,7 @@
 #include "common/work_meter.h"
 #include "coordinator/coordinator.h"
 #include "io/background_pool.h"
+#include "io/descriptor_cache.h"
 #include "io/file_system.h"
 #include "io/long_job_group.h"
 #include "io/real_time.h"
@@ -281,7 +282,9 @@ Status RunNode(NodeConfig config) {
   }
 
   if (config.role == NodeRole::kWorker) {
-    worker::Worker node(config, *loops[0], *loops[1], *probe_loop, file_system);
+    const std::unique_ptr<FileSystem> descriptor_cache =
+        CreateDescriptorCache(file_system, worker::GetShardDirectoryPath(config));
+    worker::Worker node(config, *loops[0], *loops[1], *probe_loop, *descriptor_cache);
     node.set_fatal_handler(ExitOnFatalError);
     StartAndServe(config, loops, *probe_loop, node);
   }
