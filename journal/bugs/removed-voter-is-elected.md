@@ -18,7 +18,7 @@ After that election, nothing protected the current voters' logs.
 | `raft_compares_term_ids` | Entries carry a random id of their leader. Two groups can elect leaders in one term, and their logs were spliced. |
 | `only_served_history_reported` | A member reports no position of a leader that never renewed a session. The former voters' entries had marked the current voters' state as outdated too. |
 
-**What remains.** A rolled-back disk looks intact. If a majority of a former configuration is rolled back, or one is beside an empty one, it still elects a leader. That leader is found outdated and overwrites nothing,
+**What remains.** A rolled-back disk looks intact. If a majority of a former configuration is rolled back, or one is beside an empty one, and no current voter [reaches it in time](#running-voters), it still elects a leader. That leader is found outdated and overwrites nothing,
 and emptying the coordinators restores the cluster. A node that the old log lists as down, or not at all, is not awaited, with the same result.
 
 **Rejected.** Asking all nodes after every restart of a majority: one dead worker of 400 would stop the cluster. Letting the outdated group yield by itself: a running coordinator's state would go backward.
@@ -32,4 +32,19 @@ A learner that has applied an outdated leader's entries refuses the current one 
 **Tests.** `former_voter_test.cc`, with three and five voters; the scenarios `reunite_empty_voters` and `reunite_old_voters`; `test_former_voters_with_empty_disks_wait_for_the_current_ones`.
 
 **Review.** A model that had not written it checked what remains. Former voters that reach no other node look like a cluster after a power loss, so that election cannot be prevented. But the outage is not proved necessary while the current voters run.
-The first rejection omits a wait with a timeout: recovery could ask the possible voters for a second, as a new primary waits for the workers, and follow a later configuration if one answers. That was not tried.
+The first rejection omits a wait with a timeout: recovery could ask the possible voters for a second, as a new primary waits for the workers, and follow a later configuration if one answers.
+
+## Running voters
+
+That wait was then built, in the other direction. Asking all possible voters would start a Raft member, and leave a log, on every worker after each restart of the cluster. Instead a voter without a leader keeps connections to the configured
+coordinators, as a leader already does. A member that recovers without a majority of recovered voters takes at least 0.5 s, and asks each member that connects meanwhile.
+
+The first version still forked. The former voters learned the later configuration and waited for it, but a member whose log is behind repeats its recovery before each election, which forgets the earlier answers. The former voters then
+answered each other first. A repetition that forgets other voters now waits again.
+
+**Cost.** A restart of the cluster, or of most voters, takes up to 0.5 s longer. The restart of one voter does not.
+
+**What remains.** The outage, if no current voter runs within that time, as when the coordinators start before the workers. The election cannot be prevented then without waiting for every worker: the former voters are in the same state as
+after a power loss in which a worker died. The outage could still end by itself, if coordinators that have served nothing since their start discarded their logs for a current voter's. That was not built.
+
+**Tests.** `test_former_voters_with_old_disks_find_a_running_voter`. `test_former_voters_with_old_disks_follow_voters_that_start_later` is expected to fail.

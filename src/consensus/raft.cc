@@ -32,11 +32,17 @@ Raft::Raft(RaftOptions options, PersistentState state, Time now)
   stored_commit_index_ = std::min(state.commit_index, last_index());
   was_log_empty_ = last_index() == 0;
   has_lost_entries_ = was_log_empty_ || state.has_lost_entries;
+  if (options_.later_voter_timeout != Time())
+    later_voter_deadline_ = now + options_.later_voter_timeout;
   FinishRecoveryIfComplete();
 }
 
 void Raft::Tick(Time now) {
   now_ = now;
+  if (later_voter_deadline_ && now_ >= *later_voter_deadline_) {
+    later_voter_deadline_.reset();
+    if (!IsLogIntact()) FinishRecoveryIfComplete();
+  }
   if (now_ >= next_recovery_request_at_ &&
       (role_ == Role::kRecovering || (leader_id_.empty() && MayHaveForgottenSuccessor()))) {
     RequestRecovery();
@@ -81,6 +87,8 @@ void Raft::Receive(const Message& message, Time now) {
   if (message.has_append_request()) return HandleAppendRequest(message);
   if (message.has_snapshot_chunk()) return HandleSnapshotChunk(message);
   if (message.has_campaign_request() && leader_id_ == message.from()) {
+    resigned_leader_id_ = leader_id_;
+    resigned_at_ = now_;
     return Campaign(/*is_pre_vote=*/false, /*is_transfer=*/true);
   }
   const auto follower = progress_.find(message.from());

@@ -38,6 +38,8 @@ struct RaftOptions {
   Time heartbeat_interval = std::chrono::milliseconds(50);
   Time election_timeout = std::chrono::milliseconds(600);  // Plus a random 0 to 50%.
   Time fast_election_interval = std::chrono::milliseconds(10);
+  // How long later voters get to find this member after its start. See invariant 2 of Raft.
+  Time later_voter_timeout{};
   size_t max_message_bytes = 1 << 20;
   size_t max_in_flight_bytes = 4 << 20;  // Per follower.
   size_t max_uncommitted_entries = 4096;
@@ -63,8 +65,10 @@ struct RaftOptions {
 //  1. Vote and lead: only after recovery. If a majority of the newest configuration is known to
 //     have lost entries, or it has one voter, no member may remember its successor. Recovery then
 //     also waits for every possible voter of the most up-to-date log.
-//  2. Rolled-back disks look intact, so a majority of them can still elect a leader and fork the
-//     history. The owner must detect that before it serves. Term ids keep the two logs apart.
+//  2. Rolled-back disks look intact. So unless a quorum has already recovered, recovery lasts for
+//     later_voter_timeout, and asks each member that connects meanwhile. If no later voter does,
+//     those disks still elect a leader and fork the history. The owner must detect that before it
+//     serves. Term ids keep the two logs apart.
 //  3. Truncate: never an entry that this process or its disk knows as committed, whatever the
 //     leader's term. Only the image of a later generation replaces one, and LogFile keeps a copy.
 //  4. Declare: an operator may declare any member lost. A declaration that is derived from the
@@ -86,6 +90,8 @@ class Raft {
   void ReportAgreedFailure(const PeerId& peer_id, Time now);
   // Part of a large message from `peer_id` has arrived. Its heartbeats are queued behind that.
   void ReportPartialMessage(const PeerId& peer_id, Time now);
+  // `peer_id` is connected, and is a member of its own configuration, which may be a later one.
+  void ReportMember(const PeerId& peer_id);
   // Recovery does not wait for these members. An entry that only they and this member's lost disk
   // held can then be lost, so a voter that makes use of this starts a generation.
   void SetLostPeers(LostPeers peers, Time now);
@@ -204,6 +210,9 @@ class Raft {
   std::vector<Member> ListAwaitedPossibleVoters() const;
   // Whether recovery needs the answers of possible voters that this member does not ask.
   bool LacksPossibleVoters() const;
+  // Whether only members that have restarted may have confirmed the newest configuration.
+  bool MayHaveLaterVoters() const;
+  bool AwaitsLaterVoters() const { return later_voter_deadline_ && MayHaveLaterVoters(); }
   // Whether the answers let this voter recover without the silent members.
   bool HasIntactMajority() const;
   // If most voters have restarted, they may have forgotten a process that only they had accepted.
@@ -303,6 +312,7 @@ class Raft {
   std::map<PeerId, uint64_t> peer_incarnations_;
   // Those of the last recovery requests that this process has answered.
   std::map<PeerId, uint64_t> announced_incarnations_;
+  std::optional<Time> later_voter_deadline_;  // Empty once it has passed.
   Time next_recovery_request_at_{};
   Time next_recovery_refresh_at_{};
   Time next_incarnation_notice_at_{};
@@ -341,6 +351,9 @@ class Raft {
   uint64_t term_id_ = 0;
   PeerId transfer_target_id_;
   Time transfer_deadline_{};
+  // The leader that last asked this member to take over, and the time of that request.
+  PeerId resigned_leader_id_;
+  Time resigned_at_{};
 
   LogPosition incoming_image_position_;
   std::string incoming_image_;

@@ -207,10 +207,17 @@ int Raft::GetLeaderPriority(const PeerId& id) const {
 }
 
 PeerId Raft::ChooseSuccessor() const {
+  // The voters that the resigned leader did not reach need some time to catch up.
+  const bool skips_resigned_leader =
+      IsStandby(options_.id) && now_ - resigned_at_ < options_.election_timeout &&
+      std::ranges::any_of(configuration().voters(), [this](const Member& voter) {
+        return !voter.is_standby() && voter.id() != resigned_leader_id_;
+      });
   PeerId successor_id;
   std::tuple<int, Index, Time> best;
   for (const auto& [peer_id, progress] : progress_) {
     if (!progress.is_voter || progress.match_index == 0 ||
+        (skips_resigned_leader && peer_id == resigned_leader_id_) ||
         now_ - progress.heard_at >= 4 * options_.heartbeat_interval) {
       continue;
     }

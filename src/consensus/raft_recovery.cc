@@ -87,6 +87,20 @@ bool Raft::LacksPossibleVoters() const {
   return MayHaveForgottenSuccessor() && (!AsksPossibleVoters() || FindPossibleVoters() == nullptr);
 }
 
+// A sole voter awaits all possible voters instead.
+bool Raft::MayHaveLaterVoters() const {
+  const Configuration& newest = GetNewestConfiguration();
+  return !IsLogIntact() && newest.stage() != Configuration::INITIAL &&
+         !IsSoleVoter(newest, options_.id) &&
+         !HasQuorum(newest, [&](const PeerId& id) { return intact_peer_ids_.contains(id); });
+}
+
+void Raft::ReportMember(const PeerId& peer_id) {
+  if (MayHaveLaterVoters() && FindMember(GetNewestConfiguration(), peer_id) == nullptr) {
+    SendRecoveryRequest(peer_id);
+  }
+}
+
 // Three such voters complete any change of voters by themselves, so recovery can wait for that.
 bool Raft::HasIntactMajority() const {
   const Configuration& newest = GetNewestConfiguration();
@@ -158,7 +172,10 @@ std::vector<Member> Raft::ListContacts() const {
   };
   if (!IsLogIntact()) add_contacts(ListMembers(reported_configuration_));
   add_contacts(ListMembers(configuration()));
-  if (!IsLogIntact()) add_contacts(options_.initial_voters);
+  // Former voters among those may be recovering: see ReportMember(). A leader has them as learners.
+  if (!IsLogIntact() || (leader_id_.empty() && IsVoter(configuration(), options_.id))) {
+    add_contacts(options_.initial_voters);
+  }
   add_contacts(ListAwaitedPossibleVoters());
   contacts.erase(options_.id);
   std::vector<Member> members;
@@ -310,7 +327,8 @@ void Raft::SendRecoveryRequest(const PeerId& to) {
 void Raft::RequestRecovery() {
   next_recovery_request_at_ = now_ + options_.heartbeat_interval;
   lost_majority_round_count_ = MayHaveForgottenSuccessor() ? lost_majority_round_count_ + 1 : 0;
-  const bool asks_all = now_ >= next_recovery_refresh_at_ || LacksPossibleVoters();
+  const bool asks_all =
+      now_ >= next_recovery_refresh_at_ || LacksPossibleVoters() || AwaitsLaterVoters();
   if (asks_all) next_recovery_refresh_at_ = now_ + options_.election_timeout;
   std::set<PeerId> ids;
   for (const Member& member : ListContacts()) ids.insert(member.id());
@@ -335,6 +353,11 @@ void Raft::SendKnownIncarnations() {
 // The reported entries may have been lost uncommitted since, so that no log will ever reach
 // recovered_position_. Asking again is as safe as restarting.
 void Raft::RepeatRecovery() {
+  // The former voters may answer before the later ones.
+  if (options_.later_voter_timeout != Time() &&
+      !HaveSameIds(GetNewestConfiguration().voters(), configuration().voters())) {
+    later_voter_deadline_ = now_ + options_.later_voter_timeout;
+  }
   recovery_nonce_ = random_();
   answered_peer_ids_.clear();
   intact_peer_ids_.clear();
@@ -423,7 +446,8 @@ void Raft::FinishRecoveryIfComplete() {
     return id == options_.id || answered_peer_ids_.contains(id);
   };
   const bool has_heard_all = HasQuorum(GetNewestConfiguration(), has_answered) &&
-                             ListAwaitedPeers().empty() && !LacksPossibleVoters();
+                             ListAwaitedPeers().empty() && !LacksPossibleVoters() &&
+                             !AwaitsLaterVoters();
   const bool has_intact_majority = HasIntactMajority();
   if ((!has_heard_all && !has_intact_majority && !IsConfirmedNonMember()) || IsAwaitingLog() ||
       RestartSurvivingVoters()) {

@@ -20,6 +20,10 @@ constexpr int64_t kHeartbeatTimeoutUs = 2 * kMicrosecondsPerSecond;
 constexpr int64_t kLostPeerWaitUs = kMicrosecondsPerSecond;
 // An empty coordinator of a healthy cluster has the metadata within this time.
 constexpr int64_t kMetadataWarningDelayUs = kMicrosecondsPerSecond;
+// Longer than an election that succeeds, and far shorter than the replacement of a voter.
+constexpr int64_t kLeaderAbsenceTimeoutUs = kMicrosecondsPerSecond;
+// The next primary may be unable to serve too, and hand the role back.
+constexpr int64_t kMinHandoverIntervalUs = 30 * kMicrosecondsPerSecond;
 // An authorization must not outlast the command that gave it.
 constexpr int64_t kCreationLeaseUs = kMicrosecondsPerSecond;
 
@@ -101,6 +105,7 @@ void RaftMember::Tick() {
   network_.Tick();
   log_->SetMayCreateGroup(now_us < creation_deadline_us_ && network_.cluster().id() == 0);
   log_->Tick();
+  if (!log_->raft().leader_id().empty()) leader_known_at_us_ = running_time_us_;
   const bool is_heartbeat_due = now_us >= next_heartbeat_at_us_;
   if (is_heartbeat_due) {
     next_heartbeat_at_us_ = now_us + kHeartbeatIntervalUs;
@@ -113,6 +118,7 @@ void RaftMember::Tick() {
       LOG_WARNING("waiting for the metadata of an existing cluster", "cluster_id",
                   fmt::format("{:016x}", network_.cluster().id()));
     }
+    HandOverIfRequested();
     UpdateLostPeers();
     StartGenerationIfOutdated();
     UpdateVoters();
@@ -194,6 +200,7 @@ void RaftMember::SendHeartbeat() {
     }
   }
   AddStandingDeclarations(heartbeat);
+  AddHandoverRequest(heartbeat);
   sent_heartbeat_ = heartbeat;
   network_.Broadcast(message);
 }
@@ -225,6 +232,53 @@ void RaftMember::AddStandingDeclarations(Heartbeat& heartbeat) {
     declaration.set_node_name(member.id());
     declaration.set_generation(consensus::kAnyGeneration);
   }
+}
+
+void RaftMember::AddHandoverRequest(Heartbeat& heartbeat) const {
+  const consensus::Raft& raft = log_->raft();
+  if (raft.role() == Role::kRecovering || !IsVoter(raft.configuration(), config_.name)) return;
+  heartbeat.set_lacks_leader(running_time_us_ - leader_known_at_us_ >= kLeaderAbsenceTimeoutUs);
+  int coordinator_count = 0;
+  int leaderless_count = 0;
+  bool is_requested = false;
+  for (const consensus::Member& voter : raft.configuration().voters()) {
+    if (voter.is_standby()) continue;
+    ++coordinator_count;
+    const Heartbeat* peer = voter.id() == config_.name ? &heartbeat : FindHeartbeat(voter.id());
+    leaderless_count += peer != nullptr && peer->lacks_leader();
+    is_requested |= peer != nullptr && peer->requests_handover();
+  }
+  heartbeat.set_requests_handover(config_.role == NodeRole::kWorker
+                                      ? is_requested && !heartbeat.lacks_leader()
+                                      : heartbeat.lacks_leader() &&
+                                            leaderless_count > coordinator_count / 2);
+}
+
+const Heartbeat* RaftMember::FindHeartbeat(const std::string& name) const {
+  const auto found = heartbeats_.find(name);
+  return found != heartbeats_.end() ? &found->second.heartbeat : nullptr;
+}
+
+void RaftMember::HandOverIfRequested() {
+  const consensus::Raft& raft = log_->raft();
+  if (!raft.IsReadyLeader() || config_.role != NodeRole::kCoordinator ||
+      running_time_us_ < next_handover_at_us_) {
+    return;
+  }
+  bool is_requested = false;
+  for (const consensus::Member& voter : raft.configuration().voters()) {
+    // The request predates this leader, or its sender has reached it since.
+    if (!voter.is_standby() && voter.id() != config_.name &&
+        raft.GetLag(voter.id()) < std::chrono::microseconds(kLeaderAbsenceTimeoutUs)) {
+      return;
+    }
+    const Heartbeat* peer = voter.is_standby() ? FindHeartbeat(voter.id()) : nullptr;
+    if (peer != nullptr && !peer->requests_handover()) return;
+    is_requested |= peer != nullptr;
+  }
+  if (!is_requested || !log_->TransferLeadership()) return;
+  next_handover_at_us_ = running_time_us_ + kMinHandoverIntervalUs;
+  LOG_WARNING("handing over the primary's role, because the other coordinators do not reach it");
 }
 
 std::set<std::string> RaftMember::ListAwaitedNames() const {
@@ -344,7 +398,10 @@ void RaftMember::HandleMessage(const std::string& from, CoordinatorMessage& mess
     heartbeats_[from] = {message.heartbeat(), loop_.GetMonotonicTimeUs()};
     for (const SettingUse& use : message.heartbeat().setting_uses()) declarations_.MergeUse(use);
     declarations_.SaveIfChanged(loop_);
-    if (log_->raft().role() == Role::kRecovering) UpdateLostPeers();
+    if (log_->raft().role() == Role::kRecovering) {
+      if (message.heartbeat().is_member()) log_->ReportMember(from);
+      UpdateLostPeers();
+    }
     if (!log_->raft().IsReadyLeader()) return;
     LostPositionReport report;
     report.set_node_name(from);

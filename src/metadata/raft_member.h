@@ -71,6 +71,12 @@ class RaftMember {
   // Returns null unless the last node of that name was removed or declared lost.
   const Node* FindRemovedNode(const std::string& name) const;
   void AddStandingDeclarations(Heartbeat& heartbeat);
+  // Voting workers can give a majority to a primary that the other coordinators do not reach. If
+  // most voting coordinators hear each other but no leader, they request a handover. Each voting
+  // worker repeats that request, and the primary follows it once all that it hears do.
+  void AddHandoverRequest(Heartbeat& heartbeat) const;
+  void HandOverIfRequested();
+  const Heartbeat* FindHeartbeat(const std::string& name) const;
   void UpdateLostPeers();
   void StartGenerationIfOutdated();
   void UpdateVoters();
@@ -99,6 +105,8 @@ class RaftMember {
   int64_t ticked_at_us_ = 0;
   int64_t running_time_us_ = 0;  // Since Start(), without stalls, in which no peer can be heard.
   int64_t next_heartbeat_at_us_ = 0;
+  int64_t leader_known_at_us_ = 0;  // In running time, like the next.
+  int64_t next_handover_at_us_ = 0;
   Timer tick_timer_;
 };
 

@@ -13,6 +13,8 @@
 namespace kintsugi::metadata {
 namespace {
 
+// A running member tries to connect every 100 ms, and sends a heartbeat as soon as it has.
+constexpr std::chrono::milliseconds kLaterVoterTimeout{500};
 constexpr size_t kMaxBatchBytes = 1 << 20;
 constexpr size_t kMaxWaitingBytes = size_t{128} << 20;
 const ShrinkableLimit<size_t> kMinCompactionBytes("metadata.min_compaction_bytes", 2 << 20,
@@ -99,7 +101,8 @@ std::unique_ptr<ReplicatedLog> ReplicatedLog::Open(EventLoop& loop, const NodeCo
   consensus::RaftOptions options{.id = config.name,
                                  .list_possible_voters = ListPossibleVoters,
                                  .may_create_group = false,
-                                 .random_seed = loop.GetRandom()};
+                                 .random_seed = loop.GetRandom(),
+                                 .later_voter_timeout = kLaterVoterTimeout};
   for (const CoordinatorAddress& coordinator : config.coordinators) {
     consensus::Member& voter = options.initial_voters.emplace_back();
     voter.set_id(coordinator.name);
@@ -169,6 +172,11 @@ void ReplicatedLog::ReportPartialMessage(const std::string& peer_name) {
   const consensus::Time idle_time = GetTime() - applied_at_;
   if (idle_time >= max_transfer_time_ && idle_time < session_lease_) return;
   raft_.ReportPartialMessage(peer_name, GetTime());
+  ScheduleWork();
+}
+
+void ReplicatedLog::ReportMember(const std::string& peer_name) {
+  raft_.ReportMember(peer_name);
   ScheduleWork();
 }
 

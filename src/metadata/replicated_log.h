@@ -59,6 +59,7 @@ class ReplicatedLog {
   void ReportDisconnected(const std::string& peer_name);
   void ReportAgreedFailure(const std::string& peer_name);
   void ReportPartialMessage(const std::string& peer_name);
+  void ReportMember(const std::string& peer_name);
   void SetLostPeers(consensus::LostPeers peers);
   void SetMayCreateGroup(bool may_create_group);
   void SetLearners(std::set<std::string> learner_names);

@@ -10,7 +10,8 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from metadata_loss import get_log_path, try_query, wait_for_refusal
+from metadata_loss import get_log_path, roll_back_logs, try_query, wait_for_refusal
+from open_bugs import expect_fixed, mark_open_bug
 
 CREATE_KINDS = "CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')"
 VOTERS_QUERY = "SELECT node_name FROM kintsugi.nodes WHERE is_voter AND role = 'worker' ORDER BY 1"
@@ -40,9 +41,8 @@ def change_address(cluster, name):
     path.write_text(re.sub(r'(?m)^(listen_address = ")[^:]+', rf"\g<1>{host}", path.read_text()))
 
 
-def test_former_voters_with_empty_disks_wait_for_the_current_ones(start_cluster):
-    cluster = start_cluster(workers=3, request_timeout_ms=3000)
-    cluster.query(CREATE_KINDS)
+def give_votes_to_workers(cluster):
+    """Replaces coordinator-3 and coordinator-2, and then inserts a row into kinds."""
     for count, name in enumerate(["coordinator-3", "coordinator-2"], start=1):
         cluster.terminate(name)
         wait_until(lambda: try_query(
@@ -50,6 +50,12 @@ def test_former_voters_with_empty_disks_wait_for_the_current_ones(start_cluster)
         wait_until(lambda: len(list_voting_workers(cluster)) == count and not cluster.query_value(
             "SELECT is_voter FROM kintsugi.nodes WHERE node_name = %s", [name]))
     cluster.query("INSERT INTO kinds VALUES (1)")
+
+
+def test_former_voters_with_empty_disks_wait_for_the_current_ones(start_cluster):
+    cluster = start_cluster(workers=3, request_timeout_ms=3000)
+    cluster.query(CREATE_KINDS)
+    give_votes_to_workers(cluster)
     cluster.kill(*cluster.get_node_names())
     empty_disk(cluster, "coordinator-1")
     empty_disk(cluster, "coordinator-2")
@@ -57,6 +63,48 @@ def test_former_voters_with_empty_disks_wait_for_the_current_ones(start_cluster)
     wait_for_refusal(cluster, "has not heard from worker-1 and worker-2 and worker-3;")
     cluster.start_node(*cluster.get_node_names("worker"))
     assert wait_until(lambda: try_query(cluster, "TABLE kinds")) == [(1,)]
+
+
+def roll_back_coordinators(start_cluster):
+    """Returns a cluster and its voting workers. The stopped coordinators' logs predate those."""
+    cluster = start_cluster(workers=3, request_timeout_ms=3000)
+    cluster.query(CREATE_KINDS)
+    with roll_back_logs(cluster, *cluster.get_node_names("coordinator")):
+        give_votes_to_workers(cluster)
+        voting_names = list_voting_workers(cluster)
+    return cluster, voting_names
+
+
+def fetch_kinds_or_refusal(cluster, coordinator=0):
+    try:
+        return cluster.query("TABLE kinds", coordinator=coordinator)
+    except psycopg.OperationalError as error:
+        return "its metadata is older than" in str(error) and str(error)
+
+
+def test_former_voters_with_old_disks_find_a_running_voter(start_cluster):
+    cluster, voting_names = roll_back_coordinators(start_cluster)
+    # The other one cannot lead alone, and so sends no entries.
+    cluster.kill(voting_names[0])
+    names = cluster.get_node_names("coordinator")
+    cluster.start_node(*names)
+    for name in names:
+        wait_for_refusal(cluster, f"has not heard from {voting_names[0]};", name)
+    cluster.start_node(voting_names[0])
+    for name in names:
+        assert wait_until(lambda: fetch_kinds_or_refusal(cluster, name)) == [(1,)]
+
+
+@mark_open_bug("removed-voter-is-elected", is_strict=True)
+def test_former_voters_with_old_disks_follow_voters_that_start_later(start_cluster):
+    cluster, _ = roll_back_coordinators(start_cluster)
+    cluster.kill(*cluster.get_node_names("worker"))
+    cluster.start_node(*cluster.get_node_names("coordinator"))
+    wait_until(lambda: cluster.fetch_health("coordinator-1") == (503, "waiting for a worker\n"))
+    cluster.start_node(*cluster.get_node_names("worker"))
+    outcome = wait_until(lambda: fetch_kinds_or_refusal(cluster))
+    assert outcome == [(1,)] or isinstance(outcome, str)
+    expect_fixed(outcome == [(1,)], outcome)
 
 
 def test_voting_workers_find_each_other_at_new_addresses(start_cluster):

@@ -1,0 +1,17 @@
+# With five voters, a primary that lost its links to the other coordinators stopped both of them
+
+**Found by** a model that tested the real system with partitions.
+
+**How it showed.** The primary's links to both other coordinators were cut, and all three reached every worker. With three voters the other two elect a primary. With five they served nothing until the links returned.
+
+**Cause.** The two voting workers kept the primary's majority, so its log grew, and they refused the other coordinators' votes as outdated. After 10 s those lost their votes to workers.
+
+**Fix.** If most voting coordinators hear each other, and have had no leader for 1 s, their heartbeats request a handover. Voting workers repeat that in theirs. A primary that reaches no other voting coordinator
+transfers its role to a worker once all voting workers that it hears have done so. For one election timeout, that worker does not return the role to the leader that resigned, so the others catch up and get it.
+
+**Rejected.** Letting a worker campaign when it refuses a coordinator that reports an agreed failure. By reading: both workers would campaign at once, and that report is made only once, so a split vote could return the role for good.
+Requiring that the coordinators hear each other keeps the role from rotating when all links between coordinators are cut.
+
+**Cost.** Two fields in a heartbeat. A process makes at most one such handover in 30 s. Coordinators that had already lost their votes when the links were cut request none.
+
+**Test.** `test_the_coordinators_that_reach_each_other_take_over`.
