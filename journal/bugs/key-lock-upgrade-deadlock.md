@@ -27,7 +27,17 @@ Two deletes on one shard, in two alternating runs on a loaded machine:
 | 90,000 | `40P01` | both commit, in 2.0 s at most | 16, 9; 111, 112 |
 | 150,000 | `40P01` | `40P01`, a second later | 11, 15; 12, 13 |
 
-**Still open** beyond those limits, or the worker's 500,000 locks, and if each inserts over 10,000 rows, which locks whole shards. The inserts were not tried.
+An insert of over 10,000 rows locked its table in whole shards. It now locks rows if its transaction has already written that table, but only under locks of rows or keys, and if each shard gets it in one request.
+So a load that begins with a large insert runs as before. Each transaction that is affected could deadlock before. The cost, in six runs that insert one row and then load four shards, on a loaded machine:
+
+| load, seconds | before | now |
+|---|---|---|
+| 20,000 rows | 0.07 to 0.13 | 0.09 to 0.16 |
+| 20 times 20,000 | 0.56 to 0.70 | 0.88 to 1.26 |
+| 200,000 | 0.21 to 0.47 | 0.33 to 0.45 |
+| 3 times 200,000 | 0.53 to 1.04 | 0.72 to 1.12 |
+
+**Still open** beyond those limits, or the worker's 500,000 locks, and if each inserts over 16 MiB, which travels in batches and locks whole shards.
 The rest needs a lock set that the statement's thread builds and the lock table adopts as a whole.
 
-**Tests.** `test_writes_of_different_rows_without_keys_do_not_deadlock`, of whose 12 cases 8 failed on 0.6.0, and `test_mass_writes_of_different_rows_do_not_deadlock`. `test_mass_inserts_into_one_table_do_not_deadlock` is expected to fail.
+**Tests.** `test_writes_of_different_rows_without_keys_do_not_deadlock`, of whose 12 cases 8 failed on 0.6.0, `test_mass_writes_of_different_rows_do_not_deadlock` and `test_mass_inserts_into_one_table_do_not_deadlock`. `test_inserts_of_several_batches_into_one_table_do_not_deadlock` is expected to fail.

@@ -56,4 +56,13 @@ transaction that needs one (`ViewSlots`). Its owner pays for one more repetition
 **What remains.** All writes run again while eight other views of the worker are in active use, and after a schema change, a cancelled statement, or a `ROLLBACK TO` beyond the savepoint. So they do for a statement that needs an older
 state than the view has: a `REPEATABLE READ` scan of rows that others have changed, between writes, or a write without a key whose keys others have changed since its snapshot.
 
-**Tests.** `tests/simulator/long_transaction_test.cc` counts SQLite's instructions, and compares random transactions with a model. The scenario `interleave_long_transaction` covers `view_applies_entries`.
+**An attempt at the first case** raised the limit to 64 views. Twenty-four transactions had each updated 30,000 rows of 200 bytes on one shard, and ran 20 point updates each, all at once. Three runs, on a loaded machine:
+
+| views | seconds | the leader's peak memory (MiB) and its threads, in one run |
+|---|---|---|
+| 8 | 28.6, 29.5, 30.2 | 495, 42 |
+| 64 | 1.6, 1.4, 1.6 | 492, 57 |
+
+It was not kept. It only moves the limit, and a view's threads, descriptors and up to 64 MiB of copied pages are charged to no budget, which caused both regressions above. The limit can go once they are.
+
+**Tests.** `EightActiveTransactionsDoNotMakeANinthRepeatItsWrites` is expected to fail. `tests/simulator/long_transaction_test.cc` counts SQLite's instructions, and compares random transactions with a model. The scenario `interleave_long_transaction` covers `view_applies_entries`.

@@ -6,4 +6,14 @@ This is what remains of [W55](false-row-lock-conflicts.md), which a model found.
 
 **Cause.** A statement's row locks are known only after its execution, and the running write has the shard's one connection. The leader can only wait, which `NOWAIT` forbids if the row is locked, or guess.
 
+**Attempts.** Both were built and run, and each traded the error for another.
+
+| attempt | result |
+|---|---|
+| `NOWAIT` never fails behind a running write. | It waited for the whole of a write of its own row. |
+| A `NOWAIT` outside a block, whose locks end with it, moves to the queue of reads and runs on the file's last commit. | The test below passed. But it also returned the row that the running write was updating, so both cases of `test_lock_timeouts_end_a_wait_for_a_running_write` failed. |
+
+A fix needs both sets of rows. The second attempt could collect those of `NOWAIT`. Those of the write are known only to its thread, and not at all while it evaluates its first new value, as in both tests.
+In a block, the answer would also only postpone the wait: the transaction's next write, or its `COMMIT`, needs the shard's connection.
+
 **Test.** `test_nowait_succeeds_beside_a_long_write_of_another_row`, which is expected to fail.

@@ -20,4 +20,7 @@ A write step now lists the unique values that it checks, and a rollback makes th
 **Cost.** The compiler knows the values only for up to 100 rows of constants, parameters and `nextval`, in an index on plain columns. Otherwise, as for `gen_random_uuid()` or a parameter that a `varchar(n)` limits,
 the undone write reads its table under its distribution keys.
 
+The read of a unique value covers its row, so an update of another column there also gives `40001`, as it does after `ON CONFLICT DO NOTHING`. That is safe, and a retry succeeds.
+`kKeyShare` in place of `kRead` was rejected by reading the code: it does not conflict with a prepared insert, which would allow the write skew again. A narrower read needs a new lock mode in `PREPARE` entries.
+
 **Tests.** The three `test_*_is_a_serializable_read` in `test_foreign_key_locks.py`.

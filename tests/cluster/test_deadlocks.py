@@ -155,12 +155,34 @@ def test_mass_writes_of_different_rows_do_not_deadlock(cluster, row_count):
     assert cluster.query_value("SELECT count(*) FROM items") == 2
 
 
-@mark_open_bug("key-lock-upgrade-deadlock", is_strict=True)
 def test_mass_inserts_into_one_table_do_not_deadlock(cluster):
     create_items(cluster, ["items"])
     results = run_after_inserts(
         cluster, ["items"] * 2, [0, 1],
         "INSERT INTO {table} SELECT 2 * n + {key}, 0 FROM generate_series(1, 20000) n")
+    assert results == ["COMMIT", "COMMIT"]
+    assert cluster.query_value("SELECT count(*) FROM items") == 40002
+
+
+def test_mass_insert_after_a_small_one_locks_exactly_its_rows(cluster):
+    create_items(cluster, ["items"])
+    with open_sessions(cluster, 2) as (loader, other):
+        loader.execute(f"BEGIN; {INSERT('items', 0)};"
+                       "INSERT INTO items SELECT generate_series(1, 20000)")
+        assert other.execute(INSERT("items", 20001)) == "INSERT 0 1"
+        duplicate = other.start_statement(INSERT("items", 20000))
+        assert not duplicate.done()
+        assert [loader.execute("COMMIT"), duplicate.result(20)] == ["COMMIT", "23505"]
+
+
+@mark_open_bug("key-lock-upgrade-deadlock", is_strict=True)
+def test_inserts_of_several_batches_into_one_table_do_not_deadlock(cluster):
+    create_items(cluster, ["items"])
+    cluster.query("ALTER TABLE items ADD note text")
+    results = run_after_inserts(
+        cluster, ["items"] * 2, [0, 1],
+        "INSERT INTO {table} SELECT 2 * n + {key}, 0, lpad(n::text, 1000) "
+        "FROM generate_series(1, 20000) n ORDER BY 3")
     expect_fixed("40P01" not in results, f"the transactions ended with {results}")
     assert results == ["COMMIT", "COMMIT"]
 

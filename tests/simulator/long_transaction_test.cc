@@ -1,5 +1,6 @@
 // The work of a transaction grows linearly, although another client writes its shard meanwhile.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -123,6 +124,32 @@ TEST_F(LongTransactionTest, IdleTransactionsGiveUpTheirViews) {
     const std::string sql = fmt::format("SELECT sum(amount) FROM stock{}", index++);
     EXPECT_EQ(Execute(other_, sql).rows.at(0).at(0), "20003");
   }
+}
+
+// Expected to fail: see journal/bugs/large-transaction-is-repeated.md.
+TEST_F(LongTransactionTest, EightActiveTransactionsDoNotMakeANinthRepeatItsWrites) {
+  std::list<Session> sessions;
+  for (int index = 0; index < 9; ++index) {
+    Execute(other_, fmt::format("CREATE TABLE stock{0} (id int PRIMARY KEY, amount int);"
+                                "INSERT INTO stock{0} SELECT generate_series(1, 20000), 0",
+                                index));
+    sessions.emplace_back(&cluster_, &verdict_, "active").set_timeout_us(60 * kSecondUs);
+  }
+  const auto measure_updates = [&](std::string_view condition) {
+    const int64_t earlier_work = GetThreadWork();
+    for (int index = 0; Session & session : sessions) {
+      Execute(other_, "UPDATE counters SET value = value + 1");
+      Execute(session,
+              fmt::format("UPDATE stock{} SET amount = amount + 1 {}", index++, condition));
+    }
+    return GetThreadWork() - earlier_work;
+  };
+  for (Session& session : sessions) Execute(session, "BEGIN");
+  const int64_t mass_work = measure_updates("") / std::ssize(sessions);
+  for (int round = 0; round < 2; ++round) measure_updates("WHERE id = 1");
+  int64_t work = 0;
+  for (int round = 0; round < 4; ++round) work += measure_updates("WHERE id = 1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(work, mass_work), "mass_work");
 }
 
 TEST_F(LongTransactionTest, RollbacksToSavepointsDoNotRepeatAMassUpdate) {

@@ -30,6 +30,14 @@ bool MayLockRows(const sql::Step& step, const ShardStatement& statement, bool ha
          statement.IsSmallWrite();
 }
 
+// Two transactions that have rows of one table would deadlock if both then locked its shards. The
+// row locks of several batches would escalate anyway.
+bool WritesBesideOwnRows(const sql::Step& step, const ShardStatement& statement,
+                         const ShardTransaction* transaction) {
+  return step.route == sql::Route::kPartitionedInput && transaction != nullptr &&
+         transaction->HasOnlyNarrowWrites(step.written_table_id) && !statement.HasSeveralBatches();
+}
+
 // Whether a step without locks reads a table whose rows `step` finds and the plan changes. It sees
 // the snapshot's version of those rows, so an equal outcome of `step` does not prove them current.
 bool IsAlsoReadWithoutLocks(const sql::Plan& plan, const sql::Step& step) {
@@ -121,6 +129,7 @@ Task<Status> PlanRun::ChooseLocks(const sql::Step& step, ShardStatement& stateme
   const bool locks_rows =
       has_row_rules && !statement.are_targets_locked &&
       (LocksRowsWithoutKeys(step) ||
+       (had_locks_ && WritesBesideOwnRows(step, statement, session_.shard_transaction.get())) ||
        MayLockRows(step, statement, had_locks_, session_.UsesTransactionSnapshot())) &&
       !NeedsNewSnapshot(step, statement.IsSingleRequest(), /*locks_keys=*/false);
   // The rules still tell the leader which tables it writes.

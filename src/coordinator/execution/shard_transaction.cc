@@ -199,7 +199,10 @@ Status ShardTransaction::AttachWrite(rpc::Request& request) {
   participant.outer_write_count = CountWritesBeforeOuterStatement(participant);
   participant.statement_number = statement_number_;
   ++pending_write_count_;
-  may_have_changed_rows_ |= request.statement().transaction_state().written_table_id() != 0;
+  if (const TableId table_id = request.statement().transaction_state().written_table_id()) {
+    written_tables_[table_id] |=
+        request.key_hashes().empty() && request.write().lock_rules_version() == 0;
+  }
   *request.mutable_transaction() = id_;
   request.mutable_write()->set_begins_transaction(participant.write_count == 0);
   request.mutable_write()->set_write_count(participant.write_count);
@@ -263,6 +266,11 @@ Status ShardTransaction::CheckShardsAreRouted(const metadata::Snapshot& snapshot
 uint32_t ShardTransaction::GetWriteCount(ShardId shard_id) const {
   const auto entry = participants_.find(shard_id);
   return entry == participants_.end() ? 0 : entry->second.write_count;
+}
+
+bool ShardTransaction::HasOnlyNarrowWrites(TableId table_id) const {
+  const auto entry = written_tables_.find(table_id);
+  return entry != written_tables_.end() && !entry->second;
 }
 
 void ShardTransaction::SetDecidingShard(ShardId shard_id) {
@@ -398,7 +406,7 @@ void ShardTransaction::DropUndoneChecks() {
 }
 
 void ShardTransaction::RequireValidation(std::shared_ptr<const ReadSet> read_set) {
-  if (read_set == nullptr || !may_have_changed_rows_ || ChooseDecidingShard() == 0) return;
+  if (read_set == nullptr || written_tables_.empty() || ChooseDecidingShard() == 0) return;
   read_set_ = std::move(read_set);
   for (const auto& entry : read_set_->shards()) participants_.try_emplace(entry.first);
 }

@@ -65,6 +65,8 @@ class ShardTransaction {
   Status AttachWrite(rpc::Request& request);
   void RecordWrite(ShardCall& call);
   uint32_t GetWriteCount(ShardId shard_id) const;
+  // Whether it has written the table, and only under locks of rows or keys.
+  bool HasOnlyNarrowWrites(TableId table_id) const;
   // Fixes the deciding shard, which must have a write, so that other shards' last writes can
   // prepare.
   void SetDecidingShard(ShardId shard_id);
@@ -154,6 +156,7 @@ class ShardTransaction {
   rpc::TransactionId id_;
   ShardId fixed_deciding_shard_id_ = 0;
   std::map<ShardId, Participant> participants_;
+  std::map<TableId, bool> written_tables_;  // True if a write has asked for a whole shard.
   std::vector<PendingCheck> pending_checks_;
   size_t pending_check_bytes_ = 0;
   MemoryAccount check_memory_;  // It lags by the writes in flight, whose answers cannot be refused.
@@ -166,7 +169,6 @@ class ShardTransaction {
   int64_t captured_bytes_ = 0;
   MemoryAccount captured_memory_;
   std::vector<rpc::KeyEvent> key_events_;
-  bool may_have_changed_rows_ = false;
   std::shared_ptr<const ReadSet> read_set_;  // May be null.
   size_t pending_write_count_ = 0;
   uint64_t statement_number_ = 0;
