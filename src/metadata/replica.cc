@@ -1,11 +1,13 @@
 #include "metadata/replica.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
 
 #include "common/log.h"
+#include "health/stall_timeout.h"
 #include "metadata/observations.h"
 #include "metadata/time_zones.h"
 
@@ -127,7 +129,8 @@ void Replica::Tick(bool is_heartbeat_due) {
   }
   // An operator restarts the next voter once this one is ready, so it must count toward a quorum.
   const bool is_recovering = log_->raft().role() == consensus::Raft::Role::kRecovering;
-  loop_.metrics().set_ready(!is_recovering &&
+  if (!AreMostWorkersSilent()) reached_workers_at_us_ = loop_.GetMonotonicTimeUs();
+  loop_.metrics().set_ready(!is_recovering && !IsCutOffFromWorkers() &&
                             loop_.GetMonotonicTimeUs() < session_->lease_expiry_us());
   // A deployment may start its workers, or run init, only once /health names that step.
   member_->set_awaits_first_worker(MayHaveOldDisks() && primary_->registrar().AwaitsWorkers() &&
@@ -146,6 +149,27 @@ void Replica::Tick(bool is_heartbeat_due) {
                               2 * config_.session_lease_ms * kMicrosecondsPerMillisecond) {
     LOG_WARNING("this coordinator is not serving", "reason", DescribeUnavailability());
   }
+}
+
+// A worker that answers no coordinator does not count, since another coordinator is no help.
+bool Replica::AreMostWorkersSilent() const {
+  if (sent_report_.silent_worker_ids().empty()) return false;
+  size_t worker_count = 0;
+  size_t silent_count = 0;
+  snapshot_->nodes.Visit([&](const Node& node) {
+    const rpc::WorkerFaults* faults = snapshot_->observations.faults.Find(node.id);
+    if (node.role != NodeRole::kWorker || !node.is_up) return;
+    if (faults != nullptr && faults->is_unreachable()) return;
+    ++worker_count;
+    silent_count += absl::c_binary_search(sent_report_.silent_worker_ids(), node.id) ? 1 : 0;
+  });
+  return 2 * silent_count > worker_count;
+}
+
+// The primary takes one stall timeout to find a worker unreachable.
+bool Replica::IsCutOffFromWorkers() const {
+  return AreMostWorkersSilent() && loop_.GetMonotonicTimeUs() - reached_workers_at_us_ >
+                                       2 * health::GetStallTimeoutUs(config_);
 }
 
 // Not while another voter has answered: an operator would then restart that one too.
@@ -489,6 +513,10 @@ std::string Replica::DescribeUnavailability() const {
     awaited_ids = raft.ListAwaitedPeers();
   } else if (raft.leader_id().empty()) {
     std::ranges::copy(member_->ListAwaitedNames(), std::back_inserter(awaited_ids));
+  }
+  if (awaited_ids.empty() && loop_.GetMonotonicTimeUs() < session_->lease_expiry_us() &&
+      IsCutOffFromWorkers()) {
+    return "most workers do not answer it, although they answer other coordinators";
   }
   if (awaited_ids.empty()) return "it has no session lease from a majority of the coordinators";
   // A majority of the members must answer, but any number of possible voters may be lost.

@@ -49,6 +49,8 @@ class Replica {
   void AcceptWorker(std::unique_ptr<rpc::Channel> channel);
   // Whether this is a sole coordinator whose recovery has heard from no worker.
   bool AwaitsOnlyWorkers() const;
+  bool AreMostWorkersSilent() const;
+  bool IsCutOffFromWorkers() const;
   bool IsBecomingPrimary() const;
   // Whether this is the primary, and no node has shown that the voters' disks are current.
   bool MayHaveOldDisks() const;
@@ -77,6 +79,7 @@ class Replica {
   Metric& is_recovering_metric_;
   Metric& is_write_failing_metric_;
   int64_t ready_at_us_;  // When it last served, or started.
+  int64_t reached_workers_at_us_ = 0;
 
   std::unique_ptr<RaftMember> member_;
   ReplicatedLog* log_ = nullptr;  // Owned by member_.
