@@ -7,6 +7,10 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations: {summary: "{{ $value }} shards have no usable placement."}
+      - alert: KintsugiShardsDamaged
+        expr: max(kintsugi_cluster_damaged_shards) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards have lost pages. See is_damaged in kintsugi.shards."}
       - alert: KintsugiRedundancyLost
         expr: max(kintsugi_shards_degraded) > 0
         for: 1m

@@ -22,6 +22,7 @@ struct Observation {
   Response placement_counts;
   Response shard_totals;
   Response unavailable_shards;
+  Response damaged_shards;
   size_t degraded_shard_count = 0;
   int64_t unwitnessed_shard_count = 0;
   bool are_repairs_paused = false;
@@ -66,6 +67,9 @@ Result<Observation> Observe(SqlClient& client) {
   ASSIGN_OR_RETURN(observation.unavailable_shards,
                    client.Read("SELECT shard_id, unavailable_reason FROM kintsugi.shards "
                                "WHERE NOT is_available ORDER BY shard_id"));
+  ASSIGN_OR_RETURN(
+      observation.damaged_shards,
+      client.Read("SELECT shard_id FROM kintsugi.shards WHERE is_damaged ORDER BY shard_id"));
   ASSIGN_OR_RETURN(const std::set<ShardId> degraded, FetchDegradedShards(client));
   observation.degraded_shard_count = degraded.size();
   ASSIGN_OR_RETURN(
@@ -131,6 +135,14 @@ std::string FormatLowDiskSpace(const Response& nodes) {
     }
     text += fmt::format("LOW DISK SPACE: {} has {} free\n", nodes.GetText(row, 0),
                         FormatBytes(free_bytes));
+  }
+  return text;
+}
+
+std::string FormatDamagedShards(const Response& shards) {
+  std::string text;
+  for (size_t row = 0; row < std::min(shards.row_count(), kMaxRowCount); ++row) {
+    text += fmt::format("DAMAGED: shard {} has lost pages\n", shards.GetText(row, 0));
   }
   return text;
 }
@@ -204,10 +216,11 @@ std::string FormatRedundancy(const Observation& observation) {
 
 std::string FormatStatus(const Observation& current, const Observation& previous) {
   return fmt::format(
-      "{}\nRedundancy: {}\n{}Data: {}\n{}{}{}{}{}", FormatNodes(current), FormatRedundancy(current),
-      current.failure_tolerance,
+      "{}\nRedundancy: {}\n{}Data: {}\n{}{}{}{}{}{}", FormatNodes(current),
+      FormatRedundancy(current), current.failure_tolerance,
       FormatBytes(std::max<double>(current.shard_totals.GetInteger(0, 1), 0)),
-      FormatLowDiskSpace(current.nodes), current.backup_state,
+      FormatDamagedShards(current.damaged_shards), FormatLowDiskSpace(current.nodes),
+      current.backup_state,
       current.are_repairs_paused ? "Repairs are PAUSED until kintsugi.resume_repairs()\n" : "",
       current.is_expiry_paused ? "Expiry is PAUSED until kintsugi.resume_expiry()\n" : "",
       FormatRepairs(current, previous));

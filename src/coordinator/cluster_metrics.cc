@@ -40,6 +40,7 @@ std::string FormatRedundancyGauges(const metadata::Snapshot& snapshot) {
   uint64_t redundant_count = 0;
   uint64_t degraded_count = 0;
   uint64_t unavailable_count = 0;
+  uint64_t damaged_count = 0;
   uint64_t missing_bytes = 0;
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
     if (IsShardDropped(snapshot, shard)) return;
@@ -47,6 +48,7 @@ std::string FormatRedundancyGauges(const metadata::Snapshot& snapshot) {
     ++(!is_available              ? unavailable_count
        : shard.HasAllPlacements() ? redundant_count
                                   : degraded_count);
+    damaged_count += shard.is_damaged ? 1 : 0;
     if (shard.HasAllPlacements()) return;
     missing_bytes +=
         (shard.placement_count - shard.GetActiveCount()) * snapshot.GetShardSize(shard.id);
@@ -62,6 +64,8 @@ std::string FormatRedundancyGauges(const metadata::Snapshot& snapshot) {
                      {{R"({state="redundant"})", redundant_count},
                       {R"({state="degraded"})", degraded_count},
                       {R"({state="unavailable"})", unavailable_count}}) +
+         FormatGauge("kintsugi_cluster_damaged_shards", "Shards whose placements have lost pages.",
+                     {{"", damaged_count}}) +
          FormatGauge("kintsugi_cluster_repairs", "Repairs and moves that have not ended.",
                      repair_counts) +
          FormatGauge("kintsugi_cluster_missing_bytes",

@@ -184,6 +184,7 @@ void StateMachine::OrderRestore(ShardId shard_id, NodeId node_id, const Witness&
   members.set_witness(witness);
   SetPlacements(shard_id, members, "it is being restored from a backup");
   EditShard(shard_id).state = ServiceState::kRestoring;
+  EditShard(shard_id).is_damaged = false;
 }
 
 }  // namespace kintsugi::metadata

@@ -5,7 +5,8 @@ import contextlib
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import run_kintsugi, wait_until
+from test_backup import query_with_timeout, start_backup
 from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, flip_bit,
                               get_shard_path, list_active_nodes, start_pair, trim_log,
                               wait_for_file)
@@ -96,13 +97,16 @@ def test_a_sole_placement_is_repaired_once_its_damaged_table_is_truncated(start_
     assert cluster.query("SELECT id FROM notes") == [(1,)]
 
 
-def damage_table_of_sole_placement(start_cluster, page_number=500, **settings):
+def damage_table_of_sole_placement(start_cluster, page_number=500, backup_directory=None,
+                                   **settings):
     """Returns once a repair has refused to give up the page, which the killed follower has."""
     cluster = start_pair(start_cluster, workers=3, racks=3, cache_size_bytes=1 << 20,
                          repair_grace_ms=200, **settings)
     shard_id, leader, follower = create_shard(cluster)
     path = wait_for_checkpoint(cluster, leader, shard_id)
     wait_for_checkpoint(cluster, follower, shard_id)
+    if backup_directory:
+        start_backup(cluster, backup_directory)
     flip_bit(path, page_number=page_number)
     cluster.kill(follower)
     wait_until(lambda: cluster.query(
@@ -128,6 +132,25 @@ def test_a_damaged_table_is_copied_once_its_former_worker_is_removed(start_clust
     wait_until(lambda: cluster.query("SELECT shard_id FROM kintsugi.shards WHERE is_damaged")
                == [(shard_id,)], timeout=60)
     assert cluster.query_value("SELECT sum(amount) FROM items WHERE id <= 100") == 100
+
+
+def test_a_shard_with_a_lost_page_is_reported_and_can_be_restored(start_cluster, tmp_path):
+    cluster, shard_id, _, follower = damage_table_of_sole_placement(start_cluster,
+                                                                    backup_directory=tmp_path)
+
+    def get_reports():
+        return (cluster.get_metrics("coordinator-1").get("kintsugi_cluster_damaged_shards"),
+                "DAMAGED" in run_kintsugi("status", "--dir", cluster.directory).stdout)
+
+    cluster.query("SELECT kintsugi.remove_worker(%s)", [follower])
+    wait_until(lambda: cluster.query("SELECT shard_id FROM kintsugi.shards WHERE is_damaged"))
+    damaged_reports = get_reports()
+    query_with_timeout(cluster, "SELECT kintsugi.restore_shard(%s, confirm => true)", [shard_id])
+    assert cluster.query_value(SUM_QUERY) == ROW_COUNT
+    wait_until(lambda: len(list_active_nodes(cluster, shard_id)) == 2)
+    assert cluster.query_value("SELECT is_consistent FROM kintsugi.verify_placements() "
+                               "WHERE shard_id = %s", [shard_id])
+    assert [damaged_reports, get_reports()] == [(1, True), (0, False)]
 
 
 def test_a_table_with_a_lost_page_is_not_rewritten_and_can_be_truncated(start_cluster):
