@@ -80,7 +80,13 @@ void AdvanceEpoch(Shard& shard, LogIndex index) {
   shard.repair_id = 0;
   shard.evicted_node_id = 0;
   shard.is_swap_requested = false;
-  shard.members.set_witness({});
+  if (shard.members.HasWitness()) {
+    // It may have the only copy of writes, which an operator's choice can still fetch. A lost entry
+    // may have replaced it, so no log of an earlier generation suffices for a takeover.
+    Witness witness = shard.members.witness();
+    witness.min_position = {index, 0};
+    shard.members.set_witness(witness);
+  }
   shard.is_unconfirmed = true;
   shard.intact_incarnation = 0;  // A lost entry may have accepted another disk.
   shard.is_rebuildable = false;  // A lost entry may have admitted a write.

@@ -71,6 +71,7 @@ Status StateMachine::ConfirmShards(const ShardConfirmations& confirmations) {
 void StateMachine::ConfirmShard(const ShardConfirmation& confirmation) {
   const ShardId id = confirmation.shard_id();
   Members members = state_.FindShard(id)->members;
+  members.set_witness({});
   if (confirmation.outcome() == ShardConfirmation::COMPARE) {
     for (Member& placement : members.placements()) placement.incarnation = 0;
   } else if (confirmation.outcome() == ShardConfirmation::ADOPT) {

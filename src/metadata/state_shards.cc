@@ -380,13 +380,17 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
     return MakeError(sqlstate::kSerializationFailure, "the placements of shard {} have changed",
                      shard->id);
   }
+  // Incarnation 0 makes the worker load and confirm the placement as after a restart.
+  Members members = {Member{node->id, 0}};
+  // A former placement first fetches the witness's entries.
+  if (shard->MayTakeOver(node->id) && shard->members.witness().node_id != node->id) {
+    members.set_witness(shard->members.witness());
+  }
   // A worker without a copy starts with an empty shard.
   if (!shard->IsActiveOn(node->id) && !HasFormerPlacement(*shard, node->id)) {
     EditShard(acceptance.shard_id()).is_damaged = false;
   }
-  // Incarnation 0 makes the worker load and confirm the placement as after a restart.
-  SetPlacements(acceptance.shard_id(), {Member{node->id, 0}},
-                "an operator accepted the loss of data");
+  SetPlacements(acceptance.shard_id(), members, "an operator accepted the loss of data");
   EditShard(acceptance.shard_id()).state = ServiceState::kServing;
   EditShard(acceptance.shard_id()).is_unconfirmed = false;
   EditShard(acceptance.shard_id()).is_rebuildable = acceptance.is_rebuildable();

@@ -6,6 +6,11 @@ namespace kintsugi::replication {
 
 bool PlacementHealth::HasDiverged() const { return !is_damaged_ && IsDivergence(fault_); }
 
+bool PlacementHealth::HasTransientFault() const {
+  return !fault_.ok() &&
+         (fault_.error().sqlstate.starts_with("53") || fault_.error().sqlstate.starts_with("58"));
+}
+
 bool PlacementHealth::ChooseCopy() {
   if (NeedsCopy() || fault_.ok()) return NeedsCopy();
   return std::exchange(has_tried_log_repair_, !has_tried_log_repair_);

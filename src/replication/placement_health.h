@@ -21,6 +21,8 @@ class PlacementHealth {
   PageFault page_fault() const { return page_fault_; }
   // Whether fault() satisfies IsDivergence(), and no known damage explains it.
   bool HasDiverged() const;
+  // Whether fault() is the machine's and not the data's: a full disk, or an I/O error.
+  bool HasTransientFault() const;
   // Whether another fault was XX001. That lasts through ClearFault() and restarts, until the file
   // is replaced.
   bool is_damaged() const { return is_damaged_; }

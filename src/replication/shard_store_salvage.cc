@@ -7,11 +7,6 @@ namespace {
 
 constexpr int64_t kRetryIntervalUs = kMicrosecondsPerSecond;
 
-// Whether the failure is the machine's and not the entry's: a full disk, or an I/O error.
-bool IsTransient(const Status& fault) {
-  return fault.error().sqlstate.starts_with("53") || fault.error().sqlstate.starts_with("58");
-}
-
 Status CheckpointFile(storage::ShardFile& file) { return file.Checkpoint(); }
 
 }  // namespace
@@ -29,7 +24,7 @@ bool ShardStore::Salvage(Epoch epoch) {
   if (!health_.fault().ok()) {
     const Lsn failed_lsn = health_.failed_lsn();
     const bool is_caused_by_entry =
-        failed_lsn != 0 && !IsTransient(fault()) && !core().file.NeedsPageRecovery();
+        failed_lsn != 0 && !health_.HasTransientFault() && !core().file.NeedsPageRecovery();
     if (is_caused_by_entry && std::exchange(skipped_lsn_, failed_lsn) == failed_lsn) {
       LOG_ERROR("discarding the end of a log", "shard_id", shard_id_, "first_lsn", failed_lsn,
                 "last_lsn", last_lsn(), "reason", health_.fault().ToString());

@@ -201,7 +201,8 @@ bool Placement::FetchWitnessLog() {
   }
   if (takeover_->Poll()) return true;
   if (takeover_->has_gap()) {
-    LOG_WARNING("the witness's log does not continue the backup's", "shard_id", store_.shard_id());
+    LOG_WARNING("the witness's log does not continue this placement's", "shard_id",
+                store_.shard_id());
   }
   return takeover_->has_gap();
 }
@@ -259,7 +260,7 @@ void Placement::UpdateWitnessLog() {
 // it serves whatever it can read.
 void Placement::RecoverFromFault() {
   UpdateRole();
-  if (!protocol_.MayServeDespiteFault() && !MayReplaceDownPeers()) return;
+  if (!protocol_.MayServeDespiteFault() && !MayReplaceDownPeers() && !MayRetryForTakeover()) return;
   const int64_t now_us = host_.GetRunningTimeUs();
   if (now_us < fault_retry_time_us_) return;
   fault_retry_time_us_ = now_us + kFaultRetryIntervalUs;
@@ -327,7 +328,10 @@ bool Placement::StepDivergenceVote() {
 }
 
 bool Placement::StepProtocol() {
-  if (protocol_.NeedsSalvage() && !store_.Salvage(config().epoch())) return true;
+  if (protocol_.NeedsSalvage()) {
+    if (!store_.is_salvaging() && !FetchWitnessLog()) return true;
+    if (!store_.Salvage(config().epoch())) return true;
+  }
   PlacementProtocol::Input input = {
       .now_us = host_.GetRunningTimeUs(),
       .last_entry_epoch = store_.log().last_epoch(),
@@ -361,7 +365,7 @@ bool Placement::StepProtocol() {
   // meanwhile.
   const bool may_be_held =
       leader_ && !output.proposal->is_cooperative() && host_.cluster().is_suspected;
-  if (leaves_one_placement && IsWitnessRunning()) {
+  if (leaves_one_placement && IsWitnessRunning() && !protocol_.NeedsSalvage()) {
     // This sole placement has restarted. A new witness might not get all earlier entries.
     *output.proposal->mutable_members()->mutable_witness() = config().members().witness();
   } else if (leaves_one_placement && !may_be_held && HasWitnessCandidate()) {
@@ -461,6 +465,19 @@ bool Placement::IsTakeoverCandidate() const {
   return absl::c_linear_search(config().takeover_node_ids(), host_.cluster().own_node_id);
 }
 
+bool Placement::IsLeaderLost() const {
+  return config().is_distrusted() || host_.GetRunningTimeUs() < leader_fault_expiry_time_us_ ||
+         (host_.cluster().HasNodeFailed(members().leader().node_id) &&
+          !host_.cluster().HasNodeFailed(host_.cluster().own_node_id));
+}
+
+bool Placement::MayRetryForTakeover() const {
+  const replication::PlacementHealth& health = store_.health();
+  return !is_active() && IsTakeoverCandidate() && IsLeaderLost() && health.HasTransientFault() &&
+         !health.is_damaged() &&
+         health.page_fault() == replication::PlacementHealth::PageFault::kNone;
+}
+
 bool Placement::ReportRecoveryFault() {
   if (!is_active() || store_.health().recovery_fault().ok()) return false;
   const int64_t now_us = host_.GetRunningTimeUs();
@@ -479,11 +496,7 @@ bool Placement::ReportRecoveryFault() {
 NextPoll Placement::StepTakeover() {
   if (is_active() || !IsTakeoverCandidate() || protocol_.has_proposed()) return NextPoll::kNever;
   const bool is_healthy = store_.fault().ok() && !store_.health().is_damaged();
-  const bool is_leader_lost = config().is_distrusted() ||
-                              host_.GetRunningTimeUs() < leader_fault_expiry_time_us_ ||
-                              (host_.cluster().HasNodeFailed(members().leader().node_id) &&
-                               !host_.cluster().HasNodeFailed(host_.cluster().own_node_id));
-  if (!is_healthy || (!IsTakingOver() && !is_leader_lost)) {
+  if (!is_healthy || (!IsTakingOver() && !IsLeaderLost())) {
     takeover_ = nullptr;
     return NextPoll::kOnHeartbeat;
   }

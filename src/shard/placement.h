@@ -81,8 +81,8 @@ class Placement {
   void StopFollowing();
   void FollowAsTarget(RepairId repair_id);
 
-  // For a placement that is being restored: appends the witness's entries if they continue its log.
-  // Call it repeatedly in one epoch, until it returns true.
+  // For a placement that an operator has restored or chosen: appends the witness's entries if they
+  // continue its log. Call it repeatedly in one epoch, until it returns true.
   bool FetchWitnessLog();
 
   // Sends a result of PlacementProtocol::MakeProposal().
@@ -107,6 +107,9 @@ class Placement {
   // A leader that loses witness after witness is cut off from the workers, and commits nothing.
   void NoteWitnessReplacement();
   bool IsTakeoverCandidate() const;
+  bool IsLeaderLost() const;
+  // No repair clears the fault of a former placement once the leader is lost.
+  bool MayRetryForTakeover() const;
   // Lets the former placements replace this sole one. Returns whether it cannot recover.
   bool ReportRecoveryFault();
   NextPoll StepTakeover();

@@ -250,8 +250,9 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
   } else if (has_inactive_copy) {
     loss = "every write acknowledged since that placement became inactive is lost";
   }
-  return fmt::format("{} becomes the only active placement of shard {}: {}.", node.name, shard.id,
-                     loss);
+  return fmt::format(
+      "{} becomes the only active placement of shard {}: {}.{}", node.name, shard.id, loss,
+      has_inactive_copy && shard.MayTakeOver(node.id) ? DescribeWitness(snapshot, shard) : "");
 }
 
 // Whether Shard::newest_copy_node_id covers every worker that is up.

@@ -338,13 +338,13 @@ Result<PreparedRestore> PrepareShardRestore(const backup::Archive& archive,
   return prepared;
 }
 
-// Fails unless the shard has lost all its placements.
+// Fails unless the shard has lost all its placements, or pages of each.
 Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard& shard) {
   const metadata::Snapshot& snapshot = *call.context.snapshot();
   for (const Member& placement : shard.members.placements()) {
     const NodeId node_id = placement.node_id;
     if (snapshot.FindNode(node_id)->is_up && shard.state == ServiceState::kServing &&
-        snapshot.GetPlacementFault(shard.id, node_id).empty()) {
+        !shard.is_damaged && snapshot.GetPlacementFault(shard.id, node_id).empty()) {
       return MakeError(sqlstate::kObjectNotInPrerequisiteState,
                        "shard {} needs no restore: its active placement on {} is intact", shard.id,
                        snapshot.GetNodeName(node_id));
@@ -367,20 +367,13 @@ Result<NodeId> ChooseRestoreTarget(const AdminCall& call, const metadata::Shard&
 // whose workers will return with all their writes.
 Status CheckShardIsNamed(const AdminCall& call, const metadata::Shard& shard) {
   if (!call.has_read_system_relation || shard.IsDistrusted()) return {};
-  return MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                   "shard {0} may still have all its writes ({1}), and the restore would overwrite "
-                   "them. If its disks are lost, name it in a statement that reads no system view: "
-                   "SELECT kintsugi.restore_shard({0}, confirm => true)",
-                   shard.id, call.context.snapshot()->DescribeUnavailability(shard));
-}
-
-std::string DescribeWitness(const metadata::Snapshot& snapshot, const metadata::Shard& shard) {
-  if (!shard.members.HasWitness()) return "";
-  const metadata::Node& node = *snapshot.FindNode(shard.members.witness().node_id);
-  if (node.incarnation != shard.members.witness().incarnation) return "";
-  return fmt::format(" Its witness {} {}.", node.name,
-                     node.is_up ? "adds the later writes, if its log continues the backup's"
-                                : "has later writes, but is down");
+  return MakeError(
+      sqlstate::kObjectNotInPrerequisiteState,
+      "shard {0} may still have all its writes ({1}), and the restore would overwrite "
+      "them. If its disks are lost, name it in a statement that reads no system view: "
+      "SELECT kintsugi.restore_shard({0}, confirm => true)",
+      shard.id,
+      shard.is_damaged ? "it is damaged" : call.context.snapshot()->DescribeUnavailability(shard));
 }
 
 // A restored shard applies the later schema changes before its first request.

@@ -58,6 +58,15 @@ Result<metadata::Node> FindNode(const AdminCall& call, const types::Value& name,
                    role == NodeRole::kWorker ? "worker" : "coordinator", name.bytes());
 }
 
+std::string DescribeWitness(const metadata::Snapshot& snapshot, const metadata::Shard& shard) {
+  if (!shard.members.HasWitness()) return "";
+  const metadata::Node& node = *snapshot.FindNode(shard.members.witness().node_id);
+  if (node.incarnation != shard.members.witness().incarnation) return "";
+  return fmt::format(" Its witness {} {}.", node.name,
+                     node.is_up ? "adds the later writes, if its log continues that copy's"
+                                : "has later writes, but is down");
+}
+
 Task<std::string> DescribeUndecidedTransactions(AdminCall& call, ShardId shard_id) {
   // A silent shard must not delay the recovery of another.
   constexpr int64_t kTimeoutUs = 2 * kMicrosecondsPerSecond;

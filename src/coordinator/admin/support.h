@@ -41,6 +41,10 @@ Result<metadata::Node> FindNode(const AdminCall& call, const types::Value& name,
 // `text` is a value of the distribution column of `table`, in its text form.
 Result<uint64_t> HashDistributionValue(const catalog::Table& table, const types::Value& text);
 
+// For the report of a loss on `shard`: a sentence about the log of its witness, with a leading
+// space, or "" if there is none.
+std::string DescribeWitness(const metadata::Snapshot& snapshot, const metadata::Shard& shard);
+
 // For the report of a loss on `shard_id`: a sentence about the transactions that other shards have
 // prepared and that it decides, with a leading space, or "" if there are none.
 Task<std::string> DescribeUndecidedTransactions(AdminCall& call, ShardId shard_id);

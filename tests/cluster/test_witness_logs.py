@@ -1,0 +1,89 @@
+"""The writes that only a witness has survive the faults and calls that precede a takeover."""
+
+import contextlib
+import shutil
+
+import psycopg
+import pytest
+
+from background_session import open_sessions
+from harness import wait_until
+from node_proxy import NodeProxy
+from open_bugs import expect_fixed, mark_open_bug
+from test_disk_limits import restart_on_volume  # noqa: F401
+from test_filled_disks import VOLUME_BYTES, fill_volume
+from test_shard_files import (SUM_QUERY, accept_data_loss, create_shard, list_active_nodes,
+                              wait_for_unavailability)
+from test_witnesses import ROW_COUNT, start_degraded, wait_for_takeover, wait_for_witness
+
+
+@pytest.mark.parametrize("has_empty_leader", [False, True])
+def test_the_witness_keeps_its_log_through_a_declared_loss(start_cluster, has_empty_leader):
+    cluster, shard_id, sole, former = start_degraded(start_cluster)
+    witness = wait_for_witness(cluster, shard_id)
+    cluster.kill(sole, "coordinator-2", "coordinator-3")
+    cluster.start_node("coordinator-2", lost_coordinator="coordinator-3")
+    if has_empty_leader:
+        shutil.rmtree(cluster.get_node(sole)["data_directory"])
+        cluster.start_node(sole)
+    cluster.start_node(former)
+    wait_until(lambda: cluster.query_value(
+        "SELECT min(epoch) > 1 << 30 FROM kintsugi.placements WHERE shard_id = %s", [shard_id]),
+        description="a new generation")
+    wait_for_unavailability(cluster, shard_id, "empty disk" if has_empty_leader else "")
+    # Lost metadata may have replaced the witness, so only an operator can rely on it.
+    assert list_active_nodes(cluster, shard_id) == [sole]
+    report = accept_data_loss(cluster, shard_id, former)
+    assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+    assert f"Its witness {witness[0]} adds" in report
+    cluster.query("UPDATE items SET amount = 3; SELECT kintsugi.resume_repairs()")
+    wait_until(lambda: len(list_active_nodes(cluster, shard_id)) == 2)
+    assert cluster.query_value(SUM_QUERY) == 3 * ROW_COUNT
+
+
+def test_a_former_placement_takes_over_after_its_disk_was_full(start_cluster,
+                                                               restart_on_volume):  # noqa: F811
+    cluster = start_cluster(workers=3, racks=3, balance_leaders=False, failure_timeout_ms=3000)
+    restart_on_volume(cluster, cluster.get_node_names("worker"), VOLUME_BYTES)
+    shard_id, sole, former = create_shard(cluster, row_count=ROW_COUNT)
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    filler = fill_volume(cluster, former)
+
+    def is_deactivated_by_write():
+        with contextlib.suppress(psycopg.errors.DiskFull):
+            cluster.query("UPDATE items SET amount = 1 WHERE id = 1")
+        return list_active_nodes(cluster, shard_id) == [sole]
+
+    wait_until(is_deactivated_by_write)
+    wait_for_witness(cluster, shard_id)
+    cluster.query("UPDATE items SET amount = 2")
+    filler.unlink()
+    cluster.kill(sole)
+    wait_for_takeover(cluster, shard_id, former)
+    assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+
+
+@mark_open_bug("replaced-witness-discards-its-log", is_strict=True)
+def test_a_replaced_witness_keeps_its_log_until_its_successor_has_it(start_cluster):
+    cluster = start_cluster(workers=4, racks=4, balance_leaders=False, failure_timeout_ms=1000)
+    with contextlib.ExitStack() as stack:
+        proxies = [stack.enter_context(contextlib.closing(NodeProxy(cluster, name)))
+                   for name in cluster.get_node_names("worker")]
+        cluster.wait_for_redundancy()
+        shard_id, sole, former = create_shard(cluster, row_count=ROW_COUNT)
+        cluster.query("SELECT kintsugi.pause_repairs()")
+        cluster.kill(former)
+        cluster.query("UPDATE items SET amount = 2")
+        _, epoch = wait_for_witness(cluster, shard_id)
+        [writer] = stack.enter_context(open_sessions(cluster, 1))
+        for proxy in proxies:
+            proxy.blocked_names.add(sole)
+        writer.start_statement("UPDATE items SET amount = 2 WHERE id = 1")
+        wait_for_witness(cluster, shard_id, epoch + 1)
+        cluster.kill(sole)
+        cluster.start_node(former)
+        wait_until(lambda: cluster.query_value(
+            "SELECT is_up FROM kintsugi.nodes WHERE node_name = %s", [former]))
+        if list_active_nodes(cluster, shard_id) != [former]:
+            accept_data_loss(cluster, shard_id, former)
+        expect_fixed(cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT, "the update is lost")
