@@ -3,6 +3,7 @@
 import contextlib
 import re
 import resource
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -68,21 +69,47 @@ def test_a_subscription_command_fails_without_room_for_its_thread(cluster):
     assert cluster.query_value("SELECT 1") == 1
 
 
-@pytest.mark.parametrize("limit", [resource.RLIMIT_DATA, resource.RLIMIT_AS], ids=["data", "as"])
-def test_a_node_that_starts_under_a_limit_returns_free_addresses(cluster, limit):
-    def read_data_bytes():
-        status = Path(f"/proc/{cluster.get_node('coordinator-1')['pid']}/status").read_text()
-        return int(re.search(r"VmData:\s*(\d+)", status)[1]) << 10
+def read_data_bytes(cluster):
+    status = Path(f"/proc/{cluster.get_node('coordinator-1')['pid']}/status").read_text()
+    return int(re.search(r"VmData:\s*(\d+)", status)[1]) << 10
 
-    if read_data_bytes() > 1 << 40:
+
+def restart_under_limit(cluster, limit):
+    if read_data_bytes(cluster) > 1 << 40:
         pytest.skip("a sanitizer's shadow memory counts toward the limit")
     cluster.kill("coordinator-1")
     run_kintsugi("cluster", "start-node", "--dir", cluster.directory, "coordinator-1",
                  preexec_fn=lambda: resource.setrlimit(limit, (16384 * MIB,) * 2))
     cluster.query("SELECT 1")
-    initial_bytes = read_data_bytes()
+
+
+@pytest.mark.parametrize("limit", [resource.RLIMIT_DATA, resource.RLIMIT_AS], ids=["data", "as"])
+def test_a_node_that_starts_under_a_limit_returns_free_addresses(cluster, limit):
+    restart_under_limit(cluster, limit)
+    initial_bytes = read_data_bytes(cluster)
     allocate_and_free(cluster, 2, 200 * MIB)
-    wait_until(lambda: read_data_bytes() < initial_bytes + 200 * MIB, 10, "unmapped addresses")
+    wait_until(lambda: read_data_bytes(cluster) < initial_bytes + 200 * MIB, 10,
+               "unmapped addresses")
+
+
+def test_a_burst_of_log_lines_does_not_hang_a_node_under_a_limit(cluster):
+    """The log's thread then frees a large block before it has ever allocated."""
+    restart_under_limit(cluster, resource.RLIMIT_DATA)
+    with cluster.connect() as connection:
+        address = (connection.info.host, connection.info.port)
+    for _ in range(10):
+        with contextlib.ExitStack() as stack:
+            clients = [stack.enter_context(socket.create_connection(address, timeout=20))
+                       for _ in range(400)]
+            cluster.query("SELECT 1")
+            cluster.pause("coordinator-1")
+            for client in clients:
+                client.sendall(b"GET / HTTP/1.1\r\n\r\n")
+            cluster.resume("coordinator-1")
+            for client in clients:
+                with contextlib.suppress(ConnectionResetError):
+                    client.recv(1)
+        assert cluster.query_value("SELECT 1") == 1
 
 
 @mark_open_bug("retained-address-space-aborts-nodes")

@@ -29,7 +29,7 @@ bool HasResourceLimit(int resource) {
 void ChooseAllocatorOptions() {
   if (mallctl == nullptr) return;
   returns_addresses = HasResourceLimit(RLIMIT_DATA) || HasResourceLimit(RLIMIT_AS);
-  if (returns_addresses) malloc_conf = "narenas:1,oversize_threshold:0,retain:false";
+  if (returns_addresses) malloc_conf = "narenas:1,oversize_threshold:0,retain:false,dss:disabled";
 }
 
 // The constructors of shared libraries already allocate.
@@ -41,6 +41,14 @@ bool UnmapLargeRange(extent_hooks_t* /*hooks*/, void* address, size_t size_bytes
                      unsigned arena_index) {
   return size_bytes < kMinUnmappedBytes ||
          default_hooks->dalloc(default_hooks, address, size_bytes, is_committed, arena_index);
+}
+
+// Returns false, which permits the merge. The default hook would initialize the thread's cache, and
+// so allocate, while jemalloc holds the arena's mutex. It refuses only ranges from sbrk.
+bool PermitMerge(extent_hooks_t* /*hooks*/, void* /*first_address*/, size_t /*first_bytes*/,
+                 void* /*second_address*/, size_t /*second_bytes*/, bool /*is_committed*/,
+                 unsigned /*arena_index*/) {
+  return false;
 }
 
 }  // namespace
@@ -57,6 +65,7 @@ void ConfigureAllocator() {
   }
   limited_hooks = *default_hooks;
   limited_hooks.dalloc = UnmapLargeRange;
+  limited_hooks.merge = PermitMerge;
   extent_hooks_t* hooks = &limited_hooks;
   mallctl("arena.0.extent_hooks", nullptr, nullptr, &hooks, pointer_bytes);
 }
