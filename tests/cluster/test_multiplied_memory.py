@@ -204,6 +204,7 @@ def test_a_full_catalog_can_shrink(cluster):
     f"ALTER TABLE items ADD CHECK (content <> {LARGE_CONSTANT}); UPDATE items SET content = ''",
     f"ALTER TABLE items ALTER content TYPE text USING nullif(content, {LARGE_CONSTANT})",
     f"CREATE INDEX ON items (id) WHERE content <> {LARGE_CONSTANT}",
+    f"ALTER TABLE items ADD body text DEFAULT {LARGE_CONSTANT}",
 ])
 def test_a_definition_counts_once_for_each_shard(cluster, statement):
     create_table(cluster, "items", shard_count=32)

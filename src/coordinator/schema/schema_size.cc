@@ -47,13 +47,18 @@ TableSize MeasureTable(const catalog::Catalog& catalog, const catalog::Table& ta
   const int64_t parsed_bytes = database.ok() && (*database)->ExecuteScript(script).ok()
                                    ? (*database)->MeasureSchemaBytes()
                                    : 0;
+  // The step that adds a column has the value of the earlier rows as a literal, of up to double size.
+  int64_t literal_bytes = 0;
+  for (const catalog::Column& column : table.columns())
+    literal_bytes += 2 * std::ssize(column.initial_value());
+  const int64_t text_bytes = std::ssize(script) + literal_bytes;
   const int64_t ordinary_bytes =
       kOrdinaryDefinitionBytes *
       (table.columns_size() + table.indexes_size() + table.constraints_size() +
        std::ssize(catalog.GetReferencingConstraints(table.id())));
   return {
-      .open_bytes = kParsedCopyCount * parsed_bytes + kTextCopyCount * std::ssize(script),
-      .closed_bytes = kTextCopyCount * std::max<int64_t>(std::ssize(script) - ordinary_bytes, 0)};
+      .open_bytes = kParsedCopyCount * (parsed_bytes + literal_bytes) + kTextCopyCount * text_bytes,
+      .closed_bytes = kTextCopyCount * std::max<int64_t>(text_bytes - ordinary_bytes, 0)};
 }
 
 // An upper bound of MeasureTable, without expressions.
