@@ -17,6 +17,7 @@ using Kind = Change::Kind;
 struct MergedRow {
   Kind kind = Kind::kInsert;
   Tuple values;
+  bool is_new = false;  // Its first change is an insert, and no delete has followed.
 };
 
 // Takes each value that `row` omits from `previous_row`, where that is not a placeholder.
@@ -52,11 +53,14 @@ class TableChanges {
   bool Add(Kind kind, Tuple values) {
     const auto [entry, is_new] = indexes_.try_emplace(EncodeKey(*table_, values), rows_.size());
     if (is_new || table_->key_indexes.empty()) {
-      rows_.push_back({kind, std::move(values)});
+      rows_.push_back({kind, std::move(values), kind == Kind::kInsert});
       return true;
     }
     MergedRow& row = rows_[entry->second];
     if (kind == Kind::kDelete) {
+      // The key is the target's own, so the source may have had an older row with it.
+      if (std::exchange(row.is_new, false) && table_->source->has_full_identity)
+        transient_rows_.push_back(row.values);
       row.kind = kind;
     } else if ((kind == Kind::kInsert) != (row.kind == Kind::kDelete)) {
       return false;
@@ -92,11 +96,16 @@ class TableChanges {
   }
 
  private:
+  static std::vector<const Tuple*> ListAddresses(const std::vector<Tuple>& rows) {
+    std::vector<const Tuple*> addresses;
+    addresses.reserve(rows.size());
+    for (const Tuple& row : rows) addresses.push_back(&row);
+    return addresses;
+  }
+
   Status DeleteReplacedRows(BlockingClient& client) const {
-    std::vector<const Tuple*> rows;
-    rows.reserve(replaced_rows_.size());
-    for (const Tuple& row : replaced_rows_) rows.push_back(&row);
-    return DeleteRows(client, *table_, rows);
+    RETURN_IF_ERROR(CheckKeysAreAbsent(client, *table_, ListAddresses(transient_rows_)));
+    return DeleteRows(client, *table_, ListAddresses(replaced_rows_));
   }
 
   std::vector<const Tuple*> ListRows(Kind kind) const {
@@ -109,7 +118,8 @@ class TableChanges {
 
   const TargetTable* table_;
   std::vector<MergedRow> rows_;
-  std::vector<Tuple> replaced_rows_;  // Deleted, and then inserted again.
+  std::vector<Tuple> replaced_rows_;   // Deleted, and then inserted again.
+  std::vector<Tuple> transient_rows_;  // Inserted, and then deleted.
   std::unordered_map<std::string, size_t> indexes_;
 };
 

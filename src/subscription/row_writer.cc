@@ -413,6 +413,13 @@ Status UpdateRow(BlockingClient& client, const TargetTable& table, const Tuple& 
       .detail = DescribeRow(table, old_row)};
 }
 
+Status CheckKeysAreAbsent(BlockingClient& client, const TargetTable& table, TupleList rows) {
+  if (rows.empty()) return {};
+  ASSIGN_OR_RETURN(const QueryResult found, QueryByKeys(client, table, rows, "SELECT 1"));
+  if (found.rows.empty()) return {};
+  return MakeError(sqlstate::kNoDataFound, "the key of an inserted row already exists");
+}
+
 Status DeleteRows(BlockingClient& client, const TargetTable& table, TupleList rows) {
   if (rows.empty()) return {};
   if (table.key_indexes.empty()) return DeleteRowsWithoutKey(client, table, rows);

@@ -22,6 +22,9 @@ Status ReplaceRows(BlockingClient& client, const TargetTable& table, TupleList r
 // that equal `old_row`.
 Status UpdateRow(BlockingClient& client, const TargetTable& table, const Tuple& old_row,
                  const Tuple& new_row);
+// Fails with P0002 if the table has the key of one of `rows`.
+Status CheckKeysAreAbsent(BlockingClient& client, const TargetTable& table, TupleList rows);
+
 // A key may be missing, since its insert may have been merged. Without a key, it deletes one equal
 // row for each of `rows`, or fails with P0002.
 Status DeleteRows(BlockingClient& client, const TargetTable& table, TupleList rows);
