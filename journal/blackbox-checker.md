@@ -211,3 +211,11 @@ has no active placement. Checking merely that it has no *sole* placement is unso
 Not taken over: power losses, by shutting down an ext4 image for each node. They need loop devices and mounts, and the simulator drops unsynced writes too.
 
 On 0.5.0, 12 rounds recorded 287,003 operations under 199 faults, with 701 finished and 294 abandoned repairs, and no violation.
+
+## An independent audit of 0.7.0
+
+A model that had not written the system updated the list of promises, and checked its own record of clients' requests against them, at 46c570f0. Thirteen runs recorded 468,000 operations under kills, pauses, partitions,
+power losses, I/O errors, and old and empty disks, and had no violation. The checker reported all 21 errors that were planted in a record. It covers lost, duplicate, refused and stale writes, equal placements, the 2 s and 10 s bounds,
+row locks within one key, queues, write skew, migrations, splits, global indexes and the cause of each `55000`. It does not cover latency, the detector, clock faults, damaged pages, large shards, backups or SQL's results.
+
+Its six finds all came from reading the code. Three lost a witness's writes, each only with two faults and an operator's call, which no random run combined.
