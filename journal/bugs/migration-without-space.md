@@ -1,4 +1,4 @@
-# A shard whose leader had no space for a committed migration stopped (partly fixed)
+# A shard whose leader had no space for a committed migration stopped
 
 **Found by** a model, from the [treatment of failed steps](simulated-placement-faults.md).
 
@@ -12,7 +12,9 @@ Two things differ now: each worker [reserves](migrations-share-free-space.md) th
 
 **Cost.** The swap waits for the balancer's next round, up to 5 s. The former leader then cannot replay the migration, and is replaced like any full follower.
 
-**What remains.** If no placement has the space, the converted table cannot have its new content anywhere, and gets `53100`. Single statements on the shard's other tables run on the old schema,
-but transactions get `53100` too.
+**If no placement has the space.** Short statements on the shard's other tables already ran on the old schema, but transactions got `53100` too. They now run there as well. One whose own table the pending
+migration changes gets `40001` if it spans that. With this allowed for every pending migration, not only a failed one, 120 seeds of the simulator had no violation.
 
-**Tests.** `test_a_follower_replaces_a_leader_without_space_for_a_migration`. `test_transactions_use_other_tables_while_no_placement_has_space_for_a_migration` is expected to fail.
+**What remains.** The converted table then has no space for its new content on any placement, and gets `53100` until it has. So do long writes of the shard's other tables. That is the [limit of a full disk](../../docs/limits.md#a-nearly-full-disk).
+
+**Tests.** `test_a_follower_replaces_a_leader_without_space_for_a_migration` and `test_transactions_use_other_tables_while_no_placement_has_space_for_a_migration`.

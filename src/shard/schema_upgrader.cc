@@ -142,9 +142,10 @@ Step SchemaUpgrader::FailRequest(const PendingRequest& request) {
 
 bool SchemaUpgrader::CanRunOnOldSchema(const PendingRequest& request) const {
   const rpc::Request& message = request.request;
-  // A migration would change the effect digests of a transaction's earlier writes.
-  if (request.needs_migration || message.has_transaction() || message.statement().sql().empty())
-    return false;
+  if (request.needs_migration || message.statement().sql().empty()) return false;
+  // A migration may change the effect digests of a transaction's earlier writes, which aborts it.
+  // That risk is better than the certain failure of a migration that has no space.
+  if (message.has_transaction() && !failure_.status.HasCode(sqlstate::kDiskFull)) return false;
   // Only a write on the event loop is repeated after a failure.
   if (message.has_write() && (request.is_long || request.HasLargeInput())) return false;
   return replication::CanDeferMigration(host_.cluster(), context_.colocation_id,

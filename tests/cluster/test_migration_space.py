@@ -165,18 +165,21 @@ def test_a_follower_replaces_a_leader_without_space_for_a_migration(
     cluster.assert_placements_match()
 
 
-@mark_open_bug("migration-without-space", is_strict=True)
 def test_transactions_use_other_tables_while_no_placement_has_space_for_a_migration(
         start_cluster, restart_on_volume):  # noqa: F811
     cluster, _, filler_paths = fill_disks_before_migration(start_cluster, restart_on_volume,
                                                            fills_follower=True)
     with cluster.connect() as connection:
-        assert connection.execute("UPDATE invoices SET id = 2 RETURNING id").fetchall() == [(2,)]
-        sqlstate = get_sqlstate(connection, "BEGIN; UPDATE invoices SET id = 3; COMMIT")
-    for path in filler_paths:
-        path.unlink()
-    assert wait_until(lambda: try_sum_lengths(cluster), 60) == 400 * 150000
-    expect_fixed(sqlstate is None, f"the transaction gets {sqlstate}")
+        connection.execute("BEGIN; UPDATE invoices SET id = id + 1; COMMIT")
+        # This one spans the migration.
+        connection.execute("BEGIN; UPDATE invoices SET id = id + 1")
+        for path in filler_paths:
+            path.unlink()
+        assert wait_until(lambda: try_sum_lengths(cluster), 60) == 400 * 150000
+        connection.execute("COMMIT")
+    assert cluster.query("TABLE invoices") == [(3,)]
+    cluster.wait_for_redundancy(timeout=60)
+    cluster.assert_placements_match()
 
 
 def fail_first_write(cluster, definition):
