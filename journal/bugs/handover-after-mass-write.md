@@ -23,7 +23,19 @@ A first prototype that held each response until the follower had replayed it hun
 
 It is not merged. The window is as long as before and only precedes the answer, so the test would pass with the bug still there. And every
 mass write would hold its shard's other writes twice as long. Serving during the replay needs the write's keys, which the follower knows only
-after it; that was not tried.
+after it.
+
+A third prototype served during the replay without those keys. It kept the write hidden until the follower had replayed it, as the second did. A write that a promoted follower is still replaying has then been seen by nobody,
+so the follower froze its last commit before the replay, and was to serve reads from that. With an `INSERT` of 500,000 indexed rows on a busy machine:
+
+| | the write | a read, and a write, after the leader's crash |
+|---|---|---|
+| without it, a crash after the answer, two runs | 3.2 and 3.6 s | 2.1 and 2.2 s |
+| with it, a crash after the answer, two runs | 6.6 and 7.1 s | 0.02 to 0.03 s |
+| with it, a crash during the replay, three runs | 4.4 to 7.0 s | 1.4 to 2.6 s |
+
+It failed. In the run that logged this, the new leader had the frozen commit, but owed its epoch's mark. It answers nothing before that entry has committed, and can log it only after the replay. Writes would
+wait in any case, and every mass write took twice as long.
 
 Two more designs were compared on paper, and neither was built:
 

@@ -34,8 +34,17 @@ V, the other workers and the remaining voters have received the same messages in
 
 If `nextval` answers in 1, it returns the same value in 2, which a client may already have. A larger skip does not help, because `setval` can go anywhere.
 
-This argument depends on the mark needing only one worker. If it needed k + 1, then k absent workers would not matter, but `nextval` would stop at its next mark whenever fewer were up, without any loss of
-metadata. A quorum that depends on the cluster's size would have to survive lost entries that change that size. That was not built.
+**No quorum of workers avoids this wait.** Assumed, as the product promises: `remove_worker` needs no answer from a worker that is down and has no active placement, and a cluster with one worker serves `setval` and `nextval`.
+Take any design, and any number of workers.
+
+1. No entry is lost. At time t all workers but W crash, and later X, Y and W do.
+2. The same, but between those crashes, lost entries deactivated and removed the other workers, so that the cluster had only W. Then `setval` and `nextval` returned the value v that the design would return next in 1.
+
+The other workers were down, and the third voter was cut off in both. So after their restart, and with Y's old disk, every node but W is in the same state in both. A design that answers in 1 returns v twice in 2. The second history needs W to have a placement of
+each shard. If the others have the last placement of one, the operator drops its tables or accepts their loss, which are lost entries too. Requiring a quorum for the removal would instead keep a cluster that has lost most of its workers from ever shrinking.
+
+**Attempt.** A prototype stored each mark on two workers if the cluster had at least three, and let `nextval` answer without one of them. It passed the test that is expected to fail. In history 2, which is
+`test_a_sequence_waits_for_the_only_worker_that_lost_entries_left`, it returned 4194305 a second time.
 
 ## A deciding shard that is lost during a commit
 
@@ -49,6 +58,10 @@ stale in 2 for the client that has seen T, and a read of the new ones is dirty i
 
 This holds for any decision that is stored on one of the transaction's shards, since that shard can be the lost one. It does not hold for every protocol. If D prepared too, and Raft stored the decision, only the
 loss of the voters' majority would block. That adds a Raft commit to each transaction on several shards, and limits them all to the rate of one log. It was not built.
+
+So no change of the recovery alone can end this wait, but it is not necessary. On paper, a protocol avoids it without Raft in the absence of faults: every shard prepares, then every shard stores that all have prepared, and only then does any show the writes.
+A shard that reaches neither the coordinator nor another shard proposes an outcome by compare-and-swap in Raft: commit if it has stored the second entry, and otherwise abort, after which it refuses that entry. An abort is then proposed only if nobody has shown the writes,
+and a commit only if all have prepared. It takes three rounds, as now, but three entries on every shard, and replaces the decision that snapshots, backups and splits read from the deciding shard. It was not built either.
 
 ## A sole placement without a witness
 
@@ -65,10 +78,10 @@ The tests are `test_a_draining_worker_is_a_witness_if_there_is_no_other` and `Su
 |---|---|
 | Three placements | It holds if the coordinators lose their memory too. While all keep running, they know the position of every acknowledged write, so that wait is [a choice](two-old-disks-outvote-third-placement.md). |
 | W's shards | It holds, given that a sole placement may serve without a witness. |
-| `nextval` | It holds only for a mark on one worker. A mark on two, whenever two are up, was not tried. |
+| `nextval` | The first argument holds only for a mark on one worker. The general one, and the attempt, came after this review. |
 | The deciding shard | It holds only for a decision that one shard stores alone. It omits a protocol without Raft: every shard prepares, and the transaction has committed once all have, unless its coordinator has first stored an abort on one. A live coordinator then always frees P, so the wait needs its failure too. That costs D one more entry, and was not tried. |
 | No witness | It holds if no worker accepts the entries, but not for the candidates that the primary passes over. |
 
 ## Expected to fail
 
-`tests/cluster/test_open_failover_issues.py` has a test for each wait that another design would avoid: the deciding shard and `nextval`.
+`tests/cluster/test_open_failover_issues.py` has a test for the deciding shard, and one for `nextval`.

@@ -111,3 +111,27 @@ def test_a_cyclic_sequence_repeats_no_value_after_a_declared_loss(start_cluster)
     wait_for_workers(cluster)
     assert cluster.query_value("SELECT to_regclass('lost')") is None
     assert cluster.query_value(draw) > max(lost_values)
+
+
+def test_a_sequence_waits_for_the_only_worker_that_lost_entries_left(start_cluster):
+    """No quorum of workers can replace this wait: see journal/bugs/waits-that-protect-data.md."""
+    cluster = start_cluster(workers=3)
+    cluster.query("CREATE SEQUENCE numbers")
+    draw = "SELECT nextval('numbers')"
+    removed_names = ["worker-1", "worker-2"]
+
+    def remove_workers():
+        for name in removed_names:
+            cluster.wait_for_redundancy()
+            cluster.kill(name)
+            wait_until(lambda: not cluster.query("SELECT FROM kintsugi.placements WHERE "
+                                                 "node_name = %s AND state = 'active'", [name]))
+            cluster.query("SELECT kintsugi.remove_worker(%s)", [name])
+
+    # The next value is the first after those that a generation skips.
+    lose_metadata(cluster, remove_workers, f"SELECT setval('numbers', {2**22})", draw,
+                  stopped_names=["worker-3"])
+    cluster.start_node(*removed_names)
+    wait_until(lambda: all(cluster.get_metrics(name)["kintsugi_ready"] for name in removed_names))
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="remove worker-3"):
+        cluster.query(draw)
