@@ -16,3 +16,13 @@ The right rows of a quarantined file must be written again by hand.
 
 **Review.** A model that had not written it looked for a proof of what remains, and found none: it is open, without an attempt. Two active placements can be compared before a call removes one of them, for one more read of each.
 An inactive one has another log position, so it cannot be compared, but its file could be kept while there is space.
+
+**Second fix.** An operator's call is only one of the ways in which a file goes: a drain, a rebalance and a failover with a copy do the same. So a worker now keeps every intact file that a copy replaces, or whose placement moves, as
+`<shard_id>-<number>.replaced` (`ReplacedFiles`). That needs no other worker, and reads nothing. The files of dropped tables and of split shards go at once, unless the worker was down then.
+It is a hard link: a rename before the installation would have left the shard without a file after a crash between the two. Files of earlier versions, the only known source of such differences, are now [compared automatically](reverted-page-is-served.md).
+
+**Its cost.** The kept files take up to an eighth of the available space for 7 days, and hold rows that have since been deleted. A copy that needs the last ninth of a worker's space waits until they expire or are deleted.
+
+**Its tests.** `test_replaced_files.py` and `ReplacedFilesTest`.
+
+**Left.** The wrong rows are served after such a copy, and nothing says that the kept file differs. On a nearly full disk, or after 7 days, that file is gone.

@@ -6,6 +6,7 @@
 
 #include "backup/metadata_archiver.h"
 #include "backup/restore_pinner.h"
+#include "coordinator/admin/placement_verifier.h"
 #include "coordinator/cluster_metrics.h"
 #include "coordinator/execution/dropped_groups.h"
 #include "coordinator/execution/loop_context.h"
@@ -81,6 +82,7 @@ class Coordinator::Implementation {
                                                               resources_.file_system);
     expiry_ = std::make_unique<ExpiryService>(*contexts.back());
     group_collector_ = std::make_unique<DroppedGroupCollector>(*contexts.back());
+    placement_verifier_ = std::make_unique<PlacementVerifier>(*contexts.back());
     definition_refresher_ = std::make_unique<DefinitionRefresher>(*contexts.back());
     subscriptions_ = std::make_unique<SubscriptionService>(*contexts.back());
     contexts.back()->metadata().AddListener([this, context = contexts.back()] {
@@ -127,6 +129,7 @@ class Coordinator::Implementation {
   std::unique_ptr<backup::RestorePinner> restore_pinner_;
   std::unique_ptr<ExpiryService> expiry_;
   std::unique_ptr<DroppedGroupCollector> group_collector_;
+  std::unique_ptr<PlacementVerifier> placement_verifier_;
   std::unique_ptr<DefinitionRefresher> definition_refresher_;
   std::unique_ptr<SubscriptionService> subscriptions_;
   std::unique_ptr<SqlServer> sql_server_;

@@ -281,6 +281,9 @@ class DescriptorCache final : public FileSystem {
   Status Rename(const std::string& from, const std::string& to) override {
     return table_->Move(from, &to);
   }
+  Status Link(const std::string& from, const std::string& to) override {
+    return file_system_.Link(from, to);
+  }
   Status Remove(const std::string& path) override { return table_->Move(path, nullptr); }
 
   Result<bool> Exists(const std::string& path) override { return file_system_.Exists(path); }

@@ -4,6 +4,10 @@
 
 namespace kintsugi {
 
+Status FileSystem::Link(const std::string& from, const std::string& to) {
+  return MakeError(sqlstate::kFeatureNotSupported, "cannot link {} to {}", from, to);
+}
+
 Result<std::string> FileSystem::ReadFile(const std::string& path) {
   ASSIGN_OR_RETURN(std::unique_ptr<File> file, Open(path, OpenMode::kReadOnly));
   ASSIGN_OR_RETURN(uint64_t size_bytes, file->GetSize());

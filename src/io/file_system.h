@@ -117,6 +117,8 @@ class FileSystem {
   virtual Result<bool> Exists(const std::string& path) = 0;
   // Atomically replaces `to`.
   virtual Status Rename(const std::string& from, const std::string& to) = 0;
+  // Gives a file the second name `to`, which must not exist. Not every file system can.
+  virtual Status Link(const std::string& from, const std::string& to);
   // Removes a file or an empty directory. Succeeds if `path` is missing.
   virtual Status Remove(const std::string& path) = 0;
   // Durably creates the directory and its parents. Succeeds if it exists.

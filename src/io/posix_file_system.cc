@@ -330,6 +330,10 @@ class PosixFileSystem final : public FileSystem {
     return {};
   }
 
+  Status Link(const std::string& from, const std::string& to) override {
+    return link(from.c_str(), to.c_str()) == 0 ? Status() : MakeFileError("link", from);
+  }
+
   Status Remove(const std::string& path) override {
     FileDescriptor removed = OpenForReclamation(path);
     if (remove(path.c_str()) != 0 && errno != ENOENT) return MakeFileError("remove", path);

@@ -97,7 +97,7 @@ void Target::ReplaceFile(shard::Placement& placement) {
   if (request_.kind() == rpc::CopyRequest::INSTALL && image_) {
     store.InstallImage(std::move(image_), std::move(finish));
   } else if (request_.kind() == rpc::CopyRequest::INSTALL) {
-    store.Erase(std::move(finish));
+    store.Erase(/*is_replaced=*/true, std::move(finish));
   } else {
     store.ResetToCommonPrefix(request_.history(), std::move(finish));
   }

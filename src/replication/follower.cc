@@ -167,6 +167,8 @@ void Follower::ComputeDigest(Lsn lsn, std::shared_ptr<const storage::ShardSnapsh
     verified_lsn_ = lsn;
     content_digest_ = digest.ok() ? *digest : 0;
     needs_result_ = true;
+    // Only the leader learns the verdict. It keeps its own mark until the digests agree.
+    if (digest.ok()) store_.MarkVerified();
     host_.SchedulePoll(store_.shard_id());
   });
 }

@@ -369,6 +369,12 @@ void ShardStore::ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> sna
       }));
 }
 
+void ShardStore::MarkVerified() {
+  if (!connection_.directory().IsUnverified(shard_id_)) return;
+  host_.loop().RunInBackground(
+      Lane::kBulk, [file = connection_.ShareFile()] { file->MarkVerified(); }, [] {});
+}
+
 void ShardStore::PrefetchPage(uint32_t page_number, Callback done) {
   host_.page_reads().AddRead(connection_.ShareFile(), page_number, std::move(done));
 }
@@ -396,8 +402,11 @@ void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
                               Function<void(Status)> done) {
   ReplaceFile(
       [image = std::move(image),
-       quarantines = health_.is_damaged() || health_.HasDiverged() || health_.is_disputed()](
-          storage::ShardFile& file) mutable { return file.Install(std::move(image), quarantines); },
+       quarantines = health_.is_damaged() || health_.HasDiverged() ||
+                     health_.is_disputed()](storage::ShardFile& file) mutable {
+        if (!quarantines) file.KeepReplacedFile();
+        return file.Install(std::move(image), quarantines);
+      },
       [this, done = std::move(done)](const Status& status) mutable {
         if (status.ok()) health_.ClearDamage();
         done(status);
@@ -405,9 +414,9 @@ void ShardStore::InstallImage(std::unique_ptr<storage::ImageWriter> image,
 }
 
 // The log goes first: after a crash, a trimmed log without its file would count as damage.
-void ShardStore::Erase(Function<void(Status)> done) {
+void ShardStore::Erase(bool is_replaced, Function<void(Status)> done) {
   connection_.Acquire(ConnectionOwner::kStoreJob);
-  erasure_ = {host_.log().Reset(shard_id_, /*lsn=*/0, /*epoch=*/0), std::move(done)};
+  erasure_ = {host_.log().Reset(shard_id_, /*lsn=*/0, /*epoch=*/0), is_replaced, std::move(done)};
   host_.SchedulePollAfterSync(shard_id_);
 }
 
@@ -417,8 +426,11 @@ void ShardStore::ContinueErasure() {
   log_.set_checkpointed_lsn(0);
   log_.SetEnd(/*epoch=*/0, /*lsn=*/0, erasure_->reset_sequence);
   ReplaceFile(
-      [quarantines = health_.NeedsCopy() || health_.is_disputed()](storage::ShardFile& file) {
-        return quarantines ? file.Quarantine() : file.Delete();
+      [quarantines = health_.NeedsCopy() || health_.is_disputed(),
+       is_replaced = erasure_->is_replaced](storage::ShardFile& file) {
+        if (quarantines) return file.Quarantine();
+        if (is_replaced) file.KeepReplacedFile();
+        return file.Delete();
       },
       [this, done = std::move(erasure_->done)](const Status& status) mutable {
         if (status.ok()) health_.ClearDamage();

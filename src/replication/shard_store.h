@@ -140,6 +140,8 @@ class ShardStore {
   // and skips `done`. Neither happens after `owner` has expired.
   void ComputeDigest(std::shared_ptr<const storage::ShardSnapshot> snapshot, Lifetime& owner,
                      Function<void(Result<uint64_t>)> done);
+  // See storage::ShardDirectory::IsUnverified.
+  void MarkVerified();
   uint64_t GetSizeBytes() const { return core().file.GetSizeBytes(); }
   // Reads a page from the disk in the background, without making the store busy.
   void PrefetchPage(uint32_t page_number, Callback done);
@@ -155,10 +157,10 @@ class ShardStore {
   // Makes the last commit durable, and continues from there. It keeps the later log entries that
   // are part of `history`.
   void ResetToCommonPrefix(const EpochHistory& history, Function<void(Status)> done);
-  // A damaged file is kept under another name.
+  // A damaged or disputed file is quarantined. Another joins storage::ReplacedFiles.
   void InstallImage(std::unique_ptr<storage::ImageWriter> image, Function<void(Status)> done);
-  // Empties the shard. The file of a faulty placement is kept under another name.
-  void Erase(Function<void(Status)> done);
+  // Empties the shard. It keeps the file likewise, but an intact one only if `is_replaced`.
+  void Erase(bool is_replaced, Function<void(Status)> done);
   // Call it in each poll of the placement.
   void ContinueErasure();
 
@@ -175,6 +177,7 @@ class ShardStore {
   // An Erase() that waits for the reset of the log to be durable.
   struct Erasure {
     storage::SyncSequence reset_sequence;
+    bool is_replaced;
     Function<void(Status)> done;
   };
 

@@ -7,10 +7,10 @@ namespace kintsugi::shard {
 
 Verifier::Verifier(Host& host, ShardStore& store, Replicator& replicator, RequestPointer request,
                    Lsn lsn, std::shared_ptr<const storage::ShardSnapshot> snapshot)
-    : host_(host), replicator_(replicator), request_(std::move(request)), lsn_(lsn) {
-  store.ComputeDigest(std::move(snapshot), lifetime_, [this, &store](Result<uint64_t> digest) {
+    : host_(host), store_(store), replicator_(replicator), request_(std::move(request)), lsn_(lsn) {
+  store.ComputeDigest(std::move(snapshot), lifetime_, [this](Result<uint64_t> digest) {
     digest_ = std::move(digest);
-    host_.SchedulePoll(store.shard_id());
+    host_.SchedulePoll(store_.shard_id());
   });
 }
 
@@ -37,6 +37,7 @@ bool Verifier::Poll() {
     LOG_ERROR("placements differ", "shard_id", request_->request.shard_id(), "lsn", lsn_,
               "follower_node_id", replica.node_id);
   }
+  if (response.is_consistent() && replicator_.HasFollower()) store_.MarkVerified();
   replicator_.Respond(request_->connection_id, std::move(response), lsn_, /*needs_proof=*/false);
   request_ = nullptr;
   return true;

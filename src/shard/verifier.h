@@ -23,6 +23,7 @@ class Verifier {
 
  private:
   Host& host_;
+  ShardStore& store_;
   Replicator& replicator_;
   RequestPointer request_;
   const Lsn lsn_;

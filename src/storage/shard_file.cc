@@ -132,6 +132,9 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
       directory->damaged_shard_ids_.insert(shard_id);
     } else if (shard_id != 0 && std::string_view(suffix) == ".lost") {
       directory->SetHasLostPages(shard_id, true);
+    } else if (shard_id != 0 && name.ends_with(ReplacedFiles::kSuffix)) {
+      // An unreadable one must not prevent the start.
+      std::ignore = directory->AdoptReplacedFile(name);
     } else if (shard_id != 0 && name.ends_with(PartialImages::kSuffix)) {
       RETURN_IF_ERROR(directory->AdoptPartialImage(shard_id, name));
     }
@@ -142,10 +145,24 @@ Result<std::shared_ptr<ShardDirectory>> ShardDirectory::Open(FileSystem* file_sy
   return directory;
 }
 
+uint64_t ShardDirectory::ReserveFileNumber(const std::string& name) {
+  uint64_t file_number = 0;
+  std::from_chars(name.data() + name.find('-') + 1, name.data() + name.size(), file_number);
+  image_count_ = std::max<uint64_t>(image_count_, file_number);
+  return file_number;
+}
+
+Status ShardDirectory::AdoptReplacedFile(const std::string& name) {
+  const uint64_t file_number = ReserveFileNumber(name);
+  std::string path = fmt::format("{}/{}", path_, name);
+  ASSIGN_OR_RETURN(const auto file, file_system_->Open(path, OpenMode::kReadOnly));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSize());
+  replaced_files_.Add(file_number, std::move(path), size_bytes);
+  return {};
+}
+
 Status ShardDirectory::AdoptPartialImage(ShardId shard_id, const std::string& name) {
-  uint64_t image_number = 0;
-  std::from_chars(name.data() + name.find('-') + 1, name.data() + name.size(), image_number);
-  image_count_ = std::max<uint64_t>(image_count_, image_number);
+  ReserveFileNumber(name);
   const std::string path = fmt::format("{}/{}", path_, name);
   ASSIGN_OR_RETURN(const auto file, file_system_->Open(path, OpenMode::kReadOnly));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSize());
@@ -200,6 +217,25 @@ void ShardDirectory::SetChecksumFileIncomplete(ShardId shard_id, bool is_incompl
   }
 }
 
+bool ShardDirectory::IsUnverified(ShardId shard_id) const {
+  const std::lock_guard lock(mutex_);
+  return unverified_shard_ids_.contains(shard_id);
+}
+
+std::set<ShardId> ShardDirectory::ListUnverifiedShards() const {
+  const std::lock_guard lock(mutex_);
+  return unverified_shard_ids_;
+}
+
+void ShardDirectory::SetUnverified(ShardId shard_id, bool is_unverified) {
+  const std::lock_guard lock(mutex_);
+  if (is_unverified) {
+    unverified_shard_ids_.insert(shard_id);
+  } else {
+    unverified_shard_ids_.erase(shard_id);
+  }
+}
+
 bool ShardDirectory::HasLostPages(ShardId shard_id) const {
   const std::lock_guard lock(mutex_);
   return lost_page_shard_ids_.contains(shard_id);
@@ -237,6 +273,9 @@ Status ShardFile::Open() {
                                             directory_->pool_));
     store->ReportUnreadablePagesTo(unreadable_page_number_);
     if (store->HasIncompleteChecksumFile()) directory_->SetChecksumFileIncomplete(shard_id_, true);
+    const Result<bool> has_mark =
+        directory_->file_system_->Exists(ShardPaths(GetPathPrefix()).GetUnverifiedMark());
+    if (has_mark.ok() && *has_mark) directory_->SetUnverified(shard_id_, true);
   }
   if (Status status = OpenConnection(store); !status.ok()) {
     database_.reset();
@@ -636,9 +675,10 @@ Status ShardFile::BackfillChecksums(uint64_t size_bytes) {
   }
   next_backfill_page_number_ = 1;  // A failed sync may have dropped any entry.
   RETURN_IF_ERROR(checksums.Sync());
+  RETURN_IF_ERROR(PageFile::CreateUnverifiedMark(file_system, paths));
+  directory_->SetUnverified(shard_id_, true);
   RETURN_IF_ERROR(checksums.StoreOwner(paths.GetDatabase()));
   RETURN_IF_ERROR(checksums.Sync());
-  RETURN_IF_ERROR(file_system->SyncDirectory(paths.GetDirectory()));
   directory_->SetChecksumFileIncomplete(shard_id_, false);
   return {};
 }
@@ -649,6 +689,29 @@ Status ShardFile::MarkDamaged() {
   FileSystem& file_system = *directory_->file_system_;
   RETURN_IF_ERROR(file_system.Open(paths.GetDamageMark(), OpenMode::kCreate).status());
   return file_system.SyncDirectory(paths.GetDirectory());
+}
+
+void ShardFile::MarkVerified() {
+  const std::lock_guard file_lock(file_mutex_);
+  RemoveUnverifiedMark();
+}
+
+void ShardFile::RemoveUnverifiedMark() {
+  if (!directory_->IsUnverified(shard_id_)) return;
+  std::ignore = directory_->file_system_->Remove(ShardPaths(GetPathPrefix()).GetUnverifiedMark());
+  directory_->SetUnverified(shard_id_, false);
+}
+
+// A second name, unlike a rename, leaves the replacement that follows atomic.
+void ShardFile::KeepReplacedFile() {
+  const uint64_t size_bytes = GetSizeBytes();
+  if (size_bytes > directory_->replaced_files_.GetLimitBytes()) return;
+  const std::lock_guard file_lock(file_mutex_);
+  const ShardPaths paths(GetPathPrefix());
+  const uint64_t file_number = ++directory_->image_count_;
+  std::string path = fmt::format("{}-{}{}", paths.prefix, file_number, ReplacedFiles::kSuffix);
+  if (!directory_->file_system_->Link(paths.GetDatabase(), path).ok()) return;
+  directory_->replaced_files_.Add(file_number, std::move(path), size_bytes);
 }
 
 Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> change,
@@ -662,6 +725,7 @@ Status ShardFile::ChangeFiles(Function<Status(FileSystem*, const ShardPaths&)> c
   }
   Status status = change(directory_->file_system_, paths);
   if (!status.ok()) needs_directory_sync_ = true;
+  if (status.ok()) RemoveUnverifiedMark();
   // A mark that reappears after a crash only costs another copy.
   if (status.ok()) status = directory_->file_system_->Remove(paths.GetDamageMark());
   if (status.ok() && !has_lost_pages && directory_->HasLostPages(shard_id_)) {

@@ -17,6 +17,7 @@
 #include "storage/image_writer.h"
 #include "storage/pages/checkpoint.h"
 #include "storage/pages/page_pool.h"
+#include "storage/replaced_files.h"
 #include "storage/shard_snapshot.h"
 
 namespace kintsugi::storage {
@@ -66,10 +67,15 @@ class ShardDirectory {
   // ShardFile::BackfillChecksums, or zero.
   ShardId FindIncompleteChecksumFile(ShardId previous_shard_id) const;
   int64_t CountIncompleteChecksumFiles() const;
+  // Whether BackfillChecksums has recorded the shard's pages as they were, outdated or not, and
+  // ShardFile::MarkVerified has not followed.
+  bool IsUnverified(ShardId shard_id) const;
+  std::set<ShardId> ListUnverifiedShards() const;
 
   // Blocking. With a `shard_id`, the image continues that shard's unfinished copy, if there is one.
   Result<std::unique_ptr<ImageWriter>> CreateImageWriter(ShardId shard_id = 0);
   PartialImages& partial_images() { return *partial_images_; }
+  ReplacedFiles& replaced_files() { return replaced_files_; }
 
   const std::shared_ptr<PagePool>& pool() const { return pool_; }
   int64_t GetOpenShardCount() const { return open_shard_count_; }
@@ -86,6 +92,10 @@ class ShardDirectory {
   friend class ShardFile;
 
   Status AdoptPartialImage(ShardId shard_id, const std::string& name);
+  Status AdoptReplacedFile(const std::string& name);
+  // Parses `<shard id>-<number>`, and keeps later files from getting that number.
+  uint64_t ReserveFileNumber(const std::string& name);
+  void SetUnverified(ShardId shard_id, bool is_unverified);
   void SetChecksumFileIncomplete(ShardId shard_id, bool is_incomplete);
   void SetHasLostPages(ShardId shard_id, bool has_lost_pages);
   size_t GetExcessShardBytes(int64_t open_shard_count) const;
@@ -95,6 +105,7 @@ class ShardDirectory {
   const std::string path_;
   const std::shared_ptr<PagePool> pool_;
   const std::shared_ptr<PartialImages> partial_images_ = std::make_shared<PartialImages>(pool_);
+  ReplacedFiles replaced_files_{pool_};
   const std::unique_ptr<CacheBudget> cache_budget_;
   const std::shared_ptr<CacheBudget> snapshot_cache_budget_;
   std::vector<ShardId> initial_shard_ids_;
@@ -106,6 +117,7 @@ class ShardDirectory {
   mutable std::mutex mutex_;  // Guards the next fields.
   NodeMemoryCharge excess_shard_charge_;
   std::set<ShardId> incomplete_checksum_shard_ids_;
+  std::set<ShardId> unverified_shard_ids_;
   std::set<ShardId> lost_page_shard_ids_;
 };
 
@@ -213,6 +225,10 @@ class ShardFile {
   Status BackfillChecksums(uint64_t size_bytes);
   // Blocking. Durably notes that the shard is damaged, until its file is replaced or removed.
   Status MarkDamaged();
+  // Blocking. Ends ShardDirectory::IsUnverified. A crash or an I/O error may undo that.
+  void MarkVerified();
+  // Blocking. Adds the file to ReplacedFiles, if that has the space. Install or Delete must follow.
+  void KeepReplacedFile();
 
   // Blocking. These require !is_open() until they return, abandon an unfinished checkpoint, drop
   // the commits that are not durable, and are atomic and durable.
@@ -230,6 +246,8 @@ class ShardFile {
 
  private:
   std::string GetPathPrefix() const;
+  // Requires file_mutex_.
+  void RemoveUnverifiedMark();
   Status OpenConnection(const std::shared_ptr<PageStore>& store);
   // Decides from the last commit's header whether and how to compact.
   Status InspectHeader();

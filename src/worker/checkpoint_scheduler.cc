@@ -61,6 +61,7 @@ void CheckpointScheduler::NoteCommit(ShardId shard_id) {
 
 void CheckpointScheduler::Poll() {
   directory_->partial_images().DiscardExpiredFiles(host_.GetRunningTimeUs());
+  directory_->replaced_files().DiscardExpiredFiles(host_.GetRunningTimeUs());
   const int64_t retention_bytes = ChooseLogRetentionBytes();
   const bool needs_disk_space = directory_->pool()->disk_budget().IsUnderPressure();
   const std::vector<ShardId> pinning_shard_ids = TrimLog(retention_bytes);

@@ -113,13 +113,14 @@ shard::Placement& PlacementTable::Configure(const rpc::ShardConfig& config) {
   return slot.placement;
 }
 
-void PlacementTable::Remove(ShardId shard_id) {
+void PlacementTable::Remove(ShardId shard_id, bool is_replaced) {
   const Slot* slot = FindSlot(shard_id);
   if (slot == nullptr || slot->is_removed) return;
   rpc::ShardConfig config;
   config.set_shard_id(shard_id);
   Configure(config);
   FindSlot(shard_id)->is_removed = true;
+  FindSlot(shard_id)->is_replaced = is_replaced && !IsMarkedAsRetired(shard_id);
 }
 
 void PlacementTable::UnlistAllExcept(const std::set<ShardId>& shard_ids) {
@@ -145,7 +146,9 @@ void PlacementTable::UnlistAllExcept(const std::set<ShardId>& shard_ids) {
 }
 
 void PlacementTable::RemoveUnlisted() {
-  for (const ShardId shard_id : std::exchange(unlisted_shard_ids_, {})) Remove(shard_id);
+  for (const ShardId shard_id : std::exchange(unlisted_shard_ids_, {})) {
+    Remove(shard_id, /*is_replaced=*/true);
+  }
 }
 
 void PlacementTable::FillInventory(rpc::Inventory& inventory) const {
@@ -284,6 +287,10 @@ void PlacementTable::AddRepairReports(rpc::WorkerMessage& message) const {
 
 void PlacementTable::AddFaults(rpc::WorkerFaults& faults) {
   faults.set_node_id(host_.cluster().own_node_id);
+  for (const ShardId shard_id : directory_->ListUnverifiedShards()) {
+    const shard::Placement* placement = Find(shard_id);
+    if (placement != nullptr && placement->is_active()) faults.add_unverified_shard_ids(shard_id);
+  }
   std::erase_if(unhealthy_shard_ids_, [this](ShardId shard_id) {
     shard::Placement* placement = Find(shard_id);
     return placement == nullptr || IsHealthy(*placement);
@@ -486,7 +493,7 @@ bool PlacementTable::ContinueRemoval(ShardId shard_id, Slot& slot) {
   replication::ShardStore& store = slot.placement.store();
   if (store.is_busy() || store.checkpointer().is_running()) return true;
   if (!std::exchange(slot.is_erased, true)) {
-    store.Erase([](const Status& /*status*/) {});
+    store.Erase(slot.is_replaced, [](const Status& /*status*/) {});
     return true;
   }
   host_.log().Remove(shard_id);

@@ -51,8 +51,9 @@ class PlacementTable {
   }
 
   shard::Placement& Configure(const rpc::ShardConfig& config);
-  // Ends the placement's role, and deletes its file and log records.
-  void Remove(ShardId shard_id);
+  // Ends the placement's role, and deletes its file and log records. `is_replaced` is false if
+  // the shard itself has ended.
+  void Remove(ShardId shard_id, bool is_replaced);
   // Ends the roles of all other shards, and keeps their files and logs until RemoveUnlisted().
   void UnlistAllExcept(const std::set<ShardId>& shard_ids);
   // Removes those of them that have not been configured since.
@@ -109,6 +110,7 @@ class PlacementTable {
     bool is_listed_as_open = false;
     int64_t last_release_time_us = 0;  // When it was last polled so that its file can close.
     bool is_removed = false;
+    bool is_replaced = false;  // With `is_removed`.
     bool is_erased = false;
     bool is_failing_over = false;
   };

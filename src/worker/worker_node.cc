@@ -1,6 +1,7 @@
 #include "worker/worker_node.h"
 
 #include "common/log.h"
+#include "common/probe.h"
 #include "worker/disk_identity.h"
 
 namespace kintsugi::worker {
@@ -160,6 +161,7 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
   if (update.is_complete() && cluster_.own_incarnation == 0 && !has_failed_) {
     const Status status = ClaimDataDirectory(file_system_, config_, update.cluster_id());
     if (!status.ok()) return Fail(status);
+    KINTSUGI_PROBE("worker.registered");
     log_->SetIncarnation(update.incarnation());
     credentials_.cluster->set_id(update.cluster_id());
   }
@@ -195,7 +197,12 @@ void WorkerNode::ApplyUpdate(const rpc::PrimaryMessage& update) {
   }
   for (const ShardId shard_id : update.removed_shard_ids()) {
     control_.DropObsoleteProposal(shard_id, 0);
-    placements_.Remove(shard_id);
+    const shard::Placement* placement = placements_.Find(shard_id);
+    if (placement == nullptr) continue;
+    const rpc::ShardConfig& config = placement->config();
+    const bool is_dropped =
+        std::ranges::count(update.dropped_colocation_ids(), config.colocation_id()) != 0;
+    placements_.Remove(shard_id, !is_dropped && config.split_parent_shard_id() == 0);
   }
   peers_.DispatchEarlyAppends();
   reservations_.ApplyUpdate(update);

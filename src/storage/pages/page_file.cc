@@ -81,6 +81,11 @@ Status PageFile::Remove(FileSystem* file_system, const ShardPaths& paths,
   return file_system->SyncDirectory(paths.GetDirectory());
 }
 
+Status PageFile::CreateUnverifiedMark(FileSystem* file_system, const ShardPaths& paths) {
+  RETURN_IF_ERROR(file_system->Open(paths.GetUnverifiedMark(), OpenMode::kCreate).status());
+  return file_system->SyncDirectory(paths.GetDirectory());
+}
+
 Status PageFile::Replace(FileSystem* file_system, const ShardPaths& paths,
                          const std::string& source_path) {
   ASSIGN_OR_RETURN(ChecksumFile checksums,
@@ -174,8 +179,11 @@ Status PageFile::VerifyDigest() {
   const bool has_digest = digest >> 32 == page_count_;
   if (!checksums_.is_incomplete()) {
     ASSIGN_OR_RETURN(ChecksumSums sums, ChecksumSums::Read(checksums_, page_count_));
-    // The file is valid with and without it, so it needs no sync.
-    if (!has_digest) std::ignore = WriteDigest(*file_, sums.ComputeDigest(path));
+    // The file is valid with and without them, so a failure must not keep it from opening.
+    if (!has_digest) {
+      std::ignore = CreateUnverifiedMark(file_system_, paths_);
+      std::ignore = WriteDigest(*file_, sums.ComputeDigest(path));
+    }
     if (!has_digest || sums.ComputeDigest(path) == digest) {
       SetSums(std::move(sums));
       return {};

@@ -30,6 +30,7 @@ struct ShardPaths {
   std::string GetQuarantine() const { return prefix + ".quarantined"; }
   std::string GetOriginal() const { return prefix + ".original"; }
   std::string GetDamageMark() const { return prefix + ".damaged"; }
+  std::string GetUnverifiedMark() const { return prefix + ".unverified"; }
   std::string GetLostPageMark() const { return prefix + ".lost"; }
 
   std::string prefix;
@@ -61,6 +62,8 @@ class PageFile {
   // Atomically replaces the file with the synced file `source_path`, and then its ChecksumFile.
   static Status Replace(FileSystem* file_system, const ShardPaths& paths,
                         const std::string& source_path);
+  // Durably notes that the pages of an earlier version's file count as current without a proof.
+  static Status CreateUnverifiedMark(FileSystem* file_system, const ShardPaths& paths);
 
   PageFile(FileSystem* file_system, ShardPaths paths, std::unique_ptr<File> file,
            ChecksumFile checksums);
