@@ -25,7 +25,16 @@ affects complete restores. But a rule that is off costs one statement, and a del
 
 **Review.** A model that had not written it checked the second fix by reading, and it holds for keys. A trigger that is restored later cannot matter, since expiry that would fire one is refused.
 
-**Open: it omits referencing rows.** After `pg_restore --schema-only`, every key exists, so the rule runs. `pg_restore --data-only` then loads the referenced table first. With a million rows of a third table between the two,
+**It omitted referencing rows.** After `pg_restore --schema-only`, every key exists, so the rule runs. `pg_restore --data-only` then loads the referenced table first. With a million rows of a third table between the two,
 an old row expired before the row that references it arrived, and that table's `COPY` failed with `23503`. After `kintsugi.pause_expiry()`, the same restore kept both rows. The dump is unharmed.
-No fix was tried. A restored schema that an application then fills looks the same, but expiry could skip its deletes while a session of `pg_restore` is connected, which would cover one such command.
-`test_expiry_keeps_a_row_whose_referencing_rows_are_restored_later` in `tests/cluster/test_dump_loading.py` is expected to fail.
+
+**Third fix.** Every dump begins with three settings, in each format, through `psql`, and in each job of `pg_restore`, so a restoring session can be recognized. After reading expired rows of a referenced table, and before deleting them,
+expiry asks all coordinators for such a session (`RestoreDetector`). That order leaves no race: the session that loaded a row is either seen or over. Silence counts as a restore.
+`application_name` would have missed `psql`. A session stops counting after 10 idle minutes, or an open `psql` that once read a dump would stop expiry for good.
+
+**Cost.** One request to each coordinator for every 256 rows of a referenced table, shared between workers, and at most ten a second. A restore into any database delays the expiry of all referenced tables.
+
+**Test.** `test_expiry_waits_for_the_end_of_a_data_only_restore` in `tests/cluster/test_dump_loading.py`, with both programs. Without the fix both orders were deleted.
+
+**Open: one command for each table.** `pg_restore --data-only --table=orders` is also a complete restore, after which old orders must expire. The server gets the same bytes whether or not a second command follows, so only a guessed delay could help.
+A restore whose coordinator has lost its lease is not seen either. `test_expiry_keeps_a_row_whose_referencing_rows_are_restored_later` is expected to fail.

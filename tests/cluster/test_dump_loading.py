@@ -1,8 +1,10 @@
 """Dumps that must load, with the layout of their source."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from harness import LONG_TIMEOUTS, POSTGRES_BINARIES, run_command
+from harness import LONG_TIMEOUTS, POSTGRES_BINARIES, run_command, wait_until
 from open_bugs import expect_fixed, mark_open_bug
 from test_open_outages import does_hold_soon
 
@@ -74,6 +76,45 @@ def test_a_referenced_table_that_is_restored_alone_expires(start_cluster, tmp_pa
                 cluster.url, tmp_path / "dump")
     expect_fixed(cluster.query_value("SELECT expire_after IS NOT NULL FROM kintsugi.tables"),
                  "the rule waits for the foreign key")
+
+
+@pytest.mark.parametrize("program", ["pg_restore", "psql"])
+def test_expiry_waits_for_the_end_of_a_data_only_restore(start_cluster, tmp_path, program):
+    cluster = start_cluster(coordinators=3, workers=1, racks=1, **LONG_TIMEOUTS)
+    rule = "WITH (expire_column = at, expire_after = '1 minute')"
+    cluster.query(f"CREATE TABLE orders (id int PRIMARY KEY, at timestamptz) {rule}")
+    cluster.query("CREATE TABLE refunds (order_id int REFERENCES orders)")
+    cluster.query(f"CREATE TABLE visits (at timestamptz) {rule}")
+    cluster.query("SELECT kintsugi.pause_expiry()")
+    cluster.query("INSERT INTO orders VALUES (1, '2000-01-01'), (2, '2000-01-01'); "
+                  "INSERT INTO refunds VALUES (1)")
+    run_command(POSTGRES_BINARIES / "pg_dump", "-Fc", "--file", tmp_path / "dump", cluster.url)
+    cluster.query("DROP TABLE orders, refunds, visits")
+    cluster.query("SELECT kintsugi.resume_expiry()")
+    restore = [POSTGRES_BINARIES / "pg_restore", "--exit-on-error", tmp_path / "dump"]
+    run_command(*restore, "--schema-only", "--dbname", cluster.url)
+    command = [*restore, "--data-only", "--dbname", cluster.url]
+    if program == "psql":
+        run_command(*restore, "--data-only", "--file", tmp_path / "rows.sql")
+        command = ["psql", "-v", "ON_ERROR_STOP=1", "--file", tmp_path / "rows.sql", cluster.url]
+    # The trigger holds the restore between the two tables, without a lock that expiry needs.
+    cluster.query("""
+        CREATE FUNCTION wait_for_test() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN PERFORM pg_advisory_lock(1); RETURN NULL; END';
+        CREATE TRIGGER wait_for_test BEFORE INSERT ON refunds EXECUTE FUNCTION wait_for_test()""")
+    with ThreadPoolExecutor() as executor, cluster.connect() as holder:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        result = executor.submit(run_command, *command)
+        wait_until(lambda: result.done() or cluster.query("TABLE orders"))
+        # Expiry visits the tables in turn, and goes on for one that nothing references.
+        for _ in range(2):
+            cluster.query("INSERT INTO visits VALUES ('2000-01-01')")
+            wait_until(lambda: cluster.query("TABLE visits") == [])
+        assert not result.done(), result.result()
+        assert cluster.query_value("SELECT count(*) FROM orders") == 2
+        holder.close()
+        result.result()
+    wait_until(lambda: cluster.query("SELECT id FROM orders") == [(1,)])
 
 
 @mark_open_bug("restored-expiry-starts-early")

@@ -26,7 +26,7 @@ int64_t ComputePassIntervalUs(const catalog::Table& table) {
 }  // namespace
 
 ExpiryService::ExpiryService(LoopContext& context)
-    : context_(context), metrics_(context.loop().metrics()) {
+    : context_(context), restores_(context), metrics_(context.loop().metrics()) {
   tasks_.Spawn(AssignWorkers());
 }
 
@@ -99,7 +99,7 @@ Task<> ExpiryService::ExpireTable(const catalog::Table& table, NodeId node_id) {
   for (const ShardId shard_id : group->shard_map.ListShardIds()) {
     const metadata::Shard* shard = context_.snapshot()->FindShard(shard_id);
     if (shard == nullptr || shard->leader().node_id != node_id || shard->IsDistrusted()) continue;
-    const Status status = co_await ExpireShard(context_, table.id(), shard_id, metrics_);
+    const Status status = co_await ExpireShard(context_, table.id(), shard_id, restores_, metrics_);
     if (status.ok() || status.HasCode(sqlstate::kSerializationFailure) ||
         status.HasCode(sqlstate::kObjectNotInPrerequisiteState)) {
       continue;

@@ -20,6 +20,7 @@ class ExpiryService {
   Task<> ExpireTable(const catalog::Table& table, NodeId node_id);
 
   LoopContext& context_;
+  RestoreDetector restores_;
   ExpiryMetrics metrics_;
   std::map<NodeId, TaskScope> worker_tasks_;
   TaskScope tasks_;

@@ -58,11 +58,12 @@ bool HasOtherCoordinatorTime(LoopContext& context) {
 class ShardExpiry final : private SchemaGuard {
  public:
   ShardExpiry(LoopContext& context, const catalog::Table& table, ShardId shard_id,
-              ExpiryMetrics& metrics)
+              RestoreDetector& restores, ExpiryMetrics& metrics)
       : context_(context),
         catalog_(context.snapshot()->catalog),
         table_(table),
         shard_id_(shard_id),
+        restores_(restores),
         metrics_(metrics),
         identity_indexes_(sql::GetIdentityIndexes(table)) {
     std::vector<std::string> names;
@@ -92,6 +93,7 @@ class ShardExpiry final : private SchemaGuard {
     CO_ASSIGN_OR_RETURN(deletion_, sql::MakeDeletionPlan(*catalog_, table_));
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::vector<ExpiredRow> rows, co_await ReadRows());
+      if (!rows.empty()) CO_RETURN_IF_ERROR(co_await CheckRestores());
       for (std::span<const ExpiredRow> rest = rows; !rest.empty();) {
         const size_t count = std::min(rest.size(), kDeleteRowCount.value());
         CO_RETURN_IF_ERROR(co_await DeleteRows(rest.first(count)));
@@ -114,6 +116,14 @@ class ShardExpiry final : private SchemaGuard {
       return {};
     }
     return MakeInterruptionError();
+  }
+
+  // It must follow the read: a restore that has loaded those rows is then either seen, or over.
+  Task<Status> CheckRestores() {
+    if (catalog_->GetReferencingConstraints(table_.id()).empty()) co_return Status();
+    const bool may_be_restoring = co_await restores_.MayBeRestoring();
+    if (!may_be_restoring) co_return Status();
+    co_return MakeError(sqlstate::kSerializationFailure, "a dump may be loading");
   }
 
   // Keeps a request to an unreachable shard from holding its table lock against a schema change.
@@ -289,6 +299,7 @@ class ShardExpiry final : private SchemaGuard {
   const catalog::CatalogPtr catalog_;
   const catalog::Table& table_;
   const ShardId shard_id_;
+  RestoreDetector& restores_;
   ExpiryMetrics& metrics_;
   const std::vector<size_t> identity_indexes_;
   std::string select_sql_;
@@ -322,14 +333,14 @@ ExpiryMetrics::ExpiryMetrics(MetricRegistry& registry)
                                   "1 until kintsugi.resume_expiry() is called.")) {}
 
 Task<Status> ExpireShard(LoopContext& context, TableId table_id, ShardId shard_id,
-                         ExpiryMetrics& metrics) {
+                         RestoreDetector& restores, ExpiryMetrics& metrics) {
   const catalog::Table* table = context.snapshot()->catalog->FindTable(table_id);
   const metadata::Shard* shard = context.snapshot()->FindShard(shard_id);
   if (table == nullptr || !table->has_expiry() || shard == nullptr ||
       shard->colocation_id != table->colocation_id()) {
     co_return Status();
   }
-  ShardExpiry expiry(context, *table, shard_id, metrics);
+  ShardExpiry expiry(context, *table, shard_id, restores, metrics);
   co_return co_await expiry.Run();
 }
 

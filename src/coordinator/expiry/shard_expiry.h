@@ -2,6 +2,7 @@
 
 #include "common/metrics.h"
 #include "coordinator/execution/loop_context.h"
+#include "coordinator/expiry/restore_detector.h"
 
 namespace kintsugi::coordinator {
 
@@ -14,9 +15,10 @@ struct ExpiryMetrics {
 };
 
 // Deletes the expired rows of one table on one shard, a few in each write. It skips rows that are
-// locked or still referenced. It fails with 40001 if the catalog changes meanwhile.
+// locked or still referenced. It fails with 40001 if the catalog changes meanwhile, or if a
+// restore may yet load rows that reference them.
 Task<Status> ExpireShard(LoopContext& context, TableId table_id, ShardId shard_id,
-                         ExpiryMetrics& metrics);
+                         RestoreDetector& restores, ExpiryMetrics& metrics);
 
 // Whether two nodes' clocks decide what has expired: this coordinator's, and the one that stamped
 // its metadata. With one coordinator, the workers' clocks take the second role.

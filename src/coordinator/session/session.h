@@ -72,6 +72,8 @@ class Session {
   bool is_terminating() const { return is_terminating_; }
   // Completes a description that has the connection's address and start.
   void Describe(const ShardClient::ShardWaits& shard_waits, rpc::SessionDescription& description);
+  // Whether the session is loading the output of pg_dump, or may continue to.
+  bool IsRestoring() const;
   // See Executor.
   void DescribeWaits(rpc::WaitGraph& graph) const { state_.executor.DescribeWaits(graph); }
   void EndDeadlock(int64_t start_time_us) { state_.executor.EndDeadlock(start_time_us); }

@@ -41,6 +41,20 @@ void Session::RecordStatement(const CompiledStatement& statement, const CommandT
                              tag.row_count.value_or(0));
 }
 
+// Every dump begins with these settings, in each format and each job of pg_restore. They stay
+// when an interactive psql has read the dump, so an idle session stops counting.
+bool Session::IsRestoring() const {
+  constexpr int64_t kIdleTimeoutUs = 600 * kMicrosecondsPerSecond;
+  if (*state_.settings.Get("check_function_bodies") != "off" ||
+      *state_.settings.Get("row_security") != "off" ||
+      !state_.settings.Get("search_path")->empty()) {
+    return false;
+  }
+  const int64_t last_use_us = std::max(state_.activity.start_time_us, state_.activity.end_time_us);
+  return !is_idle_ || state_.transaction.is_in_block() ||
+         state_.context.loop().GetWallTimeUs() - last_use_us < kIdleTimeoutUs;
+}
+
 void Session::Describe(const ShardClient::ShardWaits& shard_waits,
                        rpc::SessionDescription& description) {
   using Description = rpc::SessionDescription;

@@ -170,6 +170,10 @@ SessionGroup::RequestResult SessionGroup::ApplyRequest(const rpc::SessionRequest
       if (!client.session && identity.backend_pid != 0) result.absent_ids.push_back(process_id);
       continue;
     }
+    if (request.action() == rpc::SessionRequest::FIND_RESTORE) {
+      if (client.session->IsRestoring()) result.response.set_has_restore(true);
+      continue;
+    }
     rpc::SessionDescription& description = *result.response.add_sessions();
     description.set_backend_start_us(identity.start_time_us);
     description.set_client_address(client.stream.connection().GetPeerAddress());
