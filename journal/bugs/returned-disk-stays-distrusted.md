@@ -12,10 +12,15 @@ The new process becomes the replaced one's successor, so it waits for the live c
 **A loss in the first version.** A tester, a model, found it by reading, and its script showed it. The worker starts with an old disk, then with the intact one, dies before it reports a sync, and starts with the old one again.
 The registration had lowered the worker's position to the intact disk's, so the old disk, whose first start had raised its own, passed as current. A resumption now raises the position to the start of the new incarnation.
 
-**Limits.** An intact disk whose worker dies again before its first sync counts as old for good. An operator must still accept the disk if a coordinator's report found the rollback, since the shard may have served from the old disk. The same holds for a worker that became inactive: its peer may have served alone.
+**Limits.** An intact disk counts as old for good if its worker dies before its first sync, and yet another disk starts next. An operator must still accept the disk if a coordinator's report found the rollback, since the shard may have served from the old disk. The same holds for a worker that became inactive: its peer may have served alone.
 
-A reviewer, a model, found one more sequence by reading, which is older than this fix. An operator accepts a disk whose worker has died before its first sync, and an older disk that had run in between then starts and serves. `accept_data_loss` refuses a worker that is down, so the call must come before that death is noticed. Raising the position at every rolled-back registration should close it; that was not tried.
+A reviewer, a model, found one more sequence by reading, which is older than this fix. An operator accepts a disk whose worker has died before its first sync, and an older disk that had run in between then starts and serves. `accept_data_loss` refuses a worker that is down, so the call must come before that death is noticed. A worker that is paused at its registration shows it.
+
+A tester, a model, showed the price of the raised position: an intact disk whose worker died before its first sync counted as old for good. That interval lasts 3 s while a coordinator is silent.
+
+**Third version.** Every registration below the known position now raises it. No sync ends at an incarnation's first position, so a worker that is still stored there has reported none. The disk with which it registered then stays current:
+the next registration passes if its position is of the same incarnation, and not lower. The disks that ran in between are of other incarnations. It needs no new field, since the ended process has its successor's position.
 
 **Cost.** One pass over the shards for each registration, and new fields in the metadata. Entries without `trusts_returned_disk` replay as before.
 
-**Tests.** `tests/cluster/test_returned_disk.py`, `OldDiskIsNotTrustedAfterAShortStartWithTheIntactOne`, and the simulator's rules `returned_disk_is_current` and `returned_disk_is_unused`.
+**Tests.** `tests/cluster/test_returned_disk.py`, `OldDiskIsNotTrustedAfterAShortStartWithTheIntactOne`, `DiskThatHasNotSyncedIsCurrentUnlikeThoseThatRanBeforeIt`, and the simulator's rules `returned_disk_is_current` and `returned_disk_is_unused`.

@@ -106,9 +106,6 @@ void StateMachine::AwaitIntactDisks(const Node& previous,
     }
   }
   for (const Incarnation incarnation : returned) AdoptSuccessor(node.id, incarnation);
-  // The disks that ran in between are at higher positions than this one, until it has synced.
-  if (!returned.empty())
-    EditNode(node.id).durable_position = node.incarnation * kFirstRegisteredPosition;
   for (const auto& process : node.ended_processes) {
     if (process->disk_id() == 0 || awaited.contains(process->incarnation())) continue;
     EndedProcess& edited = EditEndedProcess(node.id, process->incarnation());

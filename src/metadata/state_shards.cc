@@ -111,6 +111,18 @@ Status CheckRemainingWorkers(const Snapshot& state, const MembershipChange& chan
       state.GetNodeName(change.node_id()), change.min_remaining_worker_count(), remaining_count);
 }
 
+// Returns the least position at which the disk that registers with `position` is current. No sync
+// ends at an incarnation's first position, so a node that is stored there has reported none since
+// it registered with a lower one. Then that same disk is still current, but none that ran between.
+uint64_t GetRequiredPosition(const Node& node, uint64_t position) {
+  const EndedProcess* process = node.FindEndedProcess(node.incarnation - 1);
+  const bool is_unsynced_disk =
+      node.durable_position == node.incarnation * kFirstRegisteredPosition && process != nullptr &&
+      process->successor_position() / kFirstRegisteredPosition ==
+          position / kFirstRegisteredPosition;
+  return is_unsynced_disk ? process->successor_position() : node.durable_position;
+}
+
 }  // namespace
 
 bool IsProposalValid(const Snapshot& state, NodeId proposer_id,
@@ -193,9 +205,9 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
   const bool is_new = known == nullptr;
   Node& node = EditNode(is_new ? ++state_.last_node_id : known->id);
   const bool is_disk_replaced = !is_new && node.disk_id != registration.disk_id();
-  const uint64_t known_position = std::max(node.durable_position, command.seen_position());
   Node previous = node;
-  previous.durable_position = known_position;
+  previous.durable_position = std::max(node.durable_position, command.seen_position());
+  const uint64_t known_position = GetRequiredPosition(previous, registration.durable_position());
   node.name = registration.node_name();
   node.rack = registration.rack();
   node.zone = registration.zone();
@@ -228,7 +240,12 @@ Status StateMachine::RegisterWorker(const WorkerRegistration& command) {
                        fmt::format("{} restarted with an old disk: durable position {} is below {}",
                                    node.name, node.durable_position, known_position));
   }
-  if (command.trusts_returned_disk()) AwaitIntactDisks(previous, intact_incarnations);
+  if (!command.trusts_returned_disk()) return {};
+  AwaitIntactDisks(previous, intact_incarnations);
+  // The disks that ran earlier are at higher positions than this one, until it has synced.
+  if (is_disk_replaced || registration.durable_position() < previous.durable_position) {
+    EditNode(previous.id).durable_position = (previous.incarnation + 1) * kFirstRegisteredPosition;
+  }
   return {};
 }
 

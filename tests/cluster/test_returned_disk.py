@@ -1,11 +1,13 @@
 """Workers start without their volumes, or with old ones, and then with the intact ones."""
 
+import contextlib
 import shutil
 
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import LONG_TIMEOUTS, wait_until
+from process_status import is_stopped
 from test_worker_disks import get_data_directory
 
 
@@ -13,15 +15,26 @@ def count_distrusted_shards(cluster):
     return cluster.query_value("SELECT count(*) FROM kintsugi.shards WHERE is_distrusted")
 
 
+def replace_disk(cluster, name, disk):
+    directory = get_data_directory(cluster, name)
+    if disk != directory:
+        shutil.rmtree(directory)
+        if disk:
+            shutil.copytree(disk, directory)
+
+
 def start_with_disks(cluster, disks):
     """Starts each stopped worker with a copy of its entry in disks, or with an empty disk."""
     for name, disk in disks.items():
-        directory = get_data_directory(cluster, name)
-        if disk != directory:
-            shutil.rmtree(directory)
-            if disk:
-                shutil.copytree(disk, directory)
+        replace_disk(cluster, name, disk)
     cluster.start()
+
+
+def start_until_registration(cluster, name, disk):
+    """Leaves the worker paused before its first sync."""
+    replace_disk(cluster, name, disk)
+    cluster.start_node(name, fault="pause:worker.registered")
+    wait_until(lambda: is_stopped(cluster.get_node(name)["pid"]), description="the registration")
 
 
 @pytest.mark.parametrize("coordinator_count", [1, 3])
@@ -83,3 +96,49 @@ def test_a_former_disk_is_not_trusted_after_an_accepted_loss(start_cluster, tmp_
     assert count_distrusted_shards(cluster) == 1
     with pytest.raises(psycopg.OperationalError, match="old or empty disk"):
         cluster.query("TABLE items")
+
+
+def test_an_intact_disk_stays_trusted_if_its_worker_dies_before_a_sync(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1)
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    cluster.kill("worker-1")
+    shutil.copytree(get_data_directory(cluster, "worker-1"), tmp_path / "intact")
+    start_with_disks(cluster, {"worker-1": None})
+    assert count_distrusted_shards(cluster) == 1
+    for _ in range(2):
+        cluster.kill("worker-1")
+        start_until_registration(cluster, "worker-1", tmp_path / "intact")
+    cluster.kill("worker-1")
+    cluster.start()
+    assert count_distrusted_shards(cluster) == 0
+    assert cluster.query("TABLE items") == [(1,)]
+
+
+def test_an_older_disk_does_not_replace_the_accepted_one(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, **LONG_TIMEOUTS)
+    directory = get_data_directory(cluster, "worker-1")
+    cluster.query("CREATE TABLE items (id int)")
+    for row_id, disk in enumerate(["older", "accepted", "lost"]):
+        cluster.query("INSERT INTO items VALUES (%s)", [row_id])
+        cluster.pause("worker-1")
+        shutil.copytree(directory, tmp_path / disk)
+        cluster.resume("worker-1")
+    cluster.kill("worker-1")
+    # This start raises the position of the older disk above that of the accepted one.
+    start_with_disks(cluster, {"worker-1": tmp_path / "older"})
+    cluster.stop()
+    cluster.start()
+    cluster.kill("worker-1")
+    shutil.copytree(directory, tmp_path / "restarted")
+
+    def accept_before_the_worker_is_down():
+        start_until_registration(cluster, "worker-1", tmp_path / "accepted")
+        with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+            cluster.query("SELECT kintsugi.accept_data_loss(shard_id, node_name, confirm => true) "
+                          "FROM kintsugi.placements WHERE is_distrusted")
+        cluster.kill("worker-1")
+        return count_distrusted_shards(cluster) == 0
+
+    wait_until(accept_before_the_worker_is_down)
+    start_with_disks(cluster, {"worker-1": tmp_path / "restarted"})
+    assert count_distrusted_shards(cluster) == 1, cluster.query("TABLE items")

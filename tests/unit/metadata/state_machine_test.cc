@@ -425,6 +425,30 @@ TEST_F(StateMachineTest, OldDiskIsNotTrustedAfterAShortStartWithTheIntactOne) {
   EXPECT_TRUE(GetShard(kShardId).IsDistrusted());
 }
 
+TEST_F(StateMachineTest, DiskThatHasNotSyncedIsCurrentUnlikeThoseThatRanBeforeIt) {
+  RegisterWorker(GetName(follower_id_), "r1", /*disk_id=*/2);
+  const auto get_position = [this](uint64_t sync_count) {
+    return state().FindNode(leader_id_)->incarnation * kFirstRegisteredPosition + sync_count;
+  };
+  const uint64_t accepted_position = get_position(7);
+  RegisterWorker(GetName(leader_id_), "r0", 1, get_position(5), get_position(9));
+  const uint64_t other_position = get_position(1);
+  RegisterWorker(GetName(leader_id_), "r0", 1, accepted_position, other_position);
+  Command command;
+  command.mutable_loss_acceptance()->set_shard_id(kShardId);
+  command.mutable_loss_acceptance()->set_expected_epoch(GetShard(kShardId).epoch);
+  command.mutable_loss_acceptance()->set_node_id(leader_id_);
+  ASSERT_EQ(Run(command).message(), "");
+  const std::string image = StateMachine::Serialize(state());
+  for (const uint64_t position : {accepted_position, accepted_position - 1, other_position}) {
+    ASSERT_TRUE(machine_.Restore(image).ok());
+    RegisterWorker(GetName(leader_id_), "r0", 1, accepted_position);
+    ASSERT_FALSE(GetShard(kShardId).IsDistrusted());
+    RegisterWorker(GetName(leader_id_), "r0", 1, position);
+    EXPECT_EQ(GetShard(kShardId).IsDistrusted(), position != accepted_position) << position;
+  }
+}
+
 TEST_F(StateMachineTest, ShardThatStartsEmptyOnAnotherWorkerIsNotDamaged) {
   const NodeId empty_id = RegisterWorker("empty", "r2");
   State damaged = state();
