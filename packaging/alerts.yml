@@ -11,6 +11,10 @@ groups:
         expr: max(kintsugi_cluster_damaged_shards) > 0
         labels: {severity: page}
         annotations: {summary: "{{ $value }} shards have lost pages. See is_damaged in kintsugi.shards."}
+      - alert: KintsugiPlacementsDiffer
+        expr: max(kintsugi_cluster_disputed_shards) > 0
+        labels: {severity: page}
+        annotations: {summary: "The placements of {{ $value }} shards differ. See is_disputed in kintsugi.shards."}
       - alert: KintsugiRedundancyLost
         expr: max(kintsugi_shards_degraded) > 0
         for: 1m

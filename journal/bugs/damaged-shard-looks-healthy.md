@@ -7,4 +7,6 @@
 
 **Fix.** All three report it, through `kintsugi_cluster_damaged_shards` and `KintsugiShardsDamaged`. `restore_shard` accepts a damaged shard, and clears the flag.
 
-**Test.** `test_a_shard_with_a_lost_page_is_reported_and_can_be_restored`.
+The same tools showed nothing after a verification had found that placements differ. They now read `is_disputed`.
+
+**Tests.** `test_a_shard_with_a_lost_page_is_reported_and_can_be_restored` and `test_a_difference_is_reported_until_the_placements_agree`.

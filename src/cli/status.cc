@@ -67,9 +67,9 @@ Result<Observation> Observe(SqlClient& client) {
   ASSIGN_OR_RETURN(observation.unavailable_shards,
                    client.Read("SELECT shard_id, unavailable_reason FROM kintsugi.shards "
                                "WHERE NOT is_available ORDER BY shard_id"));
-  ASSIGN_OR_RETURN(
-      observation.damaged_shards,
-      client.Read("SELECT shard_id FROM kintsugi.shards WHERE is_damaged ORDER BY shard_id"));
+  ASSIGN_OR_RETURN(observation.damaged_shards,
+                   client.Read("SELECT shard_id, is_damaged FROM kintsugi.shards "
+                               "WHERE is_damaged OR is_disputed ORDER BY shard_id"));
   ASSIGN_OR_RETURN(const std::set<ShardId> degraded, FetchDegradedShards(client));
   observation.degraded_shard_count = degraded.size();
   ASSIGN_OR_RETURN(
@@ -142,7 +142,8 @@ std::string FormatLowDiskSpace(const Response& nodes) {
 std::string FormatDamagedShards(const Response& shards) {
   std::string text;
   for (size_t row = 0; row < std::min(shards.row_count(), kMaxRowCount); ++row) {
-    text += fmt::format("DAMAGED: shard {} has lost pages\n", shards.GetText(row, 0));
+    text += fmt::format("DAMAGED: shard {} has {}\n", shards.GetText(row, 0),
+                        shards.GetText(row, 1) == "t" ? "lost pages" : "placements that differ");
   }
   return text;
 }

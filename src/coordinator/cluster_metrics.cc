@@ -41,6 +41,7 @@ std::string FormatRedundancyGauges(const metadata::Snapshot& snapshot) {
   uint64_t degraded_count = 0;
   uint64_t unavailable_count = 0;
   uint64_t damaged_count = 0;
+  uint64_t disputed_count = 0;
   uint64_t missing_bytes = 0;
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
     if (IsShardDropped(snapshot, shard)) return;
@@ -49,6 +50,7 @@ std::string FormatRedundancyGauges(const metadata::Snapshot& snapshot) {
        : shard.HasAllPlacements() ? redundant_count
                                   : degraded_count);
     damaged_count += shard.is_damaged ? 1 : 0;
+    disputed_count += shard.disputed_until_epoch == UINT64_MAX ? 1 : 0;
     if (shard.HasAllPlacements()) return;
     missing_bytes +=
         (shard.placement_count - shard.GetActiveCount()) * snapshot.GetShardSize(shard.id);
@@ -66,6 +68,9 @@ std::string FormatRedundancyGauges(const metadata::Snapshot& snapshot) {
                       {R"({state="unavailable"})", unavailable_count}}) +
          FormatGauge("kintsugi_cluster_damaged_shards", "Shards whose placements have lost pages.",
                      {{"", damaged_count}}) +
+         FormatGauge("kintsugi_cluster_disputed_shards",
+                     "Shards whose placements differed in their last verification.",
+                     {{"", disputed_count}}) +
          FormatGauge("kintsugi_cluster_repairs", "Repairs and moves that have not ended.",
                      repair_counts) +
          FormatGauge("kintsugi_cluster_missing_bytes",

@@ -3,7 +3,7 @@
 import os
 import sqlite3
 
-from harness import wait_until
+from harness import run_kintsugi, wait_until
 from test_backup import start_backup, wait_for_backup
 from test_backup_status import assert_restore_matches
 from test_diverged_placements import start_with_reverted_page
@@ -11,6 +11,23 @@ from test_shard_files import (ROW_COUNT, SUM_QUERY, get_shard_path, list_active_
                               list_copy_targets, trim_log)
 
 VERDICT_QUERY = "SELECT bool_and(is_consistent) FROM kintsugi.verify_placements()"
+
+
+def test_a_difference_is_reported_until_the_placements_agree(start_cluster):
+    cluster, shard_id, _, wrong = start_with_reverted_page(start_cluster, "follower")
+
+    def get_reports():
+        return (cluster.get_metrics("coordinator-1").get("kintsugi_cluster_disputed_shards"),
+                "that differ" in run_kintsugi("status", "--dir", cluster.directory).stdout)
+
+    assert not cluster.query_value(VERDICT_QUERY)
+    wait_until(lambda: get_reports() == (1, True), description="a report")
+    cluster.terminate(wrong)
+    get_shard_path(cluster, wrong, shard_id).with_suffix(".damaged").touch()
+    cluster.start_node(wrong)
+    cluster.wait_for_redundancy()
+    assert cluster.query_value(VERDICT_QUERY)
+    wait_until(lambda: get_reports() == (0, False), description="the end of the report")
 
 
 def test_backup_follows_the_chosen_placement(start_cluster, tmp_path):

@@ -65,7 +65,8 @@ void ReadShards(const Snapshot& snapshot, RowBuilder& rows) {
     rows.Add({shard.id, shard.colocation_id, shard.GetActiveCount(),
               snapshot.GetShardSize(shard.id), shard.IsDistrusted(), reason.empty(),
               KeepIfNotEmpty(reason), int{shard.placement_count}, shard.is_damaged,
-              shard.IsRouted() ? Cell(min_hashes.at(shard.id)) : Cell(nullptr)});
+              shard.IsRouted() ? Cell(min_hashes.at(shard.id)) : Cell(nullptr),
+              shard.disputed_until_epoch == UINT64_MAX});
   });
 }
 
@@ -163,7 +164,7 @@ constexpr RelationDefinition kRelations[] = {
     {13101, "shards",
      "shard_id int8, colocation_id int4, active_placement_count int4, size_bytes int8, "
      "is_distrusted bool, is_available bool, unavailable_reason text, placement_count int4, "
-     "is_damaged bool, min_hash int8",
+     "is_damaged bool, min_hash int8, is_disputed bool",
      nullptr, ReadShards},
     {13102, "placements",
      "shard_id int8, node_name text, state text, epoch int8, is_leader bool, is_distrusted bool, "
