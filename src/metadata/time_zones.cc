@@ -63,6 +63,20 @@ types::ZoneFiles ReplaceMalformedFiles(const types::ZoneFiles& current, types::Z
   return corrections;
 }
 
+// In `source_ids`, this precedes `source_id` and identifies the node that supplied those files.
+uint64_t ComputeSupplierId(uint64_t source_id, std::string_view node_name) {
+  return storage::ComputeChecksum(fmt::format("{} {}", source_id, node_name), 0);
+}
+
+// Whether `node_name` supplied the files that were adopted last, and now has other ones.
+bool HasReplacedAdoptedFiles(const rpc::TimeZones& time_zones, uint64_t source_id,
+                             std::string_view node_name) {
+  const auto& ids = time_zones.source_ids();
+  const int last_index = ids.size() - 1;
+  return last_index > 0 && ids[last_index] != source_id &&
+         ids[last_index - 1] == ComputeSupplierId(ids[last_index], node_name);
+}
+
 }  // namespace
 
 uint64_t GetTimeZonesId(const rpc::TimeZones& time_zones) {
@@ -77,15 +91,20 @@ void InstallTimeZones(const rpc::TimeZones& time_zones) {
 }
 
 std::optional<rpc::TimeZones> AdoptZoneFiles(const rpc::TimeZones& time_zones,
-                                             types::ZoneFiles files, const std::string& release) {
+                                             types::ZoneFiles files, const std::string& release,
+                                             ZoneFileSource source) {
   types::ZoneFiles current;
   if (time_zones.has_current()) current = DecodeDatabase(time_zones.current());
   types::ZoneFiles corrections = ReplaceMalformedFiles(current, files);
   const uint64_t source_id = EncodeDatabase(files).id();
   rpc::TimeZones adopted = time_zones;
-  if (release >= time_zones.release() &&
-      std::ranges::count(time_zones.source_ids(), source_id) == 0) {
+  const bool is_new = std::ranges::count(time_zones.source_ids(), source_id) == 0;
+  const bool is_reverted = (source.has_seen_change ||
+                            HasReplacedAdoptedFiles(time_zones, source_id, source.node_name)) &&
+                           !std::ranges::includes(current, files);
+  if (release >= time_zones.release() && (is_new || is_reverted)) {
     adopted.set_release(release);
+    adopted.add_source_ids(ComputeSupplierId(source_id, source.node_name));
     adopted.add_source_ids(source_id);
   } else if (corrections.empty()) {
     return std::nullopt;

@@ -1,8 +1,11 @@
 """All nodes use the time zone rules that the primary has copied from its machine."""
 
+import contextlib
 import os
 import resource
 import shutil
+import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +16,8 @@ from background_session import open_sessions
 from harness import LONG_TIMEOUTS, wait_until
 from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import get_outcome
+
+BERLIN_HOUR = "SELECT extract(hour FROM '2026-01-01 12:00Z' AT TIME ZONE 'Europe/Berlin')"
 
 
 @pytest.fixture
@@ -30,8 +35,7 @@ def install_zone(tmp_path, monkeypatch):
 
 def wait_for_berlin_hour(cluster, hour):
     """Waits until that is the local hour at noon UTC in winter."""
-    wait_until(lambda: cluster.query_value(
-        "SELECT extract(hour FROM '2026-01-01 12:00Z' AT TIME ZONE 'Europe/Berlin')") == hour)
+    wait_until(lambda: cluster.query_value(BERLIN_HOUR) == hour)
 
 
 def test_nodes_with_different_files_give_one_answer(start_cluster, tmp_path, monkeypatch):
@@ -56,6 +60,54 @@ def test_nodes_with_different_files_give_one_answer(start_cluster, tmp_path, mon
                                          ("at AT TIME ZONE zone", 21)]:
                     assert connection.execute(f"SELECT DISTINCT extract(hour FROM {local_time}) "
                                               "FROM scans").fetchall() == [(hour,)]
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_zone_file_that_is_changed_back_is_adopted(install_zone, start_cluster, is_stopped):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, **LONG_TIMEOUTS)
+    log_file = Path(cluster.get_node("coordinator-1")["log_file"])
+    wait_until(lambda: "adopting" in log_file.read_text())
+    install_zone("Asia/Tokyo")
+    wait_for_berlin_hour(cluster, 21)
+    if is_stopped:
+        cluster.terminate("coordinator-1")
+    install_zone("Europe/Berlin")
+    cluster.start()
+    wait_for_berlin_hour(cluster, 13)
+
+
+def test_another_primary_adopts_former_files_only_if_they_are_written_again(
+        install_zone, start_cluster, tmp_path_factory, monkeypatch):
+    cluster = start_cluster(workers=1, racks=1)
+    names = cluster.get_node_names("coordinator")
+
+    def list_suppliers():
+        return [name for name in names
+                for line in Path(cluster.get_node(name)["log_file"]).read_text().splitlines()
+                if "adopting" in line]
+
+    def try_get_hour(index):
+        with contextlib.suppress(errors.OperationalError):
+            return cluster.query_value(BERLIN_HOUR, coordinator=index)
+
+    first_names = wait_until(list_suppliers)
+    install_zone("Asia/Tokyo")
+    wait_for_berlin_hour(cluster, 21)
+    supplier_name = (Counter(list_suppliers()) - Counter(first_names)).popitem()[0]
+    other_directory = tmp_path_factory.mktemp("other_zones")
+    (other_directory / "Europe").mkdir()
+    other_file = Path(shutil.copy("/usr/share/zoneinfo/Europe/Berlin", other_directory / "Europe"))
+    monkeypatch.setenv("TZDIR", str(other_directory))
+    other_indexes = [index for index, name in enumerate(names) if name != supplier_name]
+    for index in other_indexes:
+        cluster.restart(names[index])
+        wait_until(lambda: try_get_hour(index))
+    cluster.kill(supplier_name)
+    wait_until(lambda: any(cluster.get_metrics(names[index])["kintsugi_is_primary"]
+                           for index in other_indexes))
+    time.sleep(4)  # A new primary checks its files at once, and activates them after 2 s.
+    assert wait_until(lambda: try_get_hour(other_indexes[0])) == 21
+    wait_until(lambda: other_file.touch() or try_get_hour(other_indexes[0]) == 13)
 
 
 def test_a_statement_keeps_its_rules_through_an_update(install_zone, start_cluster):

@@ -28,7 +28,10 @@ void ZonePublisher::Tick() {
   }
   if (now_us < next_check_at_us_) return;
   next_check_at_us_ = INT64_MAX;
-  auto check = std::make_shared<Check>(Check{checked_stamp_, GetTimeZonesId(*time_zones)});
+  const uint64_t time_zones_id = GetTimeZonesId(*time_zones);
+  auto check =
+      std::make_shared<Check>(Check{checked_stamp_, time_zones_id,
+                                    time_zones_id != checked_time_zones_id_, context_.config.name});
   context_.loop.RunInBackground(
       Lane::kGeneral, [check, time_zones] { check->status = CheckFiles(*time_zones, *check); },
       lifetime_.Guard([this, check] { FinishCheck(*check); }));
@@ -36,11 +39,12 @@ void ZonePublisher::Tick() {
 
 Status ZonePublisher::CheckFiles(const rpc::TimeZones& time_zones, Check& check) {
   ASSIGN_OR_RETURN(const uint64_t stamp, types::ComputeZoneFilesStamp());
+  const std::optional<uint64_t> previous_stamp = std::exchange(check.stamp, stamp);
   // A restore replaces the cluster's rules, so unchanged files may have become the newer ones.
-  const uint64_t combined_stamp = stamp + check.time_zones_id;
-  if (std::exchange(check.stamp, combined_stamp) == combined_stamp) return {};
+  if (previous_stamp == stamp && !check.has_other_rules) return {};
   ASSIGN_OR_RETURN(types::ZoneFiles files, types::ReadZoneFiles());
-  check.adopted = AdoptZoneFiles(time_zones, std::move(files), types::ReadZoneRelease());
+  check.adopted = AdoptZoneFiles(time_zones, std::move(files), types::ReadZoneRelease(),
+                                 {check.node_name, previous_stamp.value_or(stamp) != stamp});
   return {};
 }
 
@@ -51,6 +55,7 @@ void ZonePublisher::FinishCheck(Check& check) {
     return;
   }
   checked_stamp_ = check.stamp;
+  checked_time_zones_id_ = check.time_zones_id;
   if (!check.adopted || check.time_zones_id != GetTimeZonesId(*context_.state().time_zones)) return;
   LOG_INFO("adopting this machine's tzdata", "release", check.adopted->release());
   Propose(*std::move(check.adopted));
