@@ -1,5 +1,6 @@
 """What a restore must refuse or report, because its result would mislead."""
 
+import contextlib
 import re
 from concurrent.futures import ThreadPoolExecutor
 
@@ -58,7 +59,8 @@ def test_two_databases_cannot_share_the_name_of_the_initial_one(start_cluster, t
         restore_cluster(start_cluster(**SMALL, database_name="billing"), tmp_path)
 
 
-def test_a_restore_of_incomplete_shards_names_the_invalid_indexes(start_cluster, tmp_path):
+def back_up_incomplete_shard(start_cluster, tmp_path):
+    """Returns a time at which the backup in `tmp_path` lacks writes of a shard of `notes`."""
     source = start_cluster(workers=4, racks=4)
     create_notes(source, shard_count=8)
     source.query("CREATE UNIQUE INDEX by_body ON notes (body)")
@@ -66,6 +68,27 @@ def test_a_restore_of_incomplete_shards_names_the_invalid_indexes(start_cluster,
     destroy_placements(source, source.query_value("SELECT max(shard_id) FROM kintsugi.shards"))
     target_time = get_current_time()
     wait_until(lambda: "lacks the writes" in verify_time(tmp_path, target_time).stderr)
+    return target_time
+
+
+def test_no_catalog_has_a_valid_global_index_over_incomplete_shards(start_cluster, tmp_path):
+    target_time = back_up_incomplete_shard(start_cluster, tmp_path)
+    cluster = start_cluster(**SMALL)
+    call = "SELECT kintsugi.restore_cluster(%s, %s, confirm => true, confirm_shards => true)"
+    with cluster.connect() as observer, ThreadPoolExecutor(1) as pool:
+        restore = pool.submit(cluster.query, call, [str(tmp_path), target_time])
+        plans = []
+        while not plans and not (restore.done() and restore.exception()):
+            with contextlib.suppress(errors.UndefinedTable):
+                plans = observer.execute("EXPLAIN SELECT * FROM notes WHERE body = 'x'").fetchall()
+        restore.result()
+    assert "global index" not in str(plans)
+    cluster.query("REINDEX INDEX by_body")
+    assert "global index" in str(cluster.query("EXPLAIN SELECT * FROM notes WHERE body = 'x'"))
+
+
+def test_a_restore_of_incomplete_shards_names_the_invalid_indexes(start_cluster, tmp_path):
+    target_time = back_up_incomplete_shard(start_cluster, tmp_path)
     call = "SELECT kintsugi.restore_cluster(%s, %s, confirm => true, confirm_shards => %s)"
     report = "global indexes become invalid.*: by_body"
     with start_cluster(**SMALL).connect() as connection:

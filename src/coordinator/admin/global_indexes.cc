@@ -85,8 +85,9 @@ Task<Status> CompareEntries(LoopContext& context, catalog::ObjectId index_id,
   }
 }
 
-// Returns whether it has changed anything.
-bool MarkInvalid(ColocationId group_id, catalog::CatalogData* data) {
+}  // namespace
+
+bool MarkGlobalIndexesInvalid(ColocationId group_id, catalog::CatalogData* data) {
   bool is_changed = false;
   for (catalog::Table& table : *data->mutable_tables()) {
     for (catalog::Index& index : *table.mutable_indexes()) {
@@ -95,12 +96,11 @@ bool MarkInvalid(ColocationId group_id, catalog::CatalogData* data) {
       index.mutable_global()->set_state(GlobalIndex::INVALID);
     }
   }
-  catalog::EditPendingCatalogs(
-      *data, [&](catalog::CatalogData& pending) { is_changed |= MarkInvalid(group_id, &pending); });
+  catalog::EditPendingCatalogs(*data, [&](catalog::CatalogData& pending) {
+    is_changed |= MarkGlobalIndexesInvalid(group_id, &pending);
+  });
   return is_changed;
 }
-
-}  // namespace
 
 Task<Result<std::set<ShardId>>> FindShardsWithWrongEntries(AdminCall& call) {
   std::set<ShardId> shard_ids;
@@ -123,7 +123,7 @@ Task<Status> InvalidateGlobalIndexes(AdminCall& call, ColocationId group_id) {
     metadata::SchemaChange& change = *command.mutable_schema_change();
     change.set_expected_catalog_version(catalog->version());
     *change.mutable_catalog() = catalog->data();
-    if (!MarkInvalid(group_id, change.mutable_catalog())) break;
+    if (!MarkGlobalIndexesInvalid(group_id, change.mutable_catalog())) break;
     const Status status = co_await CommitCommand(call, std::move(command));
     if (!status.HasCode(metadata::kCatalogVersionConflict)) co_return status;
   }

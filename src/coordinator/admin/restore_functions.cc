@@ -16,6 +16,7 @@
 #include "coordinator/schema/schema_service.h"
 #include "metadata/cluster_content.h"
 #include "metadata/placement.h"
+#include "metadata/shard_map_codec.h"
 #include "metadata/state_machine.h"
 #include "types/context.h"
 
@@ -126,6 +127,14 @@ Result<PreparedRestore> PrepareClusterRestore(const backup::Archive& archive,
                    history.FindRestorePoint(time_us, allows_incomplete_shards));
   RETURN_IF_ERROR(AdaptCatalogs(admin, *point.content.mutable_catalog()));
   PreparedRestore prepared{.time_us = point.time_us, .clock_warning = point.clock_warning};
+  // The restore's own command invalidates these indexes, because the call may end right after it.
+  for (const metadata::ClusterContent::Group& group : point.content.groups()) {
+    const auto shard_ids = metadata::DecodeShardMap(group, group.shard_count()).ListShardIds();
+    const auto is_in_group = [&](ShardId id) { return std::ranges::count(shard_ids, id) != 0; };
+    if (std::ranges::any_of(point.cut.incomplete_shard_ids(), is_in_group)) {
+      MarkGlobalIndexesInvalid(group.id(), point.content.mutable_catalog());
+    }
+  }
   prepared.serialized_content = point.content.SerializeAsString();
   prepared.content = std::move(point.content);
   prepared.content.clear_references();
@@ -250,7 +259,6 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
     if (shard != nullptr) incomplete_group_ids.insert(shard->colocation_id);
   }
   for (const ColocationId id : incomplete_group_ids) {
-    CO_RETURN_IF_ERROR(co_await InvalidateGlobalIndexes(call, id));
     const std::string text =
         backup::DescribeInvalidatedIndexes(*call.context.snapshot()->catalog, id);
     if (!text.empty()) call.warnings->emplace_back("a restored shard lacks writes." + text);
