@@ -1,7 +1,8 @@
 # Schemas, databases, enums, domains and extensions
 
 An enum value is stored as a text sort key. Integer keys run out of gaps, and storing the label
-would make RENAME VALUE rewrite rows. A domain is its base type with hidden check constraints.
+would make RENAME VALUE rewrite rows. The key of an added value ends in a [hash of its label](bugs/lost-enum-value-is-reused.md).
+A domain is its base type with hidden check constraints.
 Stored expressions refer to objects by identifier (src/sql/stored_names.h).
 
 ## What went wrong

@@ -44,6 +44,20 @@ def test_a_shard_undoes_lost_schema_changes(start_cluster):
     assert cluster.list_placement_faults() == []
 
 
+def test_only_the_same_label_gets_the_rows_of_a_lost_enum_value(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TYPE state AS ENUM ('draft'); CREATE TYPE size AS ENUM ('small');"
+                  "CREATE TABLE invoices (state state, size size)")
+    lose_metadata(cluster, "ALTER TYPE state ADD VALUE 'paid'", "ALTER TYPE size ADD VALUE 'large'",
+                  "INSERT INTO invoices VALUES ('paid', 'large')")
+    cluster.query("ALTER TYPE state ADD VALUE 'cancelled'")
+    cluster.query("ALTER TYPE size ADD VALUE 'large'")
+    assert cluster.query("TABLE invoices") == [("???", "large")]
+    assert cluster.query("SELECT FROM invoices WHERE state = 'cancelled'") == []
+    cluster.query("UPDATE invoices SET state = 'draft' WHERE state <> ALL (enum_range(state))")
+    assert cluster.query("TABLE invoices") == [("draft", "large")]
+
+
 @pytest.mark.parametrize("lost_change", ["ALTER TABLE items ALTER code TYPE text",
                                          "DROP TABLE items"])
 def test_a_change_of_a_lost_table_does_not_stop_its_shard(start_cluster, lost_change):

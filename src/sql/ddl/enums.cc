@@ -1,3 +1,5 @@
+#include <xxhash.h>
+
 #include "sql/ddl/user_types.h"
 #include "sql/lexer.h"
 #include "types/enum_labels.h"
@@ -59,6 +61,20 @@ Status InsertValue(Editor& editor, catalog::UserType* type, int index, const std
   return {};
 }
 
+// Rows may have the key of a value that was added in lost metadata. With this suffix on the keys of
+// added values, only the same label gets that key again. No suffix changes the order of a result of
+// MakeEnumSortKey, and the leading '0' leaves the whole range for the next key.
+std::string MakeSortKeySuffix(std::string_view label) {
+  constexpr int kHashCharacterCount = 3;
+  constexpr uint64_t kRadix = 'z' - '0';
+  std::string suffix = "0";
+  uint64_t hash = XXH3_64bits(label.data(), label.size());
+  for (int i = 0; i < kHashCharacterCount; ++i, hash /= kRadix) {
+    suffix += static_cast<char>('1' + hash % kRadix);
+  }
+  return suffix;
+}
+
 void EncodeLabels(catalog::UserType* type) {
   std::vector<types::EnumLabels::Entry> entries;
   for (const catalog::EnumValue& value : type->enum_values())
@@ -107,6 +123,7 @@ Status AlterEnum(Editor& editor, const ParsedStatement& parsed) {
       if (statement.new_val_is_after()) ++index;
     }
     RETURN_IF_ERROR(InsertValue(editor, type, index, statement.new_val()));
+    *type->mutable_enum_values(index)->mutable_sort_key() += MakeSortKeySuffix(statement.new_val());
   }
   EncodeLabels(type);
   return PropagateType(editor, *type);
