@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from psycopg import errors
 
-from harness import wait_until
+from harness import LONG_TIMEOUTS, wait_until
 from limit_checks import MIB, create_table
 from open_bugs import expect_fixed, mark_open_bug
 from process_status import read_peak_memory_bytes
@@ -84,6 +84,55 @@ def create_reference_table(cluster, name):
 
 def create_large_view(cluster, index):
     cluster.query(f"CREATE VIEW texts{index} AS SELECT '{'x' * 250_000}'::text")
+
+
+@pytest.mark.parametrize("cluster", [{"sql_thread_count": 1}], indirect=True)
+def test_cached_plans_and_programs_are_evicted(cluster, connect):
+    connection = connect()
+    connection.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    with assert_growth_below(cluster, "coordinator-1", 60 * MIB):
+        for count in range(1000, 1400):
+            connection.execute(f"SELECT FROM items WHERE id IN ({','.join(['1'] * count)})")
+    body = f"DECLARE n int; BEGIN RETURN 1; {'n := n + 1; ' * 2000} END"
+    with assert_growth_below(cluster, "coordinator-1", 80 * MIB):
+        for index in range(40):
+            connection.execute(
+                f"CREATE FUNCTION get_one{index}() RETURNS int LANGUAGE plpgsql AS '{body}'")
+            assert connection.execute(f"SELECT get_one{index}()").fetchone() == (1,)
+    connection.execute("TABLE items")
+    connection.execute("SELECT FROM items WHERE id = 1")
+    metric_name = "kintsugi_sql_compilations_total"
+    compilation_count = cluster.get_metrics("coordinator-1")[metric_name]
+    connection.execute("SELECT FROM items WHERE id = 2")
+    assert cluster.get_metrics("coordinator-1")[metric_name] == compilation_count
+
+
+def test_a_function_result_that_cannot_grow_fails_alone(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, failure_timeout_ms=10_000)
+    cluster.query("CREATE FUNCTION list_texts() RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN "
+                  "FOR i IN 1..100000 LOOP RETURN NEXT repeat('x', 32000); END LOOP; END $$")
+    limit_growth(cluster, "coordinator-1", 700 * MIB)
+    with assert_refused(errors.OutOfMemory, "out of memory"):
+        cluster.query("SELECT count(*) FROM list_texts()")
+    assert cluster.query_value("SELECT 1") == 1
+
+
+def test_postings_of_a_large_array_are_written_in_slices(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, cache_size_bytes=8 * MIB,
+                            **LONG_TIMEOUTS)
+    cluster.query("CREATE TABLE segments (id int PRIMARY KEY, a int[], b int[], c int[], d int[])")
+    select_arrays = ("SELECT ids, ids, ids, ids "
+                     "FROM (SELECT array_agg(n) FROM generate_series({}, {}) n) s (ids)")
+    cluster.query(f"INSERT INTO segments SELECT 1, * FROM ({select_arrays.format(1, 550_000)}) s")
+    cluster.restart("worker-1")
+    cluster.query("SELECT FROM segments")
+    with assert_growth_below(cluster, "worker-1", 150 * MIB):
+        cluster.query("CREATE INDEX ON segments USING gin (a, b, c, d)")
+    cluster.query(f"UPDATE segments SET (a, b, c, d) = ({select_arrays.format(500_001, 600_000)})")
+    for number in range(25_000, 650_000, 50_000):
+        for name in "abcd":
+            query = f"SELECT count(*) FROM segments WHERE {name} @> '{{{number}}}'"
+            assert cluster.query_value(query) == (500_000 < number < 600_000)
 
 
 def test_unfinished_messages_are_charged(cluster, connect):

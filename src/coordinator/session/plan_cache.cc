@@ -1,12 +1,15 @@
 #include "coordinator/session/plan_cache.h"
 
 #include <algorithm>
+#include <atomic>
 
+#include "common/memory_account.h"
 #include "common/work_meter.h"
 #include "coordinator/session/portal.h"
 #include "coordinator/system/system_catalog.h"
 #include "io/future.h"
 #include "pgwire/bytes.h"
+#include "sql/parse_limits.h"
 
 namespace kintsugi::coordinator {
 namespace {
@@ -22,6 +25,13 @@ constexpr size_t kMaxGenerationEntryCount = 1024;
 // A syntax tree and a plan take some tens of times the size of their text.
 constexpr size_t kMaxGenerationKeyBytes = size_t{512} << 10;
 constexpr size_t kPlanBytesPerKeyByte = 16;
+// For a function whose body consists of short statements.
+constexpr size_t kProgramBytesPerTextByte = 300;
+// The caches of all loops share this fraction of max_node_memory_bytes.
+constexpr size_t kNodeMemoryDivisor = 4;
+
+std::atomic<size_t> cache_count = 0;
+std::atomic<size_t> total_memory_bytes = 0;
 
 // Other utility statements are rare, and may hold passwords.
 bool IsWorthCaching(const CompiledStatement& statement) {
@@ -50,7 +60,14 @@ bool HasTooManyParameters(const sql::Plan& plan) {
 
 PlanCache::PlanCache(MetricRegistry& metrics)
     : compilation_count_(metrics.AddCounter("kintsugi_sql_compilations_total",
-                                            "Statements that missed the plan cache.")) {}
+                                            "Statements that missed the plan cache.")) {
+  ++cache_count;
+}
+
+PlanCache::~PlanCache() {
+  --cache_count;
+  total_memory_bytes -= newer_memory_bytes_ + older_memory_bytes_;
+}
 
 // The leading zero byte separates these keys from those of templates.
 void PlanCache::SetKey(std::string_view query, std::span<const types::Oid> parameter_types,
@@ -70,24 +87,54 @@ bool PlanCache::ScanTemplate(std::string_view query, const catalog::SearchPath& 
 
 CompiledStatementPtr PlanCache::FindEntry(const std::string& key, const sql::Catalogs& catalogs) {
   if (const auto entry = newer_.find(key); entry != newer_.end()) {
-    return entry->second->IsCurrent(catalogs) ? entry->second : nullptr;
+    return entry->second.statement->IsCurrent(catalogs) ? entry->second.statement : nullptr;
   }
   const auto entry = older_.find(key);
-  if (entry == older_.end() || !entry->second->IsCurrent(catalogs)) return nullptr;
-  CompiledStatementPtr statement = entry->second;
-  AddEntry(key, statement);
+  if (entry == older_.end() || !entry->second.statement->IsCurrent(catalogs)) return nullptr;
+  CompiledStatementPtr statement = entry->second.statement;
+  AddEntry(key, entry->second);
   return statement;
 }
 
-void PlanCache::AddEntry(const std::string& key, CompiledStatementPtr statement) {
-  if (newer_.size() >= kMaxGenerationEntryCount || newer_key_bytes_ >= kMaxGenerationKeyBytes) {
-    older_ = std::exchange(newer_, {});
-    newer_key_bytes_ = 0;
+// A cache may take what the others leave. Idle loops evict nothing, so it may also always take an
+// equal share, and the total stays below twice `shared_bytes`.
+size_t PlanCache::GetMemoryLimitBytes() const {
+  const size_t shared_bytes = static_cast<size_t>(GetNodeMemoryLimitBytes()) / kNodeMemoryDivisor;
+  const size_t other_bytes = total_memory_bytes - newer_memory_bytes_ - older_memory_bytes_;
+  return std::max(shared_bytes / cache_count, shared_bytes - std::min(other_bytes, shared_bytes));
+}
+
+void PlanCache::StartGeneration() {
+  older_ = std::exchange(newer_, {});
+  newer_key_bytes_ = 0;
+  total_memory_bytes -= older_memory_bytes_;
+  older_memory_bytes_ = std::exchange(newer_memory_bytes_, 0);
+}
+
+void PlanCache::AddStatement(const std::string& key, CompiledStatementPtr statement) {
+  // At most half of the parser's memory stays, as the syntax tree and a template's constants.
+  const size_t memory_bytes = sizeof(CompiledStatement) + key.size() +
+                              EstimatePlanBytes(statement->plan()) +
+                              sql::EstimateParseMemoryBytes(statement->parsed.text) / 2;
+  AddEntry(key, {std::move(statement), memory_bytes});
+}
+
+void PlanCache::AddEntry(const std::string& key, Entry entry) {
+  const size_t limit_bytes = GetMemoryLimitBytes();
+  if (entry.memory_bytes > limit_bytes) return;
+  if (newer_.size() >= kMaxGenerationEntryCount || newer_key_bytes_ >= kMaxGenerationKeyBytes ||
+      newer_memory_bytes_ >= limit_bytes / 2) {
+    StartGeneration();
+  }
+  while (older_memory_bytes_ + newer_memory_bytes_ + entry.memory_bytes > limit_bytes) {
+    StartGeneration();
   }
   // A short query can have a large plan, through views and constants.
   newer_key_bytes_ +=
-      std::max(key.size(), EstimatePlanBytes(statement->plan()) / kPlanBytesPerKeyByte);
-  newer_[key] = std::move(statement);
+      std::max(key.size(), EstimatePlanBytes(entry.statement->plan()) / kPlanBytesPerKeyByte);
+  newer_memory_bytes_ += entry.memory_bytes;
+  total_memory_bytes += entry.memory_bytes;
+  newer_[key] = std::move(entry);
 }
 
 CompiledStatementPtr PlanCache::Find(std::string_view query,
@@ -111,7 +158,7 @@ Result<CompiledStatementPtr> PlanCache::Compile(const sql::ParsedStatement& pars
   ASSIGN_OR_RETURN(CompiledStatementPtr statement,
                    CompileStatement(parsed, is_whole_query, parameter_types, catalogs,
                                     kInlineCompilationBudget));
-  if (has_key && IsWorthCaching(*statement)) AddEntry(key_, statement);
+  if (has_key && IsWorthCaching(*statement)) AddStatement(key_, statement);
   return statement;
 }
 
@@ -126,7 +173,7 @@ CompiledStatementPtr PlanCache::FindTemplate(std::string_view query, const sql::
     statement = ParseAndCompileTemplate(query, scan_, catalogs, kInlineCompilationBudget);
     if (statement == nullptr) return nullptr;
     compilation_count_.Add();
-    AddEntry(scan_.key, statement);
+    AddStatement(scan_.key, statement);
   }
   if (HasTooManyParameters(statement->plan())) return nullptr;
   const Result<bool> is_bound = RunWithLimits(kInlineCompilationBudget, [&]() -> Result<bool> {
@@ -155,20 +202,23 @@ Task<> PlanCache::AddLongTemplate(EventLoop& loop, std::string query, catalog::C
   CompiledStatementPtr statement = co_await result;
   if (statement == nullptr) co_return;
   compilation_count_.Add();
-  AddEntry(key, std::move(statement));
+  AddStatement(key, std::move(statement));
 }
 
 // In the key of a query, a zero byte follows the search path.
+void PlanCache::SetNestedKey(std::string_view key, std::string_view search_path_key) {
+  key_.assign(1, '\0').append(search_path_key).append(1, '\xFF').append(key);
+}
+
 CompiledStatementPtr PlanCache::FindNested(std::string_view key, const sql::Catalogs& catalogs) {
-  return FindEntry(
-      key_.assign(1, '\0').append(catalogs.search_path.key).append(1, '\xFF').append(key),
-      catalogs);
+  SetNestedKey(key, catalogs.search_path.key);
+  return FindEntry(key_, catalogs);
 }
 
 void PlanCache::AddNested(std::string_view key, CompiledStatementPtr statement) {
   if (statement->kind != CompiledStatement::Kind::kPlan || key.size() > kMaxQueryBytes) return;
-  key_.assign(1, '\0').append(statement->search_path_key).append(1, '\xFF').append(key);
-  AddEntry(key_, std::move(statement));
+  SetNestedKey(key, statement->search_path_key);
+  AddStatement(key_, std::move(statement));
 }
 
 Result<PlanCache::ProgramPtr> PlanCache::GetProgram(
@@ -183,7 +233,8 @@ Result<PlanCache::ProgramPtr> PlanCache::GetProgram(
   entry->catalog_version = catalog.version();
   entry->program = std::make_shared<const sql::plpgsql::Program>(std::move(program));
   if (id != 0) {
-    AddNested(key, entry);
+    SetNestedKey(key, entry->search_path_key);
+    AddEntry(key_, {entry, text_size_bytes * kProgramBytesPerTextByte});
     newer_key_bytes_ += text_size_bytes;
   }
   return entry->program;

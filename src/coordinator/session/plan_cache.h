@@ -20,10 +20,13 @@ namespace kintsugi::coordinator {
 
 // The compiled statements of one event loop, by query text and search path. Entries of another
 // catalog version are misses. It keeps two generations, and drops the older one when the newer one
-// is full.
+// is full. The caches of all loops share a memory limit.
 class PlanCache {
  public:
   explicit PlanCache(MetricRegistry& metrics);
+  PlanCache(const PlanCache&) = delete;
+  PlanCache& operator=(const PlanCache&) = delete;
+  ~PlanCache();
 
   // Returns null on a miss.
   CompiledStatementPtr Find(std::string_view query, std::span<const types::Oid> parameter_types,
@@ -53,18 +56,29 @@ class PlanCache {
                                 absl::FunctionRef<Result<sql::plpgsql::Program>()> parse);
 
  private:
-  using Generation = std::unordered_map<std::string, CompiledStatementPtr>;
+  struct Entry {
+    CompiledStatementPtr statement;
+    size_t memory_bytes = 0;  // An estimate.
+  };
+  using Generation = std::unordered_map<std::string, Entry>;
 
   void SetKey(std::string_view query, std::span<const types::Oid> parameter_types,
               const catalog::SearchPath& path);
   // Sets `scan_`. Returns false if `query` can have no template.
   bool ScanTemplate(std::string_view query, const catalog::SearchPath& path);
   CompiledStatementPtr FindEntry(const std::string& key, const sql::Catalogs& catalogs);
-  void AddEntry(const std::string& key, CompiledStatementPtr statement);
+  void AddStatement(const std::string& key, CompiledStatementPtr statement);
+  // Does nothing if `entry` alone exceeds GetMemoryLimitBytes().
+  void AddEntry(const std::string& key, Entry entry);
+  void SetNestedKey(std::string_view key, std::string_view search_path_key);
+  size_t GetMemoryLimitBytes() const;
+  void StartGeneration();
 
   Generation newer_;
   Generation older_;
   size_t newer_key_bytes_ = 0;
+  size_t newer_memory_bytes_ = 0;
+  size_t older_memory_bytes_ = 0;
   std::string key_;
   sql::LiteralScan scan_;
   Metric& compilation_count_;

@@ -17,8 +17,11 @@ namespace {
 using types::ValueView;
 
 constexpr size_t kFirstTokenArgument = 3;
+constexpr size_t kMaxBlobHeaderBytes = 5;  // In the row codec.
 // The postings of this many bytes of noted rows are sorted together.
 constexpr size_t kBatchBytes = 1 << 20;
+// A batch with more postings, which takes a large value, is written in several slices.
+constexpr size_t kMaxSlicePostingCount = 1 << 18;
 
 struct Posting {
   bool operator==(const Posting&) const = default;
@@ -27,11 +30,13 @@ struct Posting {
   std::string_view row_key;
 };
 
-// Writes the postings of one batch of noted rows in the order of the table.
+// Writes the postings of one batch of noted rows in the order of the table. It adds only postings
+// of present rows and removes only others, so the result does not depend on where a slice ends.
 class PostingBatch {
  public:
-  PostingBatch(SqliteConnection& connection, absl::FunctionRef<bool()> must_stop)
-      : connection_(connection), must_stop_(must_stop) {}
+  PostingBatch(SqliteConnection& connection, std::string table_name,
+               absl::FunctionRef<bool()> must_stop)
+      : connection_(connection), table_name_(std::move(table_name)), must_stop_(must_stop) {}
 
   int ReadRows(std::string_view noted_rows, const std::string& lookup_sql, size_t key_count) {
     StatementCache::Lease lookup;
@@ -46,12 +51,12 @@ class PostingBatch {
     return code;
   }
 
-  int Write(const std::string& table_name) {
+  int Write() {
     const int code =
-        Run(fmt::format("DELETE FROM {} WHERE token = ?1 AND row_key = ?2", table_name), removed_);
+        Run(fmt::format("DELETE FROM {} WHERE token = ?1 AND row_key = ?2", table_name_), removed_);
     return code != SQLITE_OK
                ? code
-               : Run(fmt::format("INSERT OR IGNORE INTO {} VALUES (?1, ?2)", table_name), added_);
+               : Run(fmt::format("INSERT OR IGNORE INTO {} VALUES (?1, ?2)", table_name_), added_);
   }
 
  private:
@@ -59,9 +64,13 @@ class PostingBatch {
     return connection_.statement_cache().Acquire(connection_.handle(), sql, lease);
   }
 
+  int AddPosting(Posting posting, std::vector<Posting>& postings) {
+    postings.push_back(posting);
+    return postings.size() < kMaxSlicePostingCount ? SQLITE_OK : Write();
+  }
+
   int CompareRow(sqlite3_stmt* lookup, int key_count, std::string_view noted_tokens,
                  std::string_view noted_key) {
-    sqlite3_reset(lookup);
     types::RowReader key_reader(noted_key);
     int parameter_number = 0;
     for (ValueView value; key_reader.ReadValue(&value);) {
@@ -75,22 +84,31 @@ class PostingBatch {
     for (int column = 0; code == SQLITE_ROW && column < sqlite3_column_count(lookup); ++column) {
       const ValueView value = types::GetColumnValue(lookup, column);
       if (column < key_count) {
+        tokens.reserve(tokens.size() + value.bytes().size() / sizeof(int64_t));
         types::DecodeTokens(value.bytes(), &tokens);
       } else {
         types::AppendValue(value, &key);
       }
     }
+    sqlite3_reset(lookup);
     // An equal key may have other bytes, as 1.0 and 1.00 do.
     const bool has_same_key = key == noted_key;
     const std::string_view present_key =
         has_same_key ? noted_key : std::string_view(other_keys_.emplace_back(std::move(key)));
-    for (const int64_t token : tokens) added_.push_back({token, present_key});
     std::ranges::sort(tokens);
     std::vector<int64_t> old_tokens;
-    types::DecodeTokens(noted_tokens, &old_tokens);
-    for (const int64_t token : old_tokens) {
-      if (!has_same_key || !std::ranges::binary_search(tokens, token))
-        removed_.push_back({token, noted_key});
+    for (size_t offset = 0; offset < noted_tokens.size(); offset += kBatchBytes) {
+      old_tokens.clear();
+      types::DecodeTokens(noted_tokens.substr(offset, kBatchBytes), &old_tokens);
+      for (const int64_t token : old_tokens) {
+        if (has_same_key && std::ranges::binary_search(tokens, token)) continue;
+        if (const int result = AddPosting({token, noted_key}, removed_); result != SQLITE_OK)
+          return result;
+      }
+    }
+    for (const int64_t token : tokens) {
+      if (const int result = AddPosting({token, present_key}, added_); result != SQLITE_OK)
+        return result;
     }
     return SQLITE_OK;
   }
@@ -111,10 +129,12 @@ class PostingBatch {
       if (code == SQLITE_OK) code = sqlite3_step(statement.get());
       if (code != SQLITE_DONE) return code;
     }
+    postings.clear();
     return SQLITE_OK;
   }
 
   SqliteConnection& connection_;
+  const std::string table_name_;
   const absl::FunctionRef<bool()> must_stop_;
   std::vector<Posting> removed_;
   std::vector<Posting> added_;
@@ -148,6 +168,9 @@ Status PostingWriter::NoteRow(std::span<sqlite3_value*> arguments) {
   NotedRows& rows = indexes_[std::string(types::GetValue(arguments[0]).bytes())];
   if (std::exchange(rows.key_count, key_count) == 0)
     rows.lookup_sql = types::GetValue(arguments[1]).bytes();
+  // Appending `row_key` must not double a large buffer.
+  rows.recent.reserve(rows.recent.size() + tokens.size() + row_key.size() +
+                      2 * kMaxBlobHeaderBytes);
   types::AppendValue(ValueView::Blob(tokens), &rows.recent);
   types::AppendValue(ValueView::Blob(row_key), &rows.recent);
   if (rows.recent.size() < kBatchBytes || connection_.vfs().writer() == nullptr) return {};
@@ -166,10 +189,10 @@ int PostingWriter::Flush(absl::FunctionRef<bool()> must_stop) {
         if (!connection_.context().error.ok()) return SQLITE_ERROR;
         offset += spilled.size();
       }
-      PostingBatch batch(connection_, must_stop);
+      PostingBatch batch(connection_, GetPostingTableName(index_name), must_stop);
       int code =
           batch.ReadRows(spilled.empty() ? rows.recent : spilled, rows.lookup_sql, rows.key_count);
-      if (code == SQLITE_OK) code = batch.Write(GetPostingTableName(index_name));
+      if (code == SQLITE_OK) code = batch.Write();
       if (code != SQLITE_OK) return code;
     }
   }

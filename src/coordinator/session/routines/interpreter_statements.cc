@@ -177,9 +177,21 @@ Task<Status> Interpreter::RunDiagnostics(const Statement& statement) {
 }
 
 Status Interpreter::AddResultRow(std::span<const Value> values) {
-  types::AppendRow(values, &result_.rows);
+  constexpr size_t kMaxValueOverheadBytes = 9;
+  constexpr size_t kMaxUncheckedBytes = 1 << 20;
+  std::string& rows = result_.rows;
+  size_t size_bytes = rows.size();
+  for (const Value& value : values) size_bytes += kMaxValueOverheadBytes + value.bytes().size();
+  if (!result_memory_.SetUsage(static_cast<int64_t>(size_bytes))) return result_memory_.failure();
+  if (size_bytes > std::max(rows.capacity(), kMaxUncheckedBytes)) {
+    // The process needs the whole new buffer while the old one still exists.
+    const size_t capacity = std::max(size_bytes, 2 * rows.capacity());
+    RETURN_IF_ERROR(CheckProcessMemory(static_cast<int64_t>(capacity)));
+    RETURN_IF_ERROR(ReserveCapacity(rows, capacity));
+  }
+  types::AppendRow(values, &rows);
   ++result_.row_count;
-  return result_memory_.SetUsage(std::ssize(result_.rows)) ? Status() : result_memory_.failure();
+  return {};
 }
 
 Task<Status> Interpreter::ReturnValue(const Statement& statement) {
