@@ -3,7 +3,9 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from psycopg import errors
 
+from harness import LONG_TIMEOUTS
 from schema_scripts import compare_script, drop_all_objects, get_sqlstate, run_script
 
 SCHEMA = """
@@ -121,3 +123,23 @@ def test_a_deadlock_with_the_checks_of_a_commit_ends(module_cluster, statement):
         assert commit.result() is None
         assert writer.execute("TABLE versions").fetchall() == [(1,)]
         assert writer.execute("TABLE pets").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("mode", ["", "DEFERRABLE INITIALLY DEFERRED"])
+def test_rows_before_their_parents_do_not_each_scan_the_table(start_cluster, mode):
+    """One scan for each of these rows would exceed statement_timeout."""
+    row_count = 400_000
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, **LONG_TIMEOUTS)
+    cluster.query(f"CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes {mode})")
+    rows = "".join(f"{i}\t{row_count + 1 - i}\n" for i in range(1, row_count + 1))
+    with cluster.connect() as connection:
+        def copy_rows(text):
+            with connection.transaction(), \
+                    connection.cursor().copy("COPY nodes FROM STDIN") as copy:
+                copy.write(text)
+
+        connection.execute("SET statement_timeout = '300s'")
+        with pytest.raises(errors.ForeignKeyViolation, match=r"\(parent_id\)=\(-1\)"):
+            copy_rows("0\t-1\n" + rows)
+        copy_rows(rows)
+    assert cluster.query_value("SELECT count(*) FROM nodes") == row_count

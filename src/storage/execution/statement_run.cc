@@ -35,6 +35,31 @@ constexpr uint64_t kWrittenBytesPerDiskCheck = 1 << 20;
 constexpr uint64_t kMaxDeferredBytes = 256 << 20;
 constexpr uint64_t kDeferredStatementOverheadBytes = 128;
 
+// The check that a child's write queues has the form
+//
+//   SELECT kintsugi_raise(...) WHERE NOT EXISTS (parent) AND <the child still has the key>
+//
+// Returns it without the last condition, which scans a child table that has no index on the key.
+// Returns any other statement unchanged.
+std::string_view OmitChildLookup(std::string_view sql) {
+  constexpr std::string_view kParentLookup = " WHERE NOT EXISTS (";
+  const size_t start = sql.rfind(kParentLookup);
+  if (start == std::string_view::npos) return sql;
+  const std::string_view head = sql.substr(0, start);
+  const bool is_in_literal = std::ranges::count(head, '\'') % 2 != 0;
+  if (is_in_literal || head.find("SELECT kintsugi_raise('23503'") == std::string_view::npos)
+    return sql;
+  size_t end = start + kParentLookup.size();
+  for (int depth = 1; depth > 0 && end < sql.size(); ++end) {
+    depth += static_cast<int>(sql[end] == '(') - static_cast<int>(sql[end] == ')');
+  }
+  return sql.substr(end).starts_with(" AND ") ? sql.substr(0, end) : sql;
+}
+
+bool MayDeferCheck(const rpc::TransactionState& state, std::string_view sql) {
+  return state.is_statement_batch() || rpc::FindDeferredConstraint(state, sql);
+}
+
 }  // namespace
 
 StatementRun::StatementRun(SqliteConnection& connection, const rpc::Statement& statement,
@@ -421,7 +446,11 @@ bool StatementRun::RunDeferredStatements() {
 
 bool StatementRun::RunDeferredStatement(const DeferredStatement& deferred) {
   if (ChargeWork(kWorkPerRow) || MustStop()) return FailWithStopReason();
-  if (!Prepare(deferred.sql, deferred.parameters) || !StepToEnd()) {
+  // A missing parent suffices to defer a key, because the final check runs the whole text.
+  const bool may_defer =
+      options_.defers_constraints && MayDeferCheck(statement_.transaction_state(), deferred.sql);
+  const std::string_view sql = may_defer ? OmitChildLookup(deferred.sql) : deferred.sql;
+  if (!Prepare(sql, deferred.parameters) || !StepToEnd()) {
     if (!types::IsPostponedViolation(statement_.sql(), result_->status) &&
         !DeferViolation(deferred)) {
       LockRowsOfFailedAction(deferred);
@@ -463,12 +492,12 @@ void StatementRun::LockRowsOfFailedAction(const DeferredStatement& failed) {
 }
 
 bool StatementRun::DeferViolation(const DeferredStatement& failed) {
-  if (!options_.defers_constraints || !result_->status.HasCode(sqlstate::kForeignKeyViolation)) {
+  if (!options_.defers_constraints || !result_->status.HasCode(sqlstate::kForeignKeyViolation) ||
+      !MayDeferCheck(statement_.transaction_state(), failed.sql)) {
     return false;
   }
   const auto constraint_id =
       rpc::FindDeferredConstraint(statement_.transaction_state(), failed.sql);
-  if (!constraint_id && !statement_.transaction_state().is_statement_batch()) return false;
   std::vector<rpc::DeferredCheck>& checks = result_->deferred_checks;
   auto check = std::ranges::find(checks, failed.sql, &rpc::DeferredCheck::sql);
   if (check == checks.end()) {
