@@ -21,8 +21,12 @@ An inactive one has another log position, so it cannot be compared, but its file
 `<shard_id>-<number>.replaced` (`ReplacedFiles`). That needs no other worker, and reads nothing. The files of dropped tables and of split shards go at once, unless the worker was down then.
 It is a hard link: a rename before the installation would have left the shard without a file after a crash between the two. Files of earlier versions, the only known source of such differences, are now [compared automatically](reverted-page-is-served.md).
 
+**Tried and dropped: comparing before the operator's call.** We ran a verification at the start of `deactivate_placement` and of a targeted `repair_placement`. For a shard of 300,000 rows of 800 bytes, three times each on a loaded machine,
+the deactivation took 1.7 to 2.6 s instead of 0.03 to 0.04 s, and the move 1.5 to 1.8 s instead of 1.0 to 1.4 s. The wait grows with the shard, and an operator often deactivates a placement because its disk is slow. A timeout would skip the comparison of just the large shards.
+
 **Its cost.** The kept files take up to an eighth of the available space for 7 days, and hold rows that have since been deleted. A copy that needs the last ninth of a worker's space waits until they expire or are deleted.
 
 **Its tests.** `test_replaced_files.py` and `ReplacedFilesTest`.
 
 **Left.** The wrong rows are served after such a copy, and nothing says that the kept file differs. On a nearly full disk, or after 7 days, that file is gone.
+`test_a_copy_does_not_spread_the_wrong_rows` is expected to fail.

@@ -34,7 +34,7 @@ expiry asks all coordinators for such a session (`RestoreDetector`). That order 
 
 **Cost.** One request to each coordinator for every 256 rows of a referenced table, shared between workers, and at most ten a second. A restore into any database delays the expiry of all referenced tables.
 
-**Test.** `test_expiry_waits_for_the_end_of_a_data_only_restore` in `tests/cluster/test_dump_loading.py`, with both programs. Without the fix both orders were deleted.
+**Test.** `test_expiry_waits_for_the_end_of_a_data_only_restore` in `tests/cluster/test_dump_loading.py`, with `pg_restore`, its `--jobs`, and `psql`. Without the fix both orders were deleted.
 
 **Open: one command for each table.** `pg_restore --data-only --table=orders` is also a complete restore, after which old orders must expire. The server gets the same bytes whether or not a second command follows, so only a guessed delay could help.
 A restore whose coordinator has lost its lease is not seen either. `test_expiry_keeps_a_row_whose_referencing_rows_are_restored_later` is expected to fail.

@@ -14,7 +14,7 @@ The registration had lowered the worker's position to the intact disk's, so the 
 
 **Limits.** An intact disk counts as old for good if its worker dies before its first sync, and yet another disk starts next. An operator must still accept the disk if a coordinator's report found the rollback, since the shard may have served from the old disk. The same holds for a worker that became inactive: its peer may have served alone.
 
-A reviewer, a model, found one more sequence by reading, which is older than this fix. An operator accepts a disk whose worker has died before its first sync, and an older disk that had run in between then starts and serves. `accept_data_loss` refuses a worker that is down, so the call must come before that death is noticed. A worker that is paused at its registration shows it.
+A reviewer, a model, found one more sequence by reading, which is older than this fix. An operator accepts a disk whose worker has died before its first sync, and an older disk that had run in between then starts and serves. `accept_data_loss` refuses a worker that is down, so the call must come before that death is noticed. With a worker paused at its registration, the older disk served one row of the accepted two.
 
 A tester, a model, showed the price of the raised position: an intact disk whose worker died before its first sync counted as old for good. That interval lasts 3 s while a coordinator is silent.
 

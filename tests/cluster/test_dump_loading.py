@@ -78,7 +78,7 @@ def test_a_referenced_table_that_is_restored_alone_expires(start_cluster, tmp_pa
                  "the rule waits for the foreign key")
 
 
-@pytest.mark.parametrize("program", ["pg_restore", "psql"])
+@pytest.mark.parametrize("program", ["pg_restore", "pg_restore --jobs=2", "psql"])
 def test_expiry_waits_for_the_end_of_a_data_only_restore(start_cluster, tmp_path, program):
     cluster = start_cluster(coordinators=3, workers=1, racks=1, **LONG_TIMEOUTS)
     rule = "WITH (expire_column = at, expire_after = '1 minute')"
@@ -93,7 +93,7 @@ def test_expiry_waits_for_the_end_of_a_data_only_restore(start_cluster, tmp_path
     cluster.query("SELECT kintsugi.resume_expiry()")
     restore = [POSTGRES_BINARIES / "pg_restore", "--exit-on-error", tmp_path / "dump"]
     run_command(*restore, "--schema-only", "--dbname", cluster.url)
-    command = [*restore, "--data-only", "--dbname", cluster.url]
+    command = [*restore, *program.split()[1:], "--data-only", "--dbname", cluster.url]
     if program == "psql":
         run_command(*restore, "--data-only", "--file", tmp_path / "rows.sql")
         command = ["psql", "-v", "ON_ERROR_STOP=1", "--file", tmp_path / "rows.sql", cluster.url]

@@ -7,6 +7,7 @@ import sqlite3
 import pytest
 
 from harness import wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, convert_to_version_0_4, create_shard,
                               get_shard_path, list_active_nodes, list_copy_targets, start_pair,
                               trim_log, update_until_checkpoint, wait_for_file, write_page)
@@ -53,7 +54,8 @@ def replace_by_copy(cluster, shard_id, stopped_name, source_name):
     assert list_copy_targets(cluster, shard_id, "done") == [stopped_name]
 
 
-def test_the_right_file_outlives_a_copy_of_the_wrong_one(start_cluster):
+def copy_wrong_file_over_right_one(start_cluster):
+    """Returns the cluster, and the path that the right file had."""
     cluster = start_pair(start_cluster, log_retention_bytes=1 << 20, failure_timeout_ms=20000)
     shard_id, right, wrong = create_shard(cluster)
     path, offset = wait_for_file(cluster, wrong, shard_id), 500 * PAGE_SIZE
@@ -68,9 +70,21 @@ def test_the_right_file_outlives_a_copy_of_the_wrong_one(start_cluster):
     write_page(path, offset, old_page)
     cluster.start_node(wrong)
     replace_by_copy(cluster, shard_id, right, wrong)
+    return cluster, get_shard_path(cluster, right, shard_id)
+
+
+def test_the_right_file_outlives_a_copy_of_the_wrong_one(start_cluster):
+    cluster, path = copy_wrong_file_over_right_one(start_cluster)
     assert cluster.query_value(SUM_QUERY) < 2 * ROW_COUNT
-    assert [read_sum(cluster, kept) for kept in path.parents[2].glob(
-        f"{right}/shards/{shard_id}-*.replaced")] == [2 * ROW_COUNT]
+    (kept,) = path.parent.glob(f"{path.stem}-*.replaced")
+    assert read_sum(cluster, kept) == 2 * ROW_COUNT
+
+
+@mark_open_bug("backup-keeps-rejected-placement", is_strict=True)
+def test_a_copy_does_not_spread_the_wrong_rows(start_cluster):
+    cluster, _ = copy_wrong_file_over_right_one(start_cluster)
+    total = cluster.query_value(SUM_QUERY)
+    expect_fixed(total == 2 * ROW_COUNT, f"the sum is {total}")
 
 
 @pytest.mark.parametrize("is_running", [True, False], ids=["moved", "rebuilt"])
