@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -9,8 +10,9 @@ import pytest
 from psycopg import errors
 
 from harness import wait_until
-from test_backup import (create_notes, destroy_placements, query_with_timeout, restore_cluster,
-                         start_backup, wait_for_backup)
+from open_bugs import expect_fixed, mark_open_bug
+from test_backup import (create_notes, destroy_placements, get_status, query_with_timeout,
+                         restore_cluster, start_backup, wait_for_backup)
 from test_backup_coverage import SMALL, get_current_time, verify_time
 from test_splits import count_worker_placements, split_shard
 
@@ -98,3 +100,23 @@ def test_a_restore_of_incomplete_shards_names_the_invalid_indexes(start_cluster,
         connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
         connection.execute(call, [str(tmp_path), target_time, True])
     assert re.search(report, " ".join(warnings))
+
+
+@mark_open_bug("killed-restore-leaves-pin", is_strict=True)
+def test_a_restore_whose_coordinator_was_killed_leaves_no_pin(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    create_notes(source)
+    start_backup(source, tmp_path)
+    target = start_cluster(coordinators=1, workers=1, racks=1)
+    target.pause("worker-1")
+    with ThreadPoolExecutor(1) as pool:
+        restore = pool.submit(restore_cluster, target, tmp_path)
+        wait_until(lambda: get_status(target)["restoring_shard_count"] > 0)
+        target.kill("coordinator-1")
+        assert isinstance(restore.exception(), psycopg.OperationalError)
+    target.resume("worker-1")
+    target.start()
+    wait_until(lambda: get_status(target)["restoring_shard_count"] == 0)
+    time.sleep(3)  # The primary releases its own pin within 500 ms.
+    pin_paths = list((tmp_path / "restores").iterdir())
+    expect_fixed(not pin_paths, f"the finished restore has left {pin_paths}")
