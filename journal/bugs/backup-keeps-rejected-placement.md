@@ -26,6 +26,8 @@ the deactivation took 1.7 to 2.6 s instead of 0.03 to 0.04 s, and the move 1.5 t
 
 **Its cost.** The kept files take up to an eighth of the available space for 7 days, and hold rows that have since been deleted. A copy that needs the last ninth of a worker's space waits until they expire or are deleted.
 
+A reviewer, a model, found that a file which had never been opened was kept with the size 0, also on a full disk. Such a file is now deleted.
+
 **Its tests.** `test_replaced_files.py` and `ReplacedFilesTest`.
 
 **Left.** The wrong rows are served after such a copy, and nothing says that the kept file differs. On a nearly full disk, or after 7 days, that file is gone.

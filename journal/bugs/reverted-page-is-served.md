@@ -42,7 +42,7 @@ ones exceed its 90. The quota now counts both.
 one `verify_placements()` of each shard after its backfill would report the difference, and keep both files. Reads before that would still be wrong. It also omits a backup, which is a third copy.
 
 **The automatic comparison** now exists. A file gets the mark `.unverified` when it gets its checksums or, for 0.5, its digest: most files of 0.4 have passed through 0.5, which could also miss a page that was reverted with its entry.
-Workers report their marks, and the primary's `PlacementVerifier` verifies each such shard once it has two active placements. A difference is logged and makes the shard disputed, so neither file is lost. Before that, a replaced file is
+Workers report their marks, and the primary's `PlacementVerifier` verifies each such shard once it has two active placements. A difference is logged, fires an alert, and makes the shard disputed, so neither file is lost. Before that, a replaced file is
 [kept while there is space](backup-keeps-rejected-placement.md). Only the leader learns the verdict, so a follower drops its mark once it has sent its digest, and the leader once the digests agree.
 
 It costs one more read of each placement after the upgrade, or two if the backfills end far apart. Tests: `test_a_reverted_page_of_an_earlier_version_is_found` and `test_a_file_of_an_earlier_version_awaits_its_peer_across_restarts` in `test_replaced_files.py`.

@@ -705,7 +705,8 @@ void ShardFile::RemoveUnverifiedMark() {
 // A second name, unlike a rename, leaves the replacement that follows atomic.
 void ShardFile::KeepReplacedFile() {
   const uint64_t size_bytes = GetSizeBytes();
-  if (size_bytes > directory_->replaced_files_.GetLimitBytes()) return;
+  // A file that could not be opened has no known size, so no limit would ever discard it.
+  if (size_bytes == 0 || size_bytes > directory_->replaced_files_.GetLimitBytes()) return;
   const std::lock_guard file_lock(file_mutex_);
   const ShardPaths paths(GetPathPrefix());
   const uint64_t file_number = ++directory_->image_count_;

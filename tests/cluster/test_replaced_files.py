@@ -130,6 +130,7 @@ def test_a_reverted_page_of_an_earlier_version_is_found(start_cluster, wrong_rol
     revert_page(cluster, shard_id, wrong)
     cluster.start_node(*names)
     wait_until(lambda: has_logged(cluster, DIFFERENCE_MESSAGE), description="the report")
+    wait_until(lambda: cluster.get_metrics("coordinator-1")["kintsugi_cluster_disputed_shards"])
 
     cluster.terminate(right)
     replace_by_copy(cluster, shard_id, right, wrong)

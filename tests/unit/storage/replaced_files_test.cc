@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/io/file_system.h"
+#include "storage/shard_file.h"
 #include "unit/storage/test_support.h"
 
 namespace kintsugi::storage {
@@ -17,6 +18,12 @@ class SmallFileSystem : public simulator::SimulatedFileSystem {
   Result<DiskSpace> GetDiskSpace(const std::string& /*path*/) override {
     return DiskSpace{.free_bytes = 25 * ReplacedFiles::kSpaceDivisor, .total_bytes = 1 << 30};
   }
+  Status Link(const std::string& /*from*/, const std::string& /*to*/) override {
+    ++link_count;
+    return {};
+  }
+
+  int link_count = 0;
 };
 
 TEST(ReplacedFilesTest, OldestFilesAreDiscardedForSpaceOrAge) {
@@ -36,6 +43,15 @@ TEST(ReplacedFilesTest, OldestFilesAreDiscardedForSpaceOrAge) {
   EXPECT_THAT(disk.ListDirectory("/shards"), ElementsAre("7-2.replaced", "7-3.replaced"));
   files.DiscardExpiredFiles(ReplacedFiles::kExpiryUs + 2);
   EXPECT_THAT(disk.ListDirectory("/shards"), ElementsAre("7-3.replaced"));
+}
+
+TEST(ReplacedFilesTest, FileOfUnknownSizeIsNotKept) {
+  simulator::Disk disk;
+  SmallFileSystem file_system(&disk, /*seed=*/1);
+  ShardFile file(Unwrap(ShardDirectory::Open(&file_system, "/shards", {})), 7);
+  ASSERT_OK(file_system.Open("/shards/7.db", OpenMode::kCreate).status());
+  file.KeepReplacedFile();
+  EXPECT_EQ(file_system.link_count, 0);
 }
 
 }  // namespace
