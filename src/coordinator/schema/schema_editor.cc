@@ -9,6 +9,17 @@
 namespace kintsugi::coordinator {
 namespace {
 
+// Only the rows of a published reference table can be counted without I/O.
+bool MayHaveRows(PrivateMetadata& metadata, TableId table_id) {
+  const catalog::Table* table = metadata.GetPublishedCatalog()->FindTable(table_id);
+  if (table == nullptr || table->kind() != catalog::TABLE_REFERENCE)
+    return !metadata.IsEmpty(table_id);
+  return metadata.GetReferences()->GetRowCount(table_id) != 0;
+}
+
+}  // namespace
+namespace {
+
 bool HaveSameOptions(const catalog::Sequence& left, const catalog::Sequence& right) {
   return catalog::HaveSameValues(left, right) && left.start() == right.start() &&
          left.cache_size() == right.cache_size() && left.type_oid() == right.type_oid();
@@ -49,9 +60,13 @@ Task<Result<DdlResult>> SchemaEditor::TryEdit(SchemaEdit edit, DdlContext contex
   auto earlier_restarts = std::exchange(edited.draft.sequence_restarts, {});
   edited.draft.configured_sequences.clear();
   edited.draft.has_rewrite = false;
+  edited.draft.errors_for_rows.clear();
   DdlResult result;
   CO_ASSIGN_OR_RETURN(result.notices, edit.ApplyTo(&edited.draft, &edited.allocated_ids));
   constants->RemoveBudget();
+  for (const auto& [id, error] : edited.draft.errors_for_rows) {
+    if (MayHaveRows(metadata_, id)) co_return error;
+  }
   if (edit.statement.has_value()) {
     result.command_tag = sql::GetDdlCommandTag(*edit.statement->node);
     if (edit.statement->node->has_vacuum_stmt()) co_return result;

@@ -235,6 +235,14 @@ void RecordRecreatedForeignKeys(Editor& editor, TableId table_id, catalog::Colum
   }
 }
 
+bool DependsOnColumn(const catalog::Index& index, catalog::ColumnId column_id) {
+  return Contains(index.predicate().column_ids(), column_id) ||
+         std::ranges::any_of(index.keys(), [&](const catalog::IndexKey& key) {
+           return key.column_id() == column_id ||
+                  Contains(key.expression().column_ids(), column_id);
+         });
+}
+
 }  // namespace
 
 Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* column,
@@ -256,6 +264,7 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
   }
   if (column->has_generation() && definition.has_raw_default())
     return MakeUnsupportedError("USING for a generated column");
+  const size_t empty_table_count = editor.draft().required_empty_tables.size();
   RETURN_IF_ERROR(PlanConversion(editor, original, *column, definition, type));
   const bool is_converted = IsConverted(editor.draft().conversions, table->id(), column->id());
   if (column->id() == table->distribution_column_id() &&
@@ -270,8 +279,10 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
     column->set_conversion_count(column->conversion_count() + 1);
   }
   // In UTC, PostgreSQL converts between the two timestamp types in place.
-  editor.draft().has_rewrite |= is_converted ? !IsTimestamp(old_type) || !IsTimestamp(type.oid)
-                                             : IsIntegerType(type.oid) && type.oid != old_type;
+  const bool has_rewrite = is_converted ? !IsTimestamp(old_type) || !IsTimestamp(type.oid)
+                                        : IsIntegerType(type.oid) && type.oid != old_type;
+  editor.draft().has_rewrite |= has_rewrite;
+  const catalog::ObjectId old_domain_id = column->domain_id();
   column->clear_domain_id();
   RETURN_IF_ERROR(ApplyDomain(editor, table, column));
   SetColumnType(editor, type, column);
@@ -286,9 +297,13 @@ Status ChangeColumnType(Editor& editor, catalog::Table* table, catalog::Column* 
       editor.RequireExecution(constraint.check().function_ids());
   }
   RETURN_IF_ERROR(RecompileExpressions(editor, table, *column, column->name()));
+  const bool rebuilds_all_indexes =
+      has_rewrite || editor.draft().required_empty_tables.size() > empty_table_count ||
+      (column->domain_id() != old_domain_id && HasDomainRules(editor, *column));
   for (const catalog::Index& index : table->indexes()) {
     RETURN_IF_ERROR(CheckOperatorClasses(editor, *table, index));
-    if (is_converted) editor.RequireIndexExecution(*table, index);
+    if (rebuilds_all_indexes || DependsOnColumn(index, column->id()))
+      editor.RequireIndexExecution(*table, index);
   }
   return ApplyDomain(editor, table, column);
 }

@@ -220,6 +220,12 @@ Result<catalog::Column*> AddColumn(Editor& editor, catalog::Table* table,
 }
 
 Status SetInitialValue(Editor& editor, const catalog::Table& table, catalog::Column* column) {
+  // PostgreSQL rewrites the table for these columns, and for a volatile default.
+  const auto require_index_rebuilds = [&] {
+    for (const catalog::Index& index : table.indexes()) editor.RequireIndexExecution(table, index);
+  };
+  if (column->sequence_id() != 0 || column->has_generation() || HasDomainRules(editor, *column))
+    require_index_rebuilds();
   if (column->sequence_id() != 0) {
     editor.draft().required_empty_tables[table.id()] = "adding a serial or identity column";
     return {};
@@ -237,6 +243,7 @@ Status SetInitialValue(Editor& editor, const catalog::Table& table, catalog::Col
     return {};
   }
   if (compiled.volatility == types::Volatility::kVolatile) {
+    require_index_rebuilds();
     editor.draft().required_empty_tables[table.id()] = "adding a column with a volatile default";
     return {};
   }

@@ -54,6 +54,7 @@ Status AddDomainCheck(Editor& editor, catalog::UserType* type,
     return MakeUnsupportedError("a cast to a domain in a constraint of a domain");
   }
   check.set_id(editor.AllocateId());
+  editor.RequireExecution(check.check().function_ids());
   auto& checks = *type->mutable_domain()->mutable_checks();
   checks.Add(std::move(check));
   std::sort(checks.pointer_begin(), checks.pointer_end(),
@@ -94,8 +95,7 @@ Status ApplyDomainRules(Editor& editor, const catalog::UserType& type, catalog::
     check.add_column_ids(column.id());
     check.mutable_domain_rule()->set_check_name(name);
     editor.SetCheckContext(check);
-    if (!table->is_unwritten() || table->kind() == catalog::TABLE_REFERENCE)
-      editor.RequireExecution(check.check().function_ids());
+    editor.RequireExecution(check.check().function_ids());
   }
   for (catalog::Constraint& check : *table->mutable_constraints()) {
     if (is_rule(check)) check.mutable_domain_rule()->set_domain_name(type.name());
@@ -116,6 +116,11 @@ Status ApplyDomain(Editor& editor, catalog::Table* table, catalog::Column* colum
   if (!column->has_domain_default()) return {};
   ASSIGN_OR_RETURN(const auto tree, ParseExpression(value.default_value().source()));
   return SetDefault(editor, *table, column, *tree);
+}
+
+bool HasDomainRules(Editor& editor, const catalog::Column& column) {
+  const catalog::UserType* type = editor.data().types.Find(column.domain_id());
+  return type != nullptr && !ListRules(type->domain()).empty();
 }
 
 Status CreateDomain(Editor& editor, const pg_query::CreateDomainStmt& statement) {

@@ -56,6 +56,8 @@ struct Draft {
   std::set<catalog::ObjectId> recreated_constraint_ids;
   // Whether PostgreSQL would rewrite the table for a change of type, and so validate those keys.
   bool has_rewrite = false;
+  // The error of the last statement if that table has rows: a role may not execute an index's keys.
+  std::map<TableId, Status> errors_for_rows;
   // Foreign keys that need a validation although neither they nor their values have changed.
   std::set<catalog::ObjectId> revalidated_constraint_ids;
   // Unchanged tables that the result depends on.

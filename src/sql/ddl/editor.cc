@@ -246,22 +246,26 @@ bool Editor::HasPrivileges(const catalog::AccessControl& access, uint32_t privil
 
 void Editor::RequireIndexExecution(const catalog::Table& table, const catalog::Index& index) {
   const catalog::RoleId owner_id = table.access().owner_role_id();
-  RequireExecution(index.predicate().function_ids(), owner_id);
-  // Only the first row prepares the keys.
-  if (table.is_unwritten() && table.kind() != catalog::TABLE_REFERENCE) return;
-  for (const catalog::IndexKey& key : index.keys())
-    RequireExecution(key.expression().function_ids(), owner_id);
+  for (const catalog::ObjectId id : index.predicate().function_ids())
+    executions_.push_back({id, owner_id});
+  for (const catalog::IndexKey& key : index.keys()) {
+    for (const catalog::ObjectId id : key.expression().function_ids())
+      executions_.push_back({id, owner_id, table.id()});
+  }
 }
 
-Status Editor::CheckExecutions() const {
-  for (const auto& [function_id, role_id] : executions_) {
+Status Editor::CheckExecutions() {
+  for (const auto& [function_id, role_id, table_id] : executions_) {
     const catalog::Function* function = catalog::FindFunction(draft_.catalog.header, function_id);
-    if (function != nullptr &&
-        !catalog::HasPrivileges(draft_.catalog.header, role_id, function->access(),
-                                catalog::PRIVILEGE_EXECUTE)) {
-      return MakeError(sqlstate::kInsufficientPrivilege, "permission denied for function {}",
-                       function->name());
+    if (function == nullptr ||
+        catalog::HasPrivileges(draft_.catalog.header, role_id, function->access(),
+                               catalog::PRIVILEGE_EXECUTE)) {
+      continue;
     }
+    Status error = MakeError(sqlstate::kInsufficientPrivilege, "permission denied for function {}",
+                             function->name());
+    if (table_id == 0) return error;
+    draft_.errors_for_rows.emplace(table_id, std::move(error));
   }
   return {};
 }

@@ -66,15 +66,15 @@ class Editor {
     if (constraint.has_check()) draft_.check_contexts[constraint.id()] = context_.statement;
   }
 
-  // Records that PostgreSQL prepares these functions for a table's existing rows, as `role_id` if
-  // that is not 0. CheckExecutions() fails unless that role may execute them.
-  void RequireExecution(const auto& function_ids, catalog::RoleId role_id = 0) {
-    for (const catalog::ObjectId id : function_ids)
-      executions_.emplace_back(id, role_id != 0 ? role_id : context_.role_id);
+  // Records that PostgreSQL prepares these functions for a table's existing rows.
+  // CheckExecutions() fails unless the current role may execute them.
+  void RequireExecution(const auto& function_ids) {
+    for (const catalog::ObjectId id : function_ids) executions_.push_back({id, context_.role_id});
   }
   // The same for building an index, which runs as the table's owner.
   void RequireIndexExecution(const catalog::Table& table, const catalog::Index& index);
-  Status CheckExecutions() const;
+  // Also sets Draft::errors_for_rows.
+  Status CheckExecutions();
 
   Relation FindRelation(const QualifiedName& name);
   Relation FindRelation(catalog::SchemaId schema_id, const std::string& name);
@@ -141,7 +141,12 @@ class Editor {
   catalog::SearchPath search_path_;
   const CatalogTypeScope type_scope_{GetNames()};
   std::vector<Error> notices_;
-  std::vector<std::pair<catalog::ObjectId, catalog::RoleId>> executions_;
+  struct Execution {
+    catalog::ObjectId function_id = 0;
+    catalog::RoleId role_id = 0;
+    TableId table_id = 0;  // If not 0, only a row of this table prepares the function.
+  };
+  std::vector<Execution> executions_;
 };
 
 // PostgreSQL's makeObjectName: shortens the longer part until the name fits.

@@ -201,9 +201,11 @@ Result<std::vector<Error>> ddl::ApplyStatement(const ParsedStatement& statement,
   account.Attach();
   Editor editor(draft, context);
   RETURN_IF_ERROR(DispatchStatement(editor, statement));
-  // A new table has no rows to evaluate.
-  if (!statement.node->has_create_stmt() && !statement.node->has_create_table_as_stmt())
+  // A new table or domain has no rows to evaluate.
+  if (!statement.node->has_create_stmt() && !statement.node->has_create_table_as_stmt() &&
+      !statement.node->has_create_domain_stmt()) {
     RETURN_IF_ERROR(editor.CheckExecutions());
+  }
   ActivatePendingExpiries(&draft->catalog);
   for (const catalog::Table& table : draft->catalog.tables) RETURN_IF_ERROR(CheckExpiry(table));
   RETURN_IF_ERROR(CheckExpiryTriggers(draft->catalog));

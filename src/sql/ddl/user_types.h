@@ -31,5 +31,7 @@ Status CreateDomain(Editor& editor, const pg_query::CreateDomainStmt& statement)
 Status AlterDomain(Editor& editor, const pg_query::AlterDomainStmt& statement);
 // Gives the column the current checks and default of its domain, or removes them if it has none.
 Status ApplyDomain(Editor& editor, catalog::Table* table, catalog::Column* column);
+// Whether the type of `column` is a domain with NOT NULL or a check.
+bool HasDomainRules(Editor& editor, const catalog::Column& column);
 
 }  // namespace kintsugi::sql::ddl
