@@ -14,8 +14,6 @@ namespace kintsugi::rpc {
 
 // Bounds the row hashes of the conditional KeyEvents of one statement, and of one transaction.
 inline constexpr int kMaxTrackedRowCount = 1'000'000;
-// Bounds UnvalidatedKey::updated_row_hashes, which each later update of the table carries.
-inline constexpr int kMaxViolatingRowCount = 4096;
 
 std::string RenderDeferrableMarker(uint32_t constraint_id, bool is_initially_deferred);
 

@@ -3,6 +3,7 @@
 #include "common/probe.h"
 #include "io/long_job_group.h"
 #include "shard/statement_results.h"
+#include "storage/execution/violation_tracker.h"
 #include "types/written_rows.h"
 
 namespace kintsugi::shard {
@@ -36,6 +37,14 @@ std::vector<ShardLock> ListWriteLocks(const PendingRequest& request) {
   std::vector<ShardLock> locks =
       request.has_collected_locks ? request.locks : request.ListTableLocks();
   return SelectWriteLocks(std::move(locks), /*has_untracked_writes=*/false);
+}
+
+// Precedes TransactionParticipant::AddWrite.
+Status KeepViolatingRows(Transaction& transaction, std::vector<rpc::KeyEvent>& events) {
+  if (std::ranges::none_of(events, &rpc::KeyEvent::lists_violations)) return {};
+  if (!transaction.violating_rows)
+    transaction.violating_rows = std::make_shared<storage::ViolatingRows>();
+  return transaction.violating_rows->AddWrite(transaction.write_ends.size(), events);
 }
 
 }  // namespace
@@ -212,6 +221,8 @@ storage::ExecuteOptions ShardExecutor::PrepareExecution(PendingRequest& request,
     }
     options.upserted_rows = rows;
     options.write_index = transaction->write_ends.size();
+    if (transaction->violating_rows) transaction->violating_rows->RollBack(options.write_index);
+    options.violating_rows = transaction->violating_rows;
   }
   if (!request.is_long) options.work_budget = is_write ? kWriteWorkBudget : kReadWorkBudget;
   return options;
@@ -492,6 +503,7 @@ Step ShardExecutor::FinishStatement(PendingRequest& request, Transaction* transa
     escalator_.CountKeys(request, *transaction);
     Status status = host_.lock_totals().ChargeLocks(transaction->id, transaction->lock_tags.size(),
                                                     transaction->lock_share);
+    if (status.ok()) status = KeepViolatingRows(*transaction, result.key_events);
     if (status.ok()) status = participant_.AddWrite(*transaction, std::move(write), request_bytes);
     if (!status.ok()) {
       participant_.AbortTransaction(*transaction, "one of its writes could not be stored");

@@ -42,7 +42,8 @@ struct Transaction {
   std::unique_ptr<storage::DiskReservation> entry_reservation;
   replication::FollowerClaimPointer follower_claim;    // Null until it enlarges the shard.
   std::shared_ptr<types::UpsertedRows> upserted_rows;  // If its last write is a batch of an upsert.
-  std::vector<WriteEnd> write_ends;                    // One for each of those WRITEs.
+  std::shared_ptr<storage::ViolatingRows> violating_rows;  // Null until a write has reported one.
+  std::vector<WriteEnd> write_ends;                        // One for each WRITE that succeeded.
   bool is_long = false;            // Undoing or repeating `writes` is too slow for the event loop.
   bool was_repeated = false;       // It was long when the shard's connection repeated `writes`.
   bool needs_undo = false;         // One of its writes has failed without undo information.

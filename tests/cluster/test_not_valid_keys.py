@@ -39,3 +39,23 @@ def test_second_update_has_the_outcome_of_postgres(module_cluster, postgres_url,
             psycopg.connect(postgres_url, autocommit=True) as postgres:
         assert list_outcomes(kintsugi, kinds, options) == list_outcomes(postgres, "pp", options)
     module_cluster.assert_placements_match()
+
+
+@pytest.mark.parametrize("kinds", ["pp", "cc", "rc", "rr"])
+def test_second_update_checks_each_of_many_violating_rows(module_cluster, kinds):
+    with module_cluster.connect() as connection:
+        connection.execute("DROP TABLE IF EXISTS children, parents;"
+                           "CREATE TABLE parents (id int PRIMARY KEY);"
+                           "CREATE TABLE children (id int PRIMARY KEY, n int DEFAULT 0)")
+        for table, kind in zip(["parents", "children"], kinds):
+            distribute_table(connection, table, kind, "id")
+        connection.execute("INSERT INTO children SELECT generate_series(1, 30000)")
+        connection.execute("ALTER TABLE children ADD FOREIGN KEY (id) REFERENCES parents NOT VALID")
+        connection.execute(f"BEGIN; {UPDATE} WHERE id <= 20000; SAVEPOINT first_update")
+        connection.execute(f"{UPDATE} WHERE id > 20000; ROLLBACK TO first_update")
+        for key in (1, 5000, 15000, 20000):
+            assert get_outcome(connection, f"{UPDATE} WHERE id = {key}")[0] == b"23503"
+            connection.execute("ROLLBACK TO first_update")
+        assert connection.execute(f"{UPDATE} WHERE id > 20000").rowcount == 10000
+        assert get_outcome(connection, f"{UPDATE} WHERE id = 30000")[0] == b"23503"
+        connection.execute("ROLLBACK")

@@ -114,7 +114,6 @@ void QueuedChecks::RecordViolations(const rpc::KeyEvent& event) {
   auto& rows = violating_rows_[event.constraint_id()];
   std::vector<uint64_t> hashes = rows != nullptr ? *rows : std::vector<uint64_t>();
   hashes.insert(hashes.end(), event.new_row_hashes().begin(), event.new_row_hashes().end());
-  hashes.resize(std::min<size_t>(hashes.size(), rpc::kMaxViolatingRowCount));
   rows = std::make_shared<const std::vector<uint64_t>>(std::move(hashes));
 }
 

@@ -95,7 +95,8 @@ class QueuedChecks {
   std::map<std::string, Extent> written_tables_;
   std::shared_ptr<WrittenRows> written_rows_;  // Null before the first event.
   size_t written_row_count_ = 0;
-  // The hashes of the updated rows that violate each NOT VALID key, by its id.
+  // The hashes of the updated reference rows that violate each NOT VALID key, by its id. A shard's
+  // leader keeps those of its own rows.
   std::map<catalog::ObjectId, std::shared_ptr<const std::vector<uint64_t>>> violating_rows_;
 };
 

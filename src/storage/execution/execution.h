@@ -20,6 +20,7 @@ class UpsertedRows;
 namespace kintsugi::storage {
 
 class LockCollector;
+class ViolatingRows;
 struct LoggedWrite;
 
 using ReferenceRows = google::protobuf::RepeatedPtrField<rpc::ReferenceRow>;
@@ -83,6 +84,8 @@ struct ExecuteOptions {
   // If not null, the write is the batch `write_index` of that upsert.
   std::shared_ptr<types::UpsertedRows> upserted_rows;
   uint64_t write_index = 0;
+  // If not null, it adds to rpc::UnvalidatedKey::updated_row_hashes.
+  std::shared_ptr<const ViolatingRows> violating_rows;
   // May be set from any thread.
   const std::atomic<bool>* is_cancelled = nullptr;
 

@@ -575,7 +575,7 @@ void StatementRun::AddWriteSetConsumers() {
   if (const rpc::TransactionState& state = statement_.transaction_state();
       !state.unvalidated_keys().empty()) {
     write_set_.AddConsumer(violation_tracker_.emplace(
-        state, options_.random_salt, result_->key_events,
+        state, options_.violating_rows.get(), options_.random_salt, result_->key_events,
         [this](std::string_view sql, std::string parameters) {
           deferred_statements_.push_back({std::string(sql), std::move(parameters)});
         }));

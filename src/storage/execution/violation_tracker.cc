@@ -25,9 +25,35 @@ Result<bool> ReturnsRow(SqliteConnection& connection, std::string_view sql,
 
 }  // namespace
 
-ViolationTracker::ViolationTracker(const rpc::TransactionState& state, uint64_t salt,
+Status ViolatingRows::AddWrite(size_t write_index, std::vector<rpc::KeyEvent>& events) {
+  constexpr size_t kBytesPerRow = 32;
+  for (const rpc::KeyEvent& event : events) {
+    if (!event.lists_violations()) continue;
+    RETURN_IF_ERROR(charge_.Resize((hashes_.size() + event.new_row_hashes_size()) * kBytesPerRow));
+    writes_.push_back({write_index, ordered_hashes_.size()});
+    for (const uint64_t row_hash : event.new_row_hashes()) {
+      const uint64_t hash = row_hash + event.constraint_id();
+      if (hashes_.insert(hash).second) ordered_hashes_.push_back(hash);
+    }
+  }
+  std::erase_if(events, [](const rpc::KeyEvent& event) { return event.lists_violations(); });
+  return {};
+}
+
+void ViolatingRows::RollBack(size_t write_count) {
+  for (; !writes_.empty() && writes_.back().index >= write_count; writes_.pop_back()) {
+    for (; ordered_hashes_.size() > writes_.back().earlier_row_count; ordered_hashes_.pop_back())
+      hashes_.erase(ordered_hashes_.back());
+  }
+}
+
+ViolationTracker::ViolationTracker(const rpc::TransactionState& state,
+                                   const ViolatingRows* earlier_rows, uint64_t salt,
                                    std::vector<rpc::KeyEvent>& events, CheckQueue queue_check)
-    : salt_(salt), events_(events), queue_check_(std::move(queue_check)) {
+    : earlier_rows_(earlier_rows),
+      salt_(salt),
+      events_(events),
+      queue_check_(std::move(queue_check)) {
   for (const rpc::UnvalidatedKey& key : state.unvalidated_keys())
     keys_.push_back({&key, {key.updated_row_hashes().begin(), key.updated_row_hashes().end()}});
 }
@@ -55,20 +81,20 @@ Status ViolationTracker::AddUpdate(const RowChange& change, Key& key) {
   ASSIGN_OR_RETURN(const bool is_violation,
                    ReturnsRow(change.connection, definition.violation_sql(), values));
   if (!is_violation) return {};
-  if (key.row_hashes.contains(change.old_row.HashIdentity(*table, salt_))) {
+  const uint64_t old_hash = change.old_row.HashIdentity(*table, salt_);
+  if (key.row_hashes.contains(old_hash) ||
+      (earlier_rows_ != nullptr && earlier_rows_->Contains(definition.constraint_id(), old_hash))) {
     std::string parameters;
     for (const types::ValueView value : values) types::AppendValue(value, &parameters);
     queue_check_(definition.check_sql(), std::move(parameters));
   }
   const uint64_t hash = change.new_row.HashIdentity(*table, salt_);
-  if (key.row_hashes.size() >= rpc::kMaxViolatingRowCount || !key.row_hashes.insert(hash).second)
-    return {};
+  if (!key.row_hashes.insert(hash).second) return {};
   rpc::KeyEvent event;
   event.set_constraint_id(definition.constraint_id());
   event.set_table_id(definition.table_id());
   event.set_lists_violations(true);
-  event.add_new_row_hashes(hash);
-  rpc::AddKeyEvent(event, &events_);
+  rpc::AddKeyEvent(event, &events_).add_new_row_hashes(hash);
   return {};
 }
 
