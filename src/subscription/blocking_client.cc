@@ -8,10 +8,15 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "common/memory_account.h"
+
 namespace kintsugi::subscription {
 namespace {
 
 constexpr int kStopCheckIntervalMs = 100;
+constexpr int kMinCheckedMessageBytes = 1 << 20;
+// Decoding a row, escaping it and sending it to the target hold this many copies at once.
+constexpr int64_t kMessageCopyCount = 6;
 
 Error ReadError(const PGresult* result) {
   const auto get_field = [&](int code, std::string_view fallback) {
@@ -94,6 +99,8 @@ Result<QueryResult> BlockingClient::ReadResults() {
   RETURN_IF_ERROR(FinishSending());
   Status status;
   QueryResult output;
+  MemoryAccount account;  // As in ReadCopyData, for the first message of a copy.
+  account.Attach();
   while (true) {
     while (PQisBusy(connection_.get()) != 0) {
       const Status transfer = Transfer(kStopCheckIntervalMs);
@@ -103,7 +110,10 @@ Result<QueryResult> BlockingClient::ReadResults() {
                                                                PQclear);
     if (result == nullptr) break;
     const ExecStatusType kind = PQresultStatus(result.get());
-    if (kind == PGRES_COPY_IN || kind == PGRES_COPY_OUT || kind == PGRES_COPY_BOTH) break;
+    if (kind == PGRES_COPY_IN || kind == PGRES_COPY_OUT || kind == PGRES_COPY_BOTH) {
+      if (!account.Admit()) return account.failure();
+      break;
+    }
     if (kind == PGRES_FATAL_ERROR && status.ok()) status = ReadError(result.get());
     output = ReadRows(result.get());
   }
@@ -144,13 +154,20 @@ Status BlockingClient::WriteCopyData(std::string_view data) {
 }
 
 Result<std::optional<std::string>> BlockingClient::ReadCopyData(int timeout_ms) {
+  // libpq reserves a whole message once it has the header, so this refuses a large one early.
+  MemoryAccount account;
+  account.Attach();
   char* buffer = nullptr;
   int size = PQgetCopyData(connection_.get(), &buffer, /*async=*/1);
-  if (size == 0) {
+  if (size == 0 && account.Admit()) {
     RETURN_IF_ERROR(Transfer(timeout_ms));
     size = PQgetCopyData(connection_.get(), &buffer, /*async=*/1);
   }
   const std::unique_ptr<char, decltype(&PQfreemem)> owner(buffer, PQfreemem);
+  if (!account.Admit()) return account.failure();
+  account.Detach();
+  if (size >= kMinCheckedMessageBytes)
+    RETURN_IF_ERROR(CheckProcessMemory(kMessageCopyCount * size));
   if (size >= 0) return std::optional(size == 0 ? std::string() : std::string(buffer, size));
   if (size != -1) return MakeConnectionError();
   RETURN_IF_ERROR(ReadResults().status());

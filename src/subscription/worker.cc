@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <new>
 
 #include "common/log.h"
 #include "io/thread_stacks.h"
@@ -53,7 +54,7 @@ class Worker::Thread {
 
   void Run() {
     while (true) {
-      const Status status = Synchronize();
+      const Status status = TrySynchronize();
       if (stop_.stop_requested()) return;
       RecordError(status.error());
       std::unique_lock lock(mutex_);
@@ -107,6 +108,16 @@ class Worker::Thread {
     status_.receipt_time_us = absl::ToUnixMicros(receipt_time);
     if (status_.received_lsn == status_.applied_lsn && decoder.commit_time_us() != 0) {
       status_.applied_commit_time_us = decoder.commit_time_us();
+    }
+  }
+
+  // Every later primary would read the same change, so a failed allocation must not end the node.
+  Status TrySynchronize() {
+    try {
+      return Synchronize();
+    } catch (const std::bad_alloc&) {
+      return MakeError(sqlstate::kOutOfMemory,
+                       "out of memory: the node cannot hold a change of the publisher");
     }
   }
 

@@ -7,8 +7,11 @@ from unittest import mock
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import LONG_TIMEOUTS, wait_until
+from limit_checks import MIB
+from process_status import read_peak_memory_bytes
 from test_backup import restore_cluster, start_backup
+from test_memory_limits import limit_growth
 
 
 class Link:
@@ -434,3 +437,34 @@ def test_a_backlog_is_committed_in_parts(link):
     assert link.target.execute("SELECT count(*) FROM items").fetchone()[0] > 240
     link.target.execute("DELETE FROM items WHERE id = 600")
     link.assert_tables_match(expects_errors=True)
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+@pytest.mark.parametrize("has_rlimit", [False, True])
+def test_a_row_beyond_the_memory_stops_only_the_subscription(start_cluster, postgres_url, is_copied,
+                                                             has_rlimit):
+    settings = {} if has_rlimit else {"max_statement_memory_bytes": 32 * MIB}
+    cluster = start_cluster(coordinators=1, workers=1, racks=1, **settings, **LONG_TIMEOUTS)
+    process_id = cluster.get_node("coordinator-1")["pid"]
+    link = Link(cluster, postgres_url)
+    insert = f"INSERT INTO files VALUES (1, repeat('x', {100 * MIB}))"
+    with link.source, link.target:
+        link.create_tables("CREATE TABLE files (id int PRIMARY KEY, content text)")
+        if is_copied:
+            link.source.execute(insert)
+        initial_bytes = read_peak_memory_bytes(process_id)
+        if has_rlimit:
+            limit_growth(process_id, 400 * MIB)
+        link.subscribe()
+        if not is_copied:
+            wait_until(lambda: link.get_status("phase") == "streaming")
+            link.source.execute(insert)
+        error = wait_until(lambda: link.get_status("last_error"), timeout=60)
+        assert has_rlimit or error.startswith("53200")
+        assert has_rlimit or read_peak_memory_bytes(process_id) - initial_bytes < 100 * MIB
+        link.target.execute(f"DROP SUBSCRIPTION {link.name}")
+        # The source's database cannot be dropped while a last attempt has a slot.
+        cluster.stop()
+        wait_until(lambda: count_source_sessions(link, "backend_type = 'walsender'") == 0)
+        wait_until(lambda: link.query_source(
+            "SELECT count(*) = 0 FROM pg_replication_slots WHERE database = %s", link.name))
