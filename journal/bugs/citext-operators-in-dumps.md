@@ -20,6 +20,9 @@ Table expressions are printed from the bound tree when they are defined, so thos
 what `citext` does. That costs the restored view an index for those fields, but keeps the hashed lookup that a correlated `EXISTS` would lose.
 
 A join with an alias, `(a JOIN b USING (n)) j`, would have two columns `n` under `ON`, so it becomes a subquery that lists its columns. If an inner query reads `n` and hides the name `a`, the first form does not bind.
-The merged columns then come from a `LATERAL` subquery beside the join. A view keeps its text only if neither form binds, as when it groups an aliased join by a member's primary key and reads that member's other columns.
+The merged columns then come from a `LATERAL` subquery beside the join. A view keeps its text only if neither form binds.
+
+That happened if it grouped such a join by a member's primary key and read that member's other columns, because a subquery hides the key. Those columns now become keys of the `GROUP BY`, which changes no group.
+`json` has no equality, so the subquery returns such a column as text, and each use casts it back. Rejected by reasoning: dropping the alias, since the members' names could then capture references to an outer query.
 
 Test: `test_dump_of_extensions.py`.

@@ -67,6 +67,7 @@ class Expander {
     if (node.a_expr().lexpr().has_row_expr() && node.a_expr().rexpr().has_sub_link())
       ExpandRowComparison(node.a_expr().lexpr(), node.a_expr().rexpr().sub_link());
     if (expands_joins && node.has_column_ref()) ExpandColumn(node.column_ref());
+    if (expands_joins && node.has_select_stmt()) AddDependentKeys(node.select_stmt());
     VisitNodes(node, [this](const Node& child) {
       VisitNode(child);
       return false;
@@ -169,7 +170,23 @@ class Expander {
   void ExpandColumn(const pg_query::ColumnRef& column) {
     const std::string text = GetMergedText(column);
     const size_t index = FindTokenIndex(column.location());
-    if (!text.empty()) Replace(index, index, text);
+    if (!text.empty()) return Replace(index, index, text);
+    const std::string cast = recorder_.GetRestoringCast(column);
+    if (cast.empty()) return;
+    Insert(tokens_[index].offset, "(");
+    Insert(GetEndOffset(index + 2 * static_cast<size_t>(column.fields_size() - 1)), cast + ")");
+  }
+
+  // The operands of a set operation are no nodes.
+  void AddDependentKeys(const pg_query::SelectStmt& select) {
+    if (select.has_larg()) AddDependentKeys(select.larg());
+    if (select.has_rarg()) AddDependentKeys(select.rarg());
+    const std::vector<std::string> keys = recorder_.GetDependentKeys(select);
+    if (keys.empty()) return;
+    size_t index = FindTokenIndex(FindLocationRange(select.group_clause(0)).first);
+    while (index > 0 && !IsKeyword(index, "group")) --index;
+    index += IsKeyword(index + 2, "all") || IsKeyword(index + 2, "distinct") ? 2 : 1;
+    Insert(GetEndOffset(index), fmt::format(" {},", fmt::join(keys, ", ")));
   }
 
   // COALESCE would rename the result column.

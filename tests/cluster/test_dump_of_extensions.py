@@ -64,6 +64,13 @@ STATEMENTS = [
 # Their comparisons cannot name a schema, so PostgreSQL's own dumps change their results.
 LEFT = "(SELECT id, name AS n FROM users) x"
 RIGHT = "(SELECT id::bigint, b AS n FROM users) y"
+NAMES = "(SELECT b AS n FROM users) y"
+TEAM_JOIN = f"(teams JOIN {NAMES} USING (n)) j"
+KEYED_TABLES = """
+    CREATE TABLE teams (id int PRIMARY KEY, n citext, title text, settings json, history json[]);
+    INSERT INTO teams VALUES (1, 'ann', 'first', '{"a":  1}', '{"[1, 2]"}'),
+                             (2, 'BOB', 'b', '2', NULL);
+    CREATE TABLE tags (n citext PRIMARY KEY, color text); INSERT INTO tags VALUES ('ann', 'red');"""
 UNQUALIFIABLE_QUERIES = [
     f"SELECT * FROM {LEFT} JOIN {RIGHT} USING (n, id)",
     f"SELECT n, count(*) FROM {LEFT} RIGHT JOIN {RIGHT} USING (n) GROUP BY n ORDER BY n",
@@ -80,6 +87,21 @@ UNQUALIFIABLE_QUERIES = [
     f"SELECT n FROM (({LEFT} JOIN {RIGHT} USING (n, id)) JOIN users u ON u.b = n) k",
     f"SELECT u.id, n FROM users u, (unnest(ARRAY[u.name]) a (n) JOIN {RIGHT} USING (n)) j",
     f"SELECT n, (SELECT count(*) FROM users x WHERE x.b = n) FROM {LEFT} JOIN {RIGHT} USING (n)",
+    f"SELECT id, title, count(*) FROM {TEAM_JOIN} GROUP BY id",
+    f"SELECT j.n, j.title || '!' AS t, settings::text FROM {TEAM_JOIN} "
+    "GROUP BY 1, id ORDER BY title",
+    f"SELECT settings, j.settings -> 'a' AS a, j.history[1], (SELECT settings) s FROM {TEAM_JOIN} "
+    "WHERE settings IS NOT NULL GROUP BY DISTINCT (id), ROLLUP (n) HAVING title > 'a'",
+    f"SELECT title FROM {TEAM_JOIN} GROUP BY id "
+    f"UNION ALL SELECT title FROM {TEAM_JOIN} GROUP BY id",
+    f"SELECT k.title, settings, count(z) FROM ({TEAM_JOIN} CROSS JOIN (SELECT 1 z) o) k "
+    "GROUP BY id",
+    f"SELECT title, settings FROM ({TEAM_JOIN} JOIN (SELECT b n FROM users) z USING (n)) k "
+    "GROUP BY id",
+    f"SELECT *, count(*) FROM (tags JOIN {NAMES} USING (n)) j GROUP BY n",
+    f"SELECT n, color, (SELECT count(*) FROM users tags WHERE b = n) FROM tags JOIN {NAMES} "
+    "USING (n) GROUP BY n",
+    f"SELECT title, settings FROM teams JOIN {NAMES} USING (n) GROUP BY id",
     "SELECT id FROM users WHERE (id, name) IN (SELECT id, b FROM users)",
     "SELECT id, (name, 'BOB') NOT IN (SELECT b, name FROM users WHERE id < 3) AS c FROM users",
     "SELECT id, (name, id) <= (SELECT b, id FROM users WHERE id = u.id) AS c FROM users u"]
@@ -129,7 +151,7 @@ def test_a_restore_into_kintsugi_keeps_the_results(dump, module_cluster, expecte
 
 def test_joins_and_row_subqueries_ignore_case_after_a_restore(module_cluster, postgres):
     schema = (f"CREATE EXTENSION citext; CREATE TABLE users ({COLUMNS}); "
-              f"ALTER TABLE users RENAME a TO name; INSERT INTO users VALUES {ROWS};")
+              f"ALTER TABLE users RENAME a TO name; INSERT INTO users VALUES {ROWS};{KEYED_TABLES}")
     for index, query in enumerate(UNQUALIFIABLE_QUERIES):
         schema += f"CREATE VIEW v{index} AS {query};"
 

@@ -371,7 +371,7 @@ Result<BoundQuery> Binder::BindSelect(const pg_query::SelectStmt& node, Scope* o
   RETURN_IF_ERROR(BindSelectClauses(node, &scope, &clauses));
   if (!node.locking_clause().empty()) RETURN_IF_ERROR(ApplyLocking(node, scope));
   if (!clauses.grouping_sets.empty() || clauses.having != nullptr || !scope.aggregates.empty()) {
-    RETURN_IF_ERROR(ApplyGrouping(&scope, &clauses, &relation));
+    RETURN_IF_ERROR(ApplyGrouping(node, &scope, &clauses, &relation));
   } else {
     relation = ApplyStepCalls(relation, input_calls);
   }

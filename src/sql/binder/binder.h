@@ -425,7 +425,8 @@ class Binder {
   Result<ExpressionPtr> BindGroupingCall(const pg_query::GroupingFunc& node, const Clause& clause);
 
   // build_select.cc
-  Status ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation);
+  Status ApplyGrouping(const pg_query::SelectStmt& node, Scope* scope, SelectClauses* clauses,
+                       RelationPtr* relation);
   // With `is_result_row`, one more row follows the results of each input row, and that gets the
   // condition that excludes it.
   RelationPtr ApplySetCalls(RelationPtr relation, std::vector<Definition> calls,

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/citext_recorder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/select_clauses.h"
 #include "sql/binder/view_recorder.h"
@@ -140,7 +141,8 @@ Result<bool> DrawsAfterLastRow(const Scope& scope, const std::vector<NamedValue>
 
 }  // namespace
 
-Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* relation) {
+Status Binder::ApplyGrouping(const pg_query::SelectStmt& node, Scope* scope,
+                             SelectClauses* clauses, RelationPtr* relation) {
   if (!scope->aggregates.empty() && std::ranges::any_of(scope->items, &ScopeItem::is_work_table)) {
     return MakeError(sqlstate::kInvalidRecursion,
                      "aggregate functions are not allowed in a recursive query's recursive term");
@@ -183,6 +185,8 @@ Status Binder::ApplyGrouping(Scope* scope, SelectClauses* clauses, RelationPtr* 
   if (ViewRecorder* recorder = GetViewRecorder()) {
     for (const catalog::Table* table : grouping.determining_tables())
       recorder->RecordGroupedPrimaryKey(*table);
+    options_.citext_recorder->RecordDependentColumns(node, grouping.ListDependentColumns(),
+                                                     scope->items);
   }
   // Without keys and aggregates there is one group whatever the rows are, so they are not read.
   if (clauses->group_keys.empty() && clauses->grouping_sets.size() <= 1 &&

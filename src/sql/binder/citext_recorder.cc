@@ -27,6 +27,14 @@ std::string JoinValues(const std::map<std::string, std::string>& texts,
   return result;
 }
 
+const NamedValue* FindColumn(const ExpressionPtr& value, const std::vector<ScopeItem>& items) {
+  for (const ScopeItem& item : items) {
+    const auto column = std::ranges::find(item.columns, value, &NamedValue::value);
+    if (column != item.columns.end()) return &*column;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 // Without a qualifier, the name is ambiguous in the rewritten query, which then fails to bind.
@@ -68,24 +76,42 @@ void CitextRecorder::RecordJoinColumn(const pg_query::JoinExpr& node, const Join
 
 void CitextRecorder::RecordAliasedJoin(const pg_query::JoinExpr& node, const ScopeItem& join,
                                        const std::vector<ScopeItem>& items, bool is_lateral) {
-  std::vector<std::string> targets;
+  Subquery subquery{.is_lateral = is_lateral};
   bool has_merged_column = false;
   for (const NamedValue& column : join.columns) {
     // No query can read an ambiguous name.
     if (std::ranges::count(join.columns, column.name, &NamedValue::name) == 1) {
-      targets.push_back(fmt::format("{} AS {}", FormatColumn(column.name, column.value, items),
-                                    types::QuoteIdentifier(column.name)));
+      subquery.targets.push_back(
+          {column.name, column.value, FormatColumn(column.name, column.value, items)});
     }
     // From here on, it is a column of the subquery.
     has_merged_column |= merged_columns_.erase({column.name, column.value.get()}) != 0;
   }
   if (!has_merged_column) return;
-  subquery_starts_[&node] =
-      fmt::format(" {}(SELECT {} FROM ", is_lateral ? "LATERAL " : "", fmt::join(targets, ", "));
+  for (const SubqueryTarget& target : subquery.targets)
+    subquery_columns_.insert(target.value.get());
+  subqueries_[&node] = std::move(subquery);
+}
+
+void CitextRecorder::RecordDependentColumns(const pg_query::SelectStmt& node,
+                                            const ExpressionList& columns,
+                                            const std::vector<ScopeItem>& items) {
+  std::vector<std::string> keys;
+  for (const ExpressionPtr& value : columns) {
+    if (!types::IsComparable(value->type.oid)) {
+      if (!subquery_columns_.contains(value.get())) continue;
+      text_keys_.insert(value.get());
+    }
+    const auto* column = FindColumn(value, items);
+    if (column != nullptr) keys.push_back(FormatColumn(column->name, value, items));
+  }
+  dependent_keys_[&node] = std::move(keys);
 }
 
 void CitextRecorder::RecordColumnRead(const pg_query::Node& node, const Expression& value) {
   const NodeList& fields = node.column_ref().fields();
+  if (node.has_column_ref() && subquery_columns_.contains(&value))
+    subquery_reads_[node.column_ref().location()] = &value;
   if (fields.size() != 1) return;
   const auto merged = merged_columns_.find({fields[0].string().sval(), &value});
   if (merged != merged_columns_.end()) merged_reads_[node.column_ref().location()] = merged->second;
@@ -105,8 +131,27 @@ std::string CitextRecorder::GetJoinCondition(const pg_query::JoinExpr& node) con
 }
 
 std::string CitextRecorder::GetSubqueryStart(const pg_query::JoinExpr& node) const {
-  const auto start = subquery_starts_.find(&node);
-  return start == subquery_starts_.end() ? "" : start->second;
+  const auto subquery = subqueries_.find(&node);
+  if (subquery == subqueries_.end()) return "";
+  std::vector<std::string> targets;
+  for (const auto& [name, value, text] : subquery->second.targets) {
+    targets.push_back(fmt::format("{}{} AS {}", text,
+                                  text_keys_.contains(value.get()) ? "::text" : "",
+                                  types::QuoteIdentifier(name)));
+  }
+  return fmt::format(" {}(SELECT {} FROM ", subquery->second.is_lateral ? "LATERAL " : "",
+                     fmt::join(targets, ", "));
+}
+
+std::vector<std::string> CitextRecorder::GetDependentKeys(const pg_query::SelectStmt& node) const {
+  const auto keys = dependent_keys_.find(&node);
+  return keys == dependent_keys_.end() ? std::vector<std::string>() : keys->second;
+}
+
+std::string CitextRecorder::GetRestoringCast(const pg_query::ColumnRef& node) const {
+  const auto read = subquery_reads_.find(node.location());
+  if (read == subquery_reads_.end() || !text_keys_.contains(read->second)) return "";
+  return "::" + types::FormatType(read->second->type.oid);
 }
 
 std::string CitextRecorder::GetMergedSubquery(const pg_query::JoinExpr& node) const {

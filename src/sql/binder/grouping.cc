@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 
 #include "catalog/global_indexes.h"
 #include "sql/binder/literal_constraints.h"
@@ -120,6 +121,13 @@ bool Grouping::IsInAllSets(size_t key_index) const {
 bool Grouping::IsKey(VariableId variable) const {
   return std::any_of(keys_.begin(), keys_.end(),
                      [&](const Definition& key) { return key.variable == variable; });
+}
+
+ExpressionList Grouping::ListDependentColumns() const {
+  ExpressionList columns;
+  for (const Definition& key : std::span(keys_).last(determining_tables_.size()))
+    columns.push_back(key.expression);
+  return columns;
 }
 
 bool Grouping::HasGroupedPrimaryKey(const Relation& scan) const {

@@ -34,6 +34,7 @@ class Grouping {
   const std::vector<const catalog::Table*>& determining_tables() const {
     return determining_tables_;
   }
+  ExpressionList ListDependentColumns() const;
 
  private:
   Result<ExpressionPtr> RewriteNode(const ExpressionPtr& expression);
