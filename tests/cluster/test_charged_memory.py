@@ -208,3 +208,16 @@ def test_the_keys_of_deferred_checks_are_charged(connection):
     with assert_out_of_memory():
         for index in range(60):
             connection.execute(f"UPDATE links SET target = repeat(url, 900000 + {index})")
+
+
+def test_the_rows_for_an_after_trigger_are_dropped_beyond_the_limit(connection):
+    connection.execute("""
+        CREATE TABLE audited (id int PRIMARY KEY, body text);
+        SELECT create_distributed_table('audited', 'id', shard_count => 16);
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER audit AFTER UPDATE ON audited FOR EACH ROW EXECUTE FUNCTION audit()""")
+    connection.execute("INSERT INTO audited SELECT n, repeat('x', 20000) "
+                       "FROM generate_series(1, 3000) n")
+    with assert_out_of_memory():
+        connection.execute("UPDATE audited SET body = body")
+    assert connection.execute("UPDATE audited SET body = body WHERE id < 100").rowcount == 99

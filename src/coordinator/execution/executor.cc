@@ -160,8 +160,7 @@ class Executor::Implementation {
 
   // `status` is the outcome of `run`. Fails with kCatalogChanged only before any trigger.
   Task<Status> FireAfterTriggers(const sql::Plan& plan, PlanRun& run, Status status) {
-    std::string rows = run.TakeCapturedRows();
-    if (!status.ok()) co_return status;
+    CO_ASSIGN_OR_RETURN(std::string rows, run.TakeCapturedRows(status));
     MemoryAccount memory;
     if (!memory.SetUsage(std::ssize(rows))) co_return memory.failure();
     if (!plan.index_maintenance.empty()) {

@@ -305,10 +305,16 @@ Task<Result<RowBatch>> PlanRun::CallUserCode(const sql::Step& step,
   co_return co_await session_.host.CallRoutine(step.routine_id, arguments);
 }
 
-std::string PlanRun::TakeCapturedRows() {
+Result<std::string> PlanRun::TakeCapturedRows(const Status& status) {
   std::string rows = std::move(captured_reference_rows_);
-  if (session_.shard_transaction == nullptr) return rows;
-  return std::move(rows) + session_.shard_transaction->TakeCapturedRows(outer_capture_count_);
+  Status capture_status;
+  if (session_.shard_transaction != nullptr) {
+    capture_status = session_.shard_transaction->TakeCapturedRows(outer_capture_count_,
+                                                                  status.ok() ? &rows : nullptr);
+  }
+  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(capture_status);
+  return rows;
 }
 
 types::ValueView PlanRun::GetValue(const sql::ValueSource& source) const {

@@ -66,8 +66,9 @@ class PlanRun final : private SchemaGuard {
 
   // The changed rows of Plan::counted_step.
   uint64_t changed_row_count() const { return changed_row_count_; }
-  // The changed rows of UserCode::captured_table_ids. Call it once, even after a failure.
-  std::string TakeCapturedRows();
+  // The changed rows of UserCode::captured_table_ids. Call it once, with the outcome of
+  // the run. After a failure it drops the rows, and returns that `status`.
+  Result<std::string> TakeCapturedRows(const Status& status);
   bool has_written() const { return has_written_; }
   // Whether a system routine was called, whose effects a rollback may not undo.
   bool has_called_routine() const { return has_called_routine_; }

@@ -228,10 +228,14 @@ void ShardTransaction::RecordWrite(ShardCall& call) {
     // Unlike Clear(), this frees the hashes while the statement's other shards still run.
     call.response().mutable_key_events()->DeleteSubrange(0, call.response().key_events_size());
     if (!call.response().captured_rows().empty()) {
-      captured_bytes_ += std::ssize(call.response().captured_rows());
-      captured_rows_.push_back({call.request().shard_id(), participant.write_count,
-                                std::exchange(*call.response().mutable_captured_rows(), {})});
-      if (!captured_memory_.SetUsage(captured_bytes_)) failure_ = captured_memory_.failure();
+      std::string rows = std::exchange(*call.response().mutable_captured_rows(), {});
+      if (captured_memory_.SetUsage(captured_bytes_ + std::ssize(rows))) {
+        captured_bytes_ += std::ssize(rows);
+        captured_rows_.push_back(
+            {call.request().shard_id(), participant.write_count, std::move(rows)});
+      } else {
+        failure_ = captured_memory_.failure();
+      }
     }
     for (rpc::DeferredCheck& check : *call.response().mutable_deferred_checks()) {
       participant.size_bytes += check.ByteSizeLong();
@@ -386,12 +390,21 @@ std::vector<ShardTransaction::PendingCheck> ShardTransaction::TakeStatementCheck
   return due_checks;
 }
 
-std::string ShardTransaction::TakeCapturedRows(size_t kept_count) {
-  std::string rows;
-  for (size_t i = kept_count; i < captured_rows_.size(); ++i) rows += captured_rows_[i].rows;
-  captured_rows_.resize(std::min(kept_count, captured_rows_.size()));
-  captured_memory_.SetUsage(captured_bytes_ -= std::ssize(rows));
-  return rows;
+Status ShardTransaction::TakeCapturedRows(size_t kept_count, std::string* rows) {
+  kept_count = std::min(kept_count, captured_rows_.size());
+  const std::span<CapturedRows> taken = std::span(captured_rows_).subspan(kept_count);
+  size_t size_bytes = 0;
+  for (const CapturedRows& captured : taken) size_bytes += captured.rows.size();
+  // RecordWrite() has dropped the rows that exceeded the limit.
+  Status status = captured_memory_.failure();
+  if (rows != nullptr && status.ok()) status = CheckRowsInTransit(size_bytes);
+  if (rows != nullptr && status.ok()) status = ReserveCapacity(*rows, rows->size() + size_bytes);
+  if (rows != nullptr && status.ok()) {
+    for (CapturedRows& captured : taken) rows->append(std::exchange(captured.rows, {}));
+  }
+  captured_rows_.resize(kept_count);
+  captured_memory_.SetUsage(captured_bytes_ -= static_cast<int64_t>(size_bytes));
+  return status;
 }
 
 void ShardTransaction::DropUndoneChecks() {

@@ -90,7 +90,9 @@ class ShardTransaction {
   std::vector<rpc::KeyEvent> TakeKeyEvents() { return std::exchange(key_events_, {}); }
   // The responses' captured rows form a stack, since statements nest. Undone writes have none.
   size_t GetCaptureCount() const { return captured_rows_.size(); }
-  std::string TakeCapturedRows(size_t kept_count);
+  // Removes all but the first `kept_count`, and appends them to `*rows` unless that is null. Fails
+  // with 53200.
+  Status TakeCapturedRows(size_t kept_count, std::string* rows);
 
   // Aborts the transaction on these shards alone, which releases their locks. Requires that no
   // savepoint includes a write to them.
