@@ -30,13 +30,17 @@ def count_lock_waits(cluster):
         "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
 
 
-def run_update_beside_commit(cluster, earlier_statement, condition, timeout_s=0.5):
+def run_update_beside_commit(cluster, earlier_statement, condition, timeout_s=0.5, notices=None):
     """Returns the outcome of an UPDATE that is waiting when a migration commits. That holds row 15.
-    Row 6 is released once the UPDATE has ended, or after timeout_s."""
+    Row 6 is released once the UPDATE has ended, or after timeout_s. Its notices' messages are
+    appended to the list `notices`."""
     with open_sessions(cluster, 3) as [holder, writer, migration]:
         assert holder.execute("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 6") == "UPDATE 1"
         migration.execute("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 15")
         writer.execute(f"SET application_name = writer; BEGIN; {earlier_statement}")
+        if notices is not None:
+            writer.connection.add_notice_handler(
+                lambda notice: notices.append(notice.message_primary))
         update = writer.start_statement(
             f"UPDATE accounts SET balance = balance + 1 WHERE {condition}")
         wait_until(lambda: count_lock_waits(cluster) == 1, description="the wait of the UPDATE")
@@ -78,6 +82,26 @@ def test_write_with_a_trigger_is_applied_once(module_cluster, timing, condition,
     assert outcome == f"UPDATE {row_count}"
     assert module_cluster.query("SELECT sum(balance), (SELECT count(*) FROM notes) FROM accounts"
                                 ) == [(row_count, 2)]
+
+
+@pytest.mark.parametrize("condition, row_count", [("id = 15", 1), ("id IN (12, 13, 14, 15)", 4)])
+@pytest.mark.parametrize("body, expected_notices", [
+    ("RAISE NOTICE 'a'; RAISE WARNING 'b'; RAISE NOTICE 'a'", ["a", "b", "a"]),
+    ("BEGIN RAISE 'caught'; EXCEPTION WHEN OTHERS THEN END", []),
+    ("PERFORM pg_advisory_xact_lock(1), pg_sleep(0.01)", [])])
+def test_write_with_repeatable_effects_is_applied_once(module_cluster, body, expected_notices,
+                                                       condition, row_count):
+    module_cluster.query(SCHEMA)
+    module_cluster.query(f"""
+        CREATE OR REPLACE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF current_setting('application_name') = 'writer' THEN {body}; END IF;
+            RETURN NULL;
+        END $$;
+        CREATE TRIGGER announce BEFORE UPDATE ON accounts EXECUTE FUNCTION announce()""")
+    notices = []
+    outcome = run_update_beside_commit(module_cluster, "", condition, notices=notices)
+    assert (outcome, notices) == (f"UPDATE {row_count}", expected_notices)
+    assert module_cluster.query_value("SELECT sum(balance) FROM accounts") == row_count
 
 
 def copy_accounts(connection):

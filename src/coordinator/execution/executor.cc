@@ -13,6 +13,7 @@
 #include "coordinator/execution/online_index_build.h"
 #include "coordinator/execution/plan_run.h"
 #include "coordinator/execution/read_set.h"
+#include "coordinator/execution/repeated_notices.h"
 #include "coordinator/execution/row_spool.h"
 #include "coordinator/execution/sequence_cache.h"
 #include "coordinator/execution/session_state.h"
@@ -90,14 +91,14 @@ class Executor::Implementation {
   }
 
   StatementStart MarkStatement() {
-    return {control.MarkStatement(), session.host.GetIrreversibleEffectCount()};
+    return {control.MarkStatement(), session.host.GetUnrepeatableEffectCount()};
   }
 
   // Whether a statement that has failed with `status` may be undone, to wait for a migration.
   bool CanRepeat(const Status& status, const StatementStart& start) const {
     return status.HasCode(kCatalogChanged) && !session.UsesTransactionSnapshot() &&
            !session.schema_transaction.is_active() &&
-           start.effect_count == session.host.GetIrreversibleEffectCount();
+           start.effect_count == session.host.GetUnrepeatableEffectCount() && notices.is_complete();
   }
 
   // Call it after `run` has succeeded.
@@ -235,6 +236,7 @@ class Executor::Implementation {
   std::optional<uint64_t> failed_copy_row_index;
   const sql::Plan* committing_plan = nullptr;  // That of ExecuteAndCommit().
   int table_plan_count = 0;                    // Running plans that use tables.
+  RepeatedNotices notices;
 };
 
 Executor::Executor(LoopContext& context, StatementHost& host)
@@ -313,6 +315,8 @@ Task<Result<uint64_t>> Executor::ExecuteAndCommit(const sql::Plan& plan, uint64_
   }
 }
 
+bool Executor::AddNotice(const Error& notice) { return implementation_->notices.AddNotice(notice); }
+
 bool Executor::HasEnclosingTables() const {
   return implementation_->table_plan_count > 0 || implementation_->copy != nullptr;
 }
@@ -356,10 +360,16 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   const int table_plan_count = plan.tables.empty() ? 0 : 1;
   if (self.copy != nullptr) self.copy->nested_plan_count += table_plan_count;
   std::optional<Implementation::StatementStart> start;
-  if (plan.user_code.is_run && !plan.tables.empty() && !HasEnclosingTables())
+  if (plan.user_code.is_run && !plan.tables.empty() && !HasEnclosingTables()) {
     start = self.MarkStatement();
+    self.notices.BeginAttempt(self.session.settings.statement_start_us);
+  }
   self.table_plan_count += table_plan_count;
-  const absl::Cleanup end_plan = [&] { self.table_plan_count -= table_plan_count; };
+  bool is_undone = false;
+  const absl::Cleanup end_plan = [&] {
+    self.table_plan_count -= table_plan_count;
+    if (start) self.notices.EndAttempt(is_undone);
+  };
   if (plan.user_code.is_run) {
     const Status status = co_await self.FireBeforeTriggers(plan);
     if (!status.ok()) co_return self.control.FailStatement(status);
@@ -386,7 +396,8 @@ Task<Result<uint64_t>> Executor::Execute(const sql::Plan& plan, uint64_t catalog
   if (status.ok()) co_return plan.counted_step ? run.changed_row_count() : client_sink.row_count();
   if (start && client_sink.row_count() == 0 && self.CanRepeat(status, *start)) {
     const Status undo_status = co_await self.control.UndoStatement(start->table_count);
-    if (!undo_status.ok()) status = undo_status;
+    is_undone = undo_status.ok();
+    if (!is_undone) status = undo_status;
   } else if (plan.user_code.is_run || run.has_written() || run.has_called_routine() ||
              client_sink.row_count() > 0) {
     status = ConvertCatalogChange(status);
@@ -480,11 +491,14 @@ Task<Result<uint64_t>> Executor::FinishCopy() {
   if (status.ok()) status = sql::CheckIndexZones(self.copy->plan);
   // The rows of BEFORE triggers would be undone with the COPY's.
   const bool has_nested_plans = self.copy->nested_plan_count != 0;
-  self.copy->start.effect_count = self.session.host.GetIrreversibleEffectCount();
+  self.copy->start.effect_count = self.session.host.GetUnrepeatableEffectCount();
   self.failed_copy_row_index.reset();
   while (status.ok()) {
+    self.notices.BeginAttempt(self.session.settings.statement_start_us);
     status = co_await self.RunCopy();
-    if (has_nested_plans || !self.CanRepeat(status, self.copy->start)) break;
+    const bool is_undone = !has_nested_plans && self.CanRepeat(status, self.copy->start);
+    self.notices.EndAttempt(is_undone);
+    if (!is_undone) break;
     status = co_await self.ReadmitCopy();
   }
   status = ConvertCatalogChange(status);

@@ -145,6 +145,9 @@ class Executor {
   void ReleaseSavepoint(size_t index);
   // Keeps the savepoint `index` and destroys later ones. After an error, only Rollback() helps.
   Task<Status> RollbackToSavepoint(size_t index);
+  // Call it for each notice of users' code. Returns false if the client has it from an attempt that
+  // was undone to wait for a migration.
+  bool AddNotice(const Error& notice);
   // Whether a statement that uses tables is running users' code.
   bool HasEnclosingTables() const;
   bool is_in_transaction() const;

@@ -35,6 +35,8 @@ class StatementHost {
   }
   // Rises with each effect of a routine that a rollback may not undo, such as a notice.
   virtual uint64_t GetIrreversibleEffectCount() const { return 0; }
+  // The same without those that a statement may repeat within its transaction.
+  virtual uint64_t GetUnrepeatableEffectCount() const { return 0; }
   // Whether a system relation or a host function has shown the schema since ClearCatalogRead().
   virtual bool HasReadCatalog() const { return false; }
   virtual void ClearCatalogRead() {}

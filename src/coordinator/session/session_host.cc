@@ -49,6 +49,16 @@ bool ShowsSchema(std::string_view function_name) {
                              [&](auto prefix) { return function_name.starts_with(prefix); });
 }
 
+// Whether a second call within the same transaction has no further lasting effect.
+bool IsRepeatable(uint32_t routine_id) {
+  const auto routine = static_cast<SessionRoutine>(routine_id);
+  if (routine < SessionRoutine::kFirstAdvisoryFunction ||
+      routine >= SessionRoutine::kFirstAdminFunction)
+    return routine == SessionRoutine::kSleep;
+  const uint32_t flags = routine_id - static_cast<uint32_t>(SessionRoutine::kFirstAdvisoryFunction);
+  return (flags & advisory_flag::kTransactionLevel) != 0;
+}
+
 }  // namespace
 
 SystemContext SessionHost::GetSystemContext(bool uses_snapshot) const {
@@ -144,7 +154,7 @@ Task<Result<RowBatch>> SessionHost::CallRoutine(uint32_t routine_id, Arguments a
   if (routine_id >= sql::user_routine::kStableFunction) {
     co_return co_await CallUserRoutine(session_, routine_id, arguments);
   }
-  RecordIrreversibleEffect();
+  RecordIrreversibleEffect(IsRepeatable(routine_id));
   // Each call may send a warning, even if its row goes elsewhere.
   CO_RETURN_IF_ERROR(co_await FlushNotices());
   if (const AdminFunction* function = FindAdminRoutine(routine_id)) {

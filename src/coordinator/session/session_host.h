@@ -23,7 +23,11 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   Task<Status> FireStatementTriggers(const sql::Plan& plan, bool is_before) override;
   Task<Status> FireRowTriggers(const sql::Plan& plan, std::string_view captured_rows) override;
   uint64_t GetIrreversibleEffectCount() const override { return irreversible_effect_count_; }
-  void RecordIrreversibleEffect() { ++irreversible_effect_count_; }
+  uint64_t GetUnrepeatableEffectCount() const override { return unrepeatable_effect_count_; }
+  void RecordIrreversibleEffect(bool is_repeatable = false) {
+    ++irreversible_effect_count_;
+    if (!is_repeatable) ++unrepeatable_effect_count_;
+  }
   // Waits while the client is behind.
   Task<Status> FlushNotices();
   // For each unit of work in users' code. Fails once the statement is cancelled.
@@ -75,6 +79,7 @@ class SessionHost final : public StatementHost, public types::HostFunctions, pri
   bool has_read_system_relation_ = false;       // In the current statement.
   bool has_system_input_ = false;
   uint64_t irreversible_effect_count_ = 0;
+  uint64_t unrepeatable_effect_count_ = 0;
   uint64_t work_unit_count_ = 0;
   Function<void(size_t, uint64_t)> step_observer_;
 };

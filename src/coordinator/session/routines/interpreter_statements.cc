@@ -144,9 +144,9 @@ Task<Status> Interpreter::RunRaise(const Statement& statement) {
   if (error.sqlstate.starts_with("KS") || error.sqlstate == sqlstate::kOutcomeUnknown) {
     co_return sql::MakeUnsupportedError("raising the SQLSTATE " + error.sqlstate);
   }
-  session_.host.RecordIrreversibleEffect();
+  session_.host.RecordIrreversibleEffect(/*is_repeatable=*/true);
   if (is_exception) co_return error;
-  session_.SendNotice(GetSeverity(statement.level), error);
+  if (session_.executor.AddNotice(error)) session_.SendNotice(GetSeverity(statement.level), error);
   co_return co_await session_.host.FlushNotices();
 }
 
