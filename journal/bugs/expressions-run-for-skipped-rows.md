@@ -33,4 +33,16 @@ Each shard evaluated a set-returning call for its own first rows, so the call co
 A volatile value beside a call with side effects, or under `FOR UPDATE`, gets the same fallback. A set-returning call over a sorted subquery failed likewise under an outer `LIMIT`, so that subquery is now fenced.
 Under `WITH TIES`, the fallback evaluates the calls twice: first to find the last rank that it needs. So it is not used if their arguments are volatile.
 
-The first error stands if the statement has already called a function with side effects, or if the exact plan would be refused.
+## After side effects
+
+The fallback cannot run once a function was called or a reference table was written, so `... WHERE k > (SELECT f(0)) ORDER BY n DESC LIMIT 2` still failed on a row beyond its `LIMIT`. So did a write that contains the `LIMIT` itself.
+The compiler now uses the exact plan from the start if a step that limits rows follows such a step, or writes. If the calls only follow the `LIMIT`, as in a select list, the fast plan stays.
+
+The same comparison with PostgreSQL found that a function which *itself* failed in the fast plan was called again by the fallback, so its `nextval` advanced twice. Its error now stands.
+And if a sort key called a function, all other calls of the select list preceded the sort too, so `SELECT nextval('s') ... ORDER BY f(n) LIMIT 2` drew a value for every row. Now only the keys' calls precede it.
+
+**Cost.** Such a statement with a set-returning target moves all its rows to the coordinator, as the fallback does.
+
+**Limit.** The first error stands if the exact plan would be refused, or if rows were already sent. The calls of a select list stay with those of its sort keys if it has a subquery or `set_config`.
+So do functions other than `nextval` in a query without a `LIMIT`, which thus run in the order of the input: moving them made a cursor refuse to fetch a part of the rows.
+`SELECT nextval('s'), currval('s') ... ORDER BY 1` gives each row its own value twice, whereas PostgreSQL calls `currval` after the sort.

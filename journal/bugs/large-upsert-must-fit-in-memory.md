@@ -18,7 +18,9 @@ A key that repeats in two batches must give `21000`, so the shard's transaction 
 
 **Cost.** Such a statement needs a transaction even on one shard, and 24 bytes for each row. During a rolling upgrade it gets `54000` from a worker of 0.7.0, which would miss the repeated key.
 
-**Limits.** A subquery in `ON CONFLICT` or `RETURNING` must not see the earlier batches, a referential action would run before the later ones, and a distributed `DO UPDATE ... WHERE ... RETURNING` counts its skipped rows in one execution.
+**Subqueries.** One in `ON CONFLICT` or `RETURNING` that reads no table and is not volatile, such as the merge of two arrays, gives the same result in any batch, so it no longer prevents them.
+
+**Limits.** A subquery that reads a table must not see the earlier batches or later commits, a referential action would run before the later ones, and a distributed `DO UPDATE ... WHERE ... RETURNING` counts its skipped rows in one execution.
 Those statements are still sent in one piece.
 
 **Two related fixes.** Such an `INSERT` of 40 MB with `nextval` grew a coordinator by 186 MiB before a limit of 32 MiB refused it. We first blamed the buffers of

@@ -235,6 +235,7 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
 void AddFallback(const std::function<Result<BoundStatement>()>& bind, StatementContext* context,
                  Plan* plan, ExpressionList* template_parameters) {
   if (!std::exchange(context->needs_fallback, false)) return;
+  const bool can_restart = !context->limits_after_effects;
   context->is_fallback = true;
   context->user_code = {};
   const Result<BoundStatement> bound = bind();
@@ -242,7 +243,7 @@ void AddFallback(const std::function<Result<BoundStatement>()>& bind, StatementC
   Result<Plan> fallback = PlanStatement(*bound, context, template_parameters);
   if (!fallback.ok()) return;
   // Without a further step, and unless a pass has objected, it is as good in every run.
-  if (context->needs_fallback || fallback->steps.size() > plan->steps.size()) {
+  if (can_restart && (context->needs_fallback || fallback->steps.size() > plan->steps.size())) {
     plan->fallback = std::make_shared<const Plan>(*std::move(fallback));
   } else {
     *plan = *std::move(fallback);

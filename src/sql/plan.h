@@ -177,6 +177,10 @@ struct Step {
   bool RunsUserCode() const { return routine_id >= user_routine::kStableFunction; }
   bool TakesLocks() const { return IsWrite() || locks_rows; }
   bool ScansLockedRows() const { return scans_shard_tables && TakesLocks(); }
+  // Its plan cannot restart after it.
+  bool HasIrreversibleEffects() const {
+    return route == Route::kRoutine || route == Route::kReferenceWrite;
+  }
   bool RunsOnShards() const { return route >= Route::kKeys && route <= Route::kPartitionedInput; }
 };
 
@@ -297,7 +301,7 @@ struct Plan {
   bool reads_object_ids = false;
   // Set if the steps may evaluate calls for rows beyond a sorted LIMIT. This plan does not, but
   // moves more rows, so it runs only after such an evaluation may have failed. It has the same
-  // parameters.
+  // parameters. It replaces a plan that could not restart by then.
   std::shared_ptr<const Plan> fallback;
   // Run in order, as one atomic statement. Never empty.
   std::vector<Step> steps;

@@ -72,6 +72,16 @@ def test_only_a_parent_that_never_arrives_is_a_violation(connection, clause):
     assert insert_comments(connection, clause, parent_id=ROW_COUNT).rowcount == ROW_COUNT
 
 
+def test_a_subquery_without_tables_runs_in_each_batch(connection):
+    insert_comments(connection)
+    clause = ("ON CONFLICT (topic, id) DO UPDATE SET version = "
+              "(SELECT sum(n) FROM unnest(ARRAY[comments.version, excluded.version]) n) "
+              "RETURNING (SELECT max(n) FROM generate_series(version - 1, version) n)")
+    assert insert_comments(connection, clause).fetchall() == [
+        (2 * n,) for n in range(1, ROW_COUNT + 1)]
+    assert count_comments(connection, "version = 2 * id") == ROW_COUNT
+
+
 def test_a_subquery_does_not_see_the_rows_of_earlier_batches(connection):
     cursor = insert_comments(connection, "RETURNING (SELECT count(*) FROM comments other WHERE "
                              "other.topic = comments.topic AND other.id = comments.id - 2000)")

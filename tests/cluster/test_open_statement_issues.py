@@ -17,41 +17,13 @@ def get_empty_cluster(module_cluster):
     drop_all_objects(module_cluster)
 
 
-@mark_open_bug("not-valid-key-on-second-update", is_strict=True)
-def test_second_update_checks_each_of_many_violating_rows(cluster):
-    cluster.query("CREATE TABLE parents (id int PRIMARY KEY);"
-                  "CREATE TABLE children (id int PRIMARY KEY, n int);"
-                  "INSERT INTO children SELECT generate_series(1, 5000)")
-    cluster.query("ALTER TABLE children ADD FOREIGN KEY (id) REFERENCES parents NOT VALID")
-    with open_sessions(cluster, 1) as [session]:
-        session.execute("BEGIN; UPDATE children SET n = 1; SAVEPOINT first_update")
-        outcomes = set()
-        for key in (1, 5000):
-            outcomes.add(session.execute(f"UPDATE children SET n = 2 WHERE id = {key}"))
-            session.execute("ROLLBACK TO first_update")
-    expect_fixed(outcomes == {"23503"}, outcomes)
-
-
-@mark_open_bug("table-expressions-ignore-execute", is_strict=True)
-def test_index_on_an_empty_reference_table_needs_no_execute(cluster):
-    cluster.query("CREATE ROLE owner_role; CREATE TABLE rates (n int);"
-                  "ALTER TABLE rates OWNER TO owner_role;"
-                  "CREATE FUNCTION get_key(n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT n';"
-                  "REVOKE EXECUTE ON FUNCTION get_key FROM PUBLIC")
-    cluster.query("SELECT create_reference_table('rates')")
-    try:
-        cluster.query("CREATE INDEX ON rates (get_key(n))")
-    except errors.InsufficientPrivilege as error:
-        expect_fixed(False, error)
-
-
 @mark_open_bug("migration-commit-fails-waiting-write")
-def test_write_that_has_sent_a_notice_outlasts_a_migration(cluster):
+def test_write_that_has_changed_a_setting_outlasts_a_migration(cluster):
     cluster.query(SCHEMA)
     cluster.query("""
-        CREATE FUNCTION send_notice() RETURNS trigger LANGUAGE plpgsql
-        AS $$ BEGIN RAISE NOTICE 'updating'; RETURN NULL; END $$;
-        CREATE TRIGGER announce BEFORE UPDATE ON accounts EXECUTE FUNCTION send_notice()""")
+        CREATE FUNCTION set_author() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN PERFORM set_config('app.author', 'trigger', true); RETURN NULL; END $$;
+        CREATE TRIGGER audit BEFORE UPDATE ON accounts EXECUTE FUNCTION set_author()""")
     outcome = run_update_beside_commit(cluster, "", "id IN (12, 13, 14, 15)")
     expect_fixed(outcome == "UPDATE 4", outcome)
 
@@ -69,7 +41,7 @@ def test_grant_does_not_wait_for_an_open_writer(cluster):
 
 
 @mark_open_bug("large-upsert-must-fit-in-memory", is_strict=True)
-def test_large_upsert_with_a_subquery_is_sent_in_batches(start_cluster):
+def test_large_upsert_that_reads_its_table_is_sent_in_batches(start_cluster):
     cluster = start_cluster(coordinators=1, workers=1, max_statement_memory_bytes=32 * MIB,
                             **LONG_TIMEOUTS)
     cluster.query("CREATE TABLE pages (id int PRIMARY KEY, content text)")
@@ -77,6 +49,7 @@ def test_large_upsert_with_a_subquery_is_sent_in_batches(start_cluster):
     try:
         cluster.query("INSERT INTO pages SELECT DISTINCT n, repeat('x', 1000) || n "
                       "FROM generate_series(1, 40000) n "
-                      "ON CONFLICT (id) DO UPDATE SET content = (SELECT excluded.content)")
+                      "ON CONFLICT (id) DO UPDATE SET content = "
+                      "(SELECT content FROM pages other WHERE other.id = excluded.id)")
     except errors.OutOfMemory as error:
         expect_fixed(False, error)

@@ -88,9 +88,11 @@ Task<Status> PlanRun::RunAllSteps(RowSink* sink) {
 Task<Status> PlanRun::RunWithFallback(RowSink* sink) {
   Status status = co_await RunWithRestarts(sink);
   if (status.ok() || !sql::IsEvaluationError(status) || output_.has_forwarded_rows() ||
-      HasRunIrreversibleStep() || plan_.steps[results_.size()].IsWrite()) {
+      HasRunIrreversibleStep()) {
     co_return status;
   }
+  const sql::Step& failed_step = plan_.steps[results_.size()];
+  if (failed_step.IsWrite() || failed_step.HasIrreversibleEffects()) co_return status;
   KINTSUGI_PROBE("coordinator.fallback_plan");
   CO_RETURN_IF_ERROR(co_await PrepareRestart());
   results_.clear();

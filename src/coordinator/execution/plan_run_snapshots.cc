@@ -55,11 +55,6 @@ bool IsUnavailabilityOrCancellation(const Status& status) {
   return code.starts_with("40") || code.starts_with("55") || code.starts_with("57");
 }
 
-// For the steps of a plan that cannot restart.
-bool HasIrreversibleEffects(const sql::Step& step) {
-  return step.route == sql::Route::kRoutine || step.route == sql::Route::kReferenceWrite;
-}
-
 // Opens the session's transaction on these shards, so that their splits wait for it.
 Task<Status> BeginOnShards(SessionState& session, const std::set<ShardId>& shard_ids,
                            const CallOptions& call_options) {
@@ -201,11 +196,12 @@ Task<Status> PlanRun::ConfirmReferenceReads() {
 }
 
 bool PlanRun::IsPlanRestartable() const {
-  return std::ranges::none_of(plan_.steps, HasIrreversibleEffects);
+  return std::ranges::none_of(plan_.steps, &sql::Step::HasIrreversibleEffects);
 }
 
 bool PlanRun::HasRunIrreversibleStep() const {
-  return std::ranges::any_of(std::span(plan_.steps).first(results_.size()), HasIrreversibleEffects);
+  return std::ranges::any_of(std::span(plan_.steps).first(results_.size()),
+                             &sql::Step::HasIrreversibleEffects);
 }
 
 bool PlanRun::CanRestart() const {
@@ -389,7 +385,7 @@ Task<Status> PlanRun::OpenStatementSnapshot(const sql::Step& first_step,
     if (locks_first && !ScansOptimistically(step, targets)) {
       scan_locks_.AddTargets(targets);
     } else if (locks_first && step.route != sql::Route::kPlainShard &&
-               std::any_of(plan_.steps.data(), &step, HasIrreversibleEffects)) {
+               std::ranges::any_of(plan_.steps.data(), &step, &sql::Step::HasIrreversibleEffects)) {
       for (const ShardTarget& target : targets) later_write_shard_ids.insert(target.shard_id);
     }
     if (whole_group_ids.contains(group->id)) continue;

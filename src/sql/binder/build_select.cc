@@ -139,10 +139,45 @@ Result<bool> DrawsAfterLastRow(const Scope& scope, const std::vector<NamedValue>
       values, [&](const ExpressionPtr& value) { return ReadsAny(*value, outermost); });
 }
 
+// PostgreSQL evaluates the calls that sort keys read before the sort, and the other volatile and
+// set-returning ones after it. Returns the former, and leaves the latter in `*scope`. Returns none
+// if nothing would follow the sort, or if the calls must stay together.
+std::vector<StepCall> TakeKeyCalls(const ExpressionList& keys,
+                                   const std::vector<NamedValue>& targets, bool has_limit,
+                                   Scope* scope) {
+  VariableSet key_inputs;
+  for (const ExpressionPtr& key : keys) key_inputs.merge(GetFreeVariables(*key));
+  std::vector<StepCall> key_calls;
+  std::vector<StepCall> other_calls;
+  for (size_t i = scope->step_calls.size(); i-- > 0;) {
+    const StepCall& call = scope->step_calls[i];
+    const bool is_key = key_inputs.contains(call.variable);
+    std::vector<StepCall>& calls = is_key ? key_calls : other_calls;
+    calls.insert(calls.begin(), call);
+    if (!is_key) continue;
+    for (const ExpressionPtr& argument : call.arguments)
+      key_inputs.merge(GetFreeVariables(*argument));
+  }
+  const auto is_key = [&](const Definition& call) { return key_inputs.contains(call.variable); };
+  // The order of a subquery and the calls is checked against all of them.
+  const auto has_subquery = [](const NamedValue& target) {
+    return ContainsSubquery(*target.value);
+  };
+  if ((other_calls.empty() && scope->set_calls.empty()) ||
+      std::ranges::any_of(scope->set_calls, is_key) || std::ranges::any_of(targets, has_subquery)) {
+    return {};
+  }
+  // Without a limit each routine runs for all rows anyway, and a cursor could not fetch in parts.
+  const auto is_routine = [](const StepCall& call) { return call.routine != nullptr; };
+  if (!has_limit && !other_calls.empty() && std::ranges::all_of(other_calls, is_routine)) return {};
+  scope->step_calls = std::move(other_calls);
+  return key_calls;
+}
+
 }  // namespace
 
-Status Binder::ApplyGrouping(const pg_query::SelectStmt& node, Scope* scope,
-                             SelectClauses* clauses, RelationPtr* relation) {
+Status Binder::ApplyGrouping(const pg_query::SelectStmt& node, Scope* scope, SelectClauses* clauses,
+                             RelationPtr* relation) {
   if (!scope->aggregates.empty() && std::ranges::any_of(scope->items, &ScopeItem::is_work_table)) {
     return MakeError(sqlstate::kInvalidRecursion,
                      "aggregate functions are not allowed in a recursive query's recursive term");
@@ -316,6 +351,18 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
   const auto reads_set_call = [&](const ExpressionPtr& key) {
     return ReadsAny(*key, scope.set_calls);
   };
+  if (!scope.step_calls.empty() && !clauses->order_keys.empty() && !clauses->is_distinct &&
+      clauses->distinct_on_keys.empty() && !setting_order_.HasChange(scope.step_calls)) {
+    Scope remaining = scope;
+    const std::vector<StepCall> key_calls =
+        TakeKeyCalls(keys, clauses->targets, sorts_first, &remaining);
+    if (!key_calls.empty()) {
+      const RelationPtr calls = ApplyStepCalls(relation, key_calls);
+      RestrictFiltering(calls.get(), *relation, *relation, scope,
+                        clauses->limit || clauses->offset);
+      return ApplyOrdering(calls, remaining, clauses);
+    }
+  }
   if (sorts_first && !scope.set_calls.empty() && scope.step_calls.empty() &&
       std::ranges::none_of(keys, reads_set_call)) {
     MaterializeValues(ListKeyValues({}, &clauses->order_keys, &clauses->targets), &relation);
@@ -367,14 +414,15 @@ Result<RelationPtr> Binder::ApplyOrdering(RelationPtr relation, const Scope& sco
          (changes_setting && !ContainsSubquery(*target.value)));
     const bool is_key =
         std::ranges::count(clauses->order_keys, target.value, &OrderKey::expression) > 0;
-    const bool follows_sort = sorts_first && defers_steps && !is_key && !needs_step(target.value) &&
+    const bool follows_sort = sorts_first && !is_key &&
+                              !(defers_steps && needs_step(target.value)) &&
                               IsVolatile(*target.value) &&
                               MovesAboveLimit(*target.value,
                                               !scope.step_calls.empty() ||
                                                   ContainsRelation(*relation, &Relation::is_locked),
                                               context_);
     const bool is_deferred =
-        defers_steps && (needs_step(target.value) || (follows_step && !is_key) || follows_sort);
+        follows_sort || (defers_steps && (needs_step(target.value) || (follows_step && !is_key)));
     // A subquery runs before or after all calls for all rows.
     const bool runs_last = is_deferred || !defers_steps;
     if ((order.precedes_call && runs_last) || (order.follows_call && !(runs_last && has_one_row)))

@@ -40,13 +40,22 @@ bool IsSplittable(const Relation& write) {
          });
 }
 
+// Whether each batch of a write would get the same result from this subquery.
+bool IsIndependentOfBatches(const Expression* subquery) {
+  return !IsVolatile(*subquery->relation) &&
+         !ContainsRelation(*subquery->relation, [](const Relation& node) {
+           return node.kind == Kind::kTable || node.kind == Kind::kInput || node.IsStep();
+         });
+}
+
 // A referential action would run before the later batches, and skipped rows are counted in each.
 bool IsBatchable(const Relation& write) {
   const WriteAction& action = *write.write;
   const Relation* source = write.children[0].get();
   while (source->kind == Kind::kCompute && GetSubqueries(*source).empty())
     source = source->children[0].get();
-  return action.command == Command::kInsert && GetSubqueries(write).empty() &&
+  return action.command == Command::kInsert &&
+         std::ranges::all_of(GetSubqueries(write), IsIndependentOfBatches) &&
          action.cascade_targets.empty() && action.skipped_count_variable == 0 &&
          (action.partitioned_rows != nullptr || source->IsStep());
 }
@@ -55,6 +64,23 @@ bool IsBatchable(const Relation& write) {
 bool MayGoUnread(const Expression& value) {
   return value.kind == Expression::Kind::kOnce &&
          (IsHostNode(*value.arguments[0]) || ContainsSubquery(*value.arguments[0]));
+}
+
+// `step` evaluates `relation`, and is about to be appended to `plan`. WITH TIES is a window.
+void RecordLimitAfterEffects(const Relation& relation, const Step& step, const Plan& plan,
+                             StatementContext* context) {
+  if (!context->needs_fallback || context->limits_after_effects ||
+      (!step.IsWrite() && std::ranges::none_of(plan.steps, &Step::HasIrreversibleEffects))) {
+    return;
+  }
+  const auto limits_rows = [](const Relation& node) {
+    return node.limit != nullptr || node.kind == Kind::kWindow;
+  };
+  context->limits_after_effects =
+      limits_rows(relation) ||
+      std::ranges::any_of(GetOperands(relation), [&](const Relation* operand) {
+        return ContainsRelation(*operand, limits_rows);
+      });
 }
 
 }  // namespace
@@ -290,6 +316,7 @@ Result<StepBuilder::Rows> StepBuilder::AddQuery(const Relation& relation,
   if (step.locks_rows) RETURN_IF_ERROR(AddKeySearch(relation, columns, &environment, &step));
   step.defers_error = is_conditional_ && !step.locks_rows;
   if (columns.empty()) columns.push_back(0);
+  RecordLimitAfterEffects(relation, step, *plan_, context_);
   return AppendStep(std::move(step), std::move(columns));
 }
 
@@ -334,6 +361,7 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
       IsBatchable(write) && (action.partitioned_rows != nullptr || step.inputs.size() == 1);
   RETURN_IF_ERROR(AddKeySearch(write, columns, &environment, &step));
   if (action.is_counted) plan_->counted_step = plan_->steps.size();
+  RecordLimitAfterEffects(write, step, *plan_, context_);
   return AppendStep(std::move(step), std::move(columns));
 }
 

@@ -78,6 +78,7 @@ class StatementContext {
   // See Plan::fallback.
   bool needs_fallback = false;
   bool is_fallback = false;
+  bool limits_after_effects = false;  // A step that limits rows writes, or cannot be run again.
   // The keys and predicates of global indexes, over the scan that has this first variable.
   std::map<std::pair<VariableId, const catalog::Expression*>, ExpressionPtr> index_expressions;
 

@@ -85,6 +85,41 @@ FETCH ALL first_rows
 COMMIT
 TABLE copies
 
+-- a select list ends with the last row of a sorted LIMIT that follows side effects
+CREATE TABLE t (k int PRIMARY KEY, n int)
+CREATE TABLE copies (k int, n int)
+CREATE SEQUENCE s
+CREATE OR REPLACE FUNCTION echo(x int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN x; END'
+CREATE OR REPLACE FUNCTION count_and_fail(x int) RETURNS int LANGUAGE plpgsql
+  AS $$ BEGIN PERFORM nextval('s'); RETURN 1 / (x - x); END $$
+INSERT INTO t SELECT k, greatest(k - 37, 0) FROM generate_series(1, 40) k
+SELECT k, generate_series(1, 3 / n) FROM t WHERE k > (SELECT echo(0)) ORDER BY n DESC LIMIT 2 -- ordered
+SELECT k, generate_series(1, 3 / n) FROM t WHERE k > (SELECT echo(0)) ORDER BY n DESC LIMIT 6 -- fails
+SELECT k, generate_series(1, 3 / n) FROM t WHERE k > (SELECT echo(0)) ORDER BY n DESC FETCH FIRST 1 ROW WITH TIES
+SELECT echo(k), generate_series(1, 3 / n) FROM t ORDER BY n DESC LIMIT 2 -- ordered
+SELECT k, 1 / n > random() + 1 FROM t ORDER BY echo(n) DESC LIMIT 2 -- ordered
+SELECT k, generate_series(1, 3 / n) FROM t ORDER BY echo(n) DESC LIMIT 2 -- ordered
+SELECT echo(k), 1 / n > random() + 1 FROM t WHERE echo(k) > 0 ORDER BY n DESC LIMIT 2 -- ordered
+SELECT echo(k), 1 / n > random() + 1 FROM t WHERE k > (SELECT echo(0)) ORDER BY n DESC LIMIT 2 -- ordered
+WITH added AS (INSERT INTO copies VALUES (1, 1) RETURNING k)
+  SELECT k, generate_series(1, 3 / n) FROM t WHERE k > (TABLE added) ORDER BY n DESC LIMIT 2 -- ordered
+INSERT INTO copies SELECT k, generate_series(1, 3 / n) FROM t ORDER BY n DESC FETCH FIRST 1 ROW WITH TIES
+SELECT count_and_fail(k), generate_series(1, 2) FROM t ORDER BY n DESC LIMIT 2 -- fails
+SELECT nextval('s')
+SELECT k, nextval('s') FROM t ORDER BY echo(n) DESC LIMIT 2 OFFSET 1 -- ordered
+SELECT k, nextval('s'), echo(n) FROM t ORDER BY 3 DESC, k -- ordered
+SELECT k, echo(3 / n), echo(echo(k) + echo(n)) FROM t ORDER BY echo(n) DESC LIMIT 3 -- ordered
+BEGIN
+DECLARE echoes CURSOR FOR SELECT echo(k), echo(n) FROM t ORDER BY 1
+FETCH 2 echoes -- ordered
+COMMIT
+SELECT k, generate_series(1, 2), count(*) OVER () FROM t WHERE k > 37 ORDER BY echo(n) DESC -- ordered
+SELECT * FROM (SELECT k, nextval('s') FROM t ORDER BY echo(-k)) numbered WHERE k = 30
+SELECT n, nextval('s') FROM t GROUP BY n ORDER BY echo(count(*)::int), n LIMIT 2 -- ordered
+SELECT nextval('s')
+TABLE copies
+DROP SEQUENCE s
+
 -- a volatile value of a locking query ends with the last row of a sorted LIMIT
 CREATE TABLE unused (k int)
 CREATE TABLE t (k int PRIMARY KEY, n int)
