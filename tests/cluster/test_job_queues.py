@@ -76,3 +76,20 @@ def test_16_consumers_complete_each_job_once_through_a_rack_loss(cluster, kind):
     assert [job_id for job_id, _ in completions] == list(range(1, JOB_COUNT + 1))
     assert cluster.query("SELECT * FROM results ORDER BY id") == completions
     assert cluster.query("SELECT DISTINCT state FROM jobs") == [(1,)]
+
+
+@pytest.mark.parametrize("statement, expected", [
+    ("WITH urgent AS (SELECT id FROM jobs WHERE id + 0 = 1 FOR UPDATE), "
+     f"oldest AS ({CLAIM('ORDER BY id LIMIT 2')}) "
+     "SELECT sum(id) FROM (TABLE urgent UNION ALL TABLE oldest) ids", 1 + 1 + 3),
+    (f"WITH due AS ({CLAIM('AND is_due(id)')}), claimed AS (UPDATE jobs SET state = 1 FROM due "
+     "WHERE jobs.id = due.id RETURNING jobs.id) SELECT sum(id) FROM claimed",
+     1 + 3)], ids=["two-queries", "function"])
+def test_claim_does_not_skip_the_rows_that_its_statement_has_locked(module_cluster, statement,
+                                                                    expected):
+    with module_cluster.connect() as consumer:
+        create_queue(consumer, "c")
+        consumer.execute("CREATE OR REPLACE FUNCTION is_due(id int) RETURNS bool LANGUAGE plpgsql "
+                         "AS 'DECLARE n int := id; BEGIN RETURN n < 4; END'")
+        consumer.execute("UPDATE jobs SET state = 1 WHERE id = 2")
+        assert consumer.execute(statement).fetchone() == (expected,)

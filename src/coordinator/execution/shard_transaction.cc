@@ -181,7 +181,9 @@ void ShardTransaction::AttachRead(rpc::Request& request) const {
   request.mutable_read()->set_write_count(request.has_snapshot()
                                               ? CountWritesBeforeStatement(entry->second)
                                               : entry->second.write_count);
-  if (request.read().write_count() > 0) *request.mutable_transaction() = id_;
+  // SKIP LOCKED must not take the locks of the current statement for another transaction's.
+  const bool needs_own_locks = request.read().skips_locked_rows() && entry->second.write_count > 0;
+  if (request.read().write_count() > 0 || needs_own_locks) *request.mutable_transaction() = id_;
 }
 
 Status ShardTransaction::AttachWrite(rpc::Request& request) {
