@@ -6,19 +6,21 @@
 
 **Cause.** The step that gathers the rows for the coordinator's condition locks them, so that they cannot change before the write.
 
-**Fix.** If those rows are on one shard, the statement gets the plan of such a `FOR UPDATE`: it reads its rows from a snapshot, locks those that pass by their identity, and restarts if one has changed.
+**Fix.** The statement gets the plan of such a `FOR UPDATE`: it reads its rows from a snapshot, locks those that pass by their identity, and restarts if one has changed.
+The first version did so only on one shard, because each shard got the identities of all rows, and a mass write would have failed at 256 MiB. The lock step now partitions them by key, and returns only the columns that the statement has read.
+The clauses of a `MERGE` share one such step.
 
 **Cost.** A snapshot, one more step on the shard, and a restart after each wait for a row that changes. Not measured.
 
-**Still open**, and not tried:
+**Still open.** These were left out on purpose, or not tried:
 
 | statement | obstacle |
 |---|---|
-| reads several shards | Each would get the identities of all rows, and a mass write would fail at 256 MiB where it works today. |
 | names one row by a unique key | It locks at most that row. The writers of a busy row queue for it, and would instead restart. |
 | has triggers, or a function that is not inlined | It cannot restart, and would get `40001`. |
-| `MERGE`, or a data-modifying `WITH` query | Several writes share the rows. |
+| a `MERGE` that may insert, and finds its rows by several distribution keys | It locks each matched row. Outside a block, its key locks make concurrent upserts take turns, which would instead get `23505`. |
+| a data-modifying `WITH` query | Several writes share the rows. |
 
 Passing the time to the shard as a parameter was rejected by reasoning: after a wait, the statement would compare the holder's new value with the old time, and skip the row.
 
-**Tests.** `test_write_locks_only_the_rows_that_pass_the_coordinator` in `tests/cluster/test_row_lock_conflicts.py`. `test_write_of_several_shards_locks_only_the_rows_that_pass_the_coordinator` is expected to fail.
+**Tests.** `test_write_locks_only_the_rows_that_pass_the_coordinator` and `test_write_of_several_shards_locks_only_the_rows_that_pass_the_coordinator` in `tests/cluster/test_row_lock_conflicts.py`. `test_upsert_by_merge_locks_only_the_rows_that_it_changes` is expected to fail.

@@ -208,8 +208,13 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   RETURN_IF_ERROR(locking_queries.DistributeQueries(roots, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));
-  if (statement.write != nullptr && statement.modifying_tables.empty())
-    RETURN_IF_ERROR(locking_queries.NarrowWriteLocks(statement.write.get()));
+  if (statement.merged_rows != nullptr) {
+    RETURN_IF_ERROR(
+        locking_queries.NarrowWriteLocks(roots, statement.merged_rows->children[0].get()));
+  } else if (statement.write != nullptr && statement.modifying_tables.empty()) {
+    RETURN_IF_ERROR(locking_queries.NarrowWriteLocks({statement.write.get()},
+                                                     statement.write->children[0].get()));
+  }
   RETURN_IF_ERROR(locking_queries.CheckRemainingQueries());
   AddRowLocks(roots, context);
   for (Relation* root : roots) MarkUsedVariables(root, {columns.begin(), columns.end()});

@@ -129,6 +129,9 @@ struct Step {
   types::Type key_type;  // The distribution column's type. Every key has its representation.
   std::vector<KeySource> keys;
   size_t key_column = 0;
+  // For kKeys: the input whose column `key_column` has the keys. A shard needs only those of its
+  // rows whose keys it owns.
+  std::optional<size_t> keyed_input_index;
   // For kPlainShard: a value of `key_type` that identifies all the rows that the step reads or
   // changes. A read need not wait for the durability of writes with another row key.
   std::optional<ValueSource> row_key;

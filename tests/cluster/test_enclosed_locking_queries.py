@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+from harness import LONG_TIMEOUTS
 from sql_outcomes import distribute_table, get_outcome
 
 SYNC = "UPDATE mirror SET n = l.n FROM {} WHERE mirror.id = l.id AND mirror.n <> l.n"
@@ -79,3 +80,48 @@ def test_query_that_cannot_be_skipped_shares_its_step(module_cluster, statement)
         plans = [[line for line, in connection.execute(f"EXPLAIN {sql}") if line.startswith("Step")]
                  for sql in (statement, statement.replace(" FOR UPDATE", ""))]
         assert len(plans[0]) == len(plans[1]) > 0
+
+
+LOCK_NOTES = "SELECT id, note FROM accounts WHERE id % 100 <> 0 FOR UPDATE"
+
+
+@pytest.mark.parametrize("write", [
+    f"UPDATE mirror m SET note = l.note FROM ({LOCK_NOTES}) l WHERE m.id = l.id",
+    f"WITH l AS ({LOCK_NOTES}) UPDATE mirror m SET note = l.note FROM (VALUES (0), (1)) v (bit), l "
+    "WHERE m.id = l.id AND m.id % 2 = v.bit",
+    # Each shard needs all rows for the second reference.
+    f"WITH l AS ({LOCK_NOTES}) UPDATE mirror m SET note = l.note FROM l WHERE m.id = l.id AND "
+    "EXISTS (SELECT FROM l other WHERE other.id = 2000 - m.id)"],
+    ids=["subquery", "second-input", "two-references"])
+def test_write_joins_a_large_locking_query(module_cluster, write):
+    with module_cluster.connect() as connection:
+        create_notes(connection, row_count=2000, note_length=1000)
+        assert connection.execute(write).rowcount == 1980
+        assert count_equal_notes(connection) == 1980
+
+
+def test_write_joins_a_locking_query_that_is_too_large_for_one_shard(start_cluster):
+    cluster = start_cluster(coordinators=1, workers=2, racks=2, default_shard_count=16,
+                            **LONG_TIMEOUTS)
+    with cluster.connect() as connection:
+        create_notes(connection, row_count=3000, note_length=1)
+        # The 297 MB of these rows exceed the limit on an input that each shard gets.
+        assert connection.execute(
+            "UPDATE mirror m SET note = right(l.note, 1) FROM (SELECT id, lpad(note, 100000) note "
+            "FROM accounts WHERE id % 100 <> 0 FOR UPDATE) l WHERE m.id = l.id").rowcount == 2970
+        assert count_equal_notes(connection) == 2970
+
+
+def create_notes(connection, row_count, note_length):
+    connection.execute("DROP TABLE IF EXISTS accounts, mirror")
+    for table in ("accounts", "mirror"):
+        connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, note text)")
+        distribute_table(connection, table, "c", "id")
+    connection.execute(f"INSERT INTO accounts SELECT id, lpad(id::text, {note_length}) "
+                       f"FROM generate_series(1, {row_count}) id")
+    connection.execute("INSERT INTO mirror SELECT id FROM accounts")
+
+
+def count_equal_notes(connection):
+    return connection.execute("SELECT count(*) FROM accounts JOIN mirror USING (id, note)"
+                              ).fetchone()[0]

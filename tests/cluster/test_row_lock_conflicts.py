@@ -140,14 +140,45 @@ def test_write_locks_only_the_rows_that_pass_the_coordinator(create_tables, writ
         "55P03")
 
 
+IS_LARGE = "amount * 1e10 > extract(epoch FROM clock_timestamp())"
+MERGE_ORDERS = ("MERGE INTO orders o USING (VALUES (1, 1), (1, 2), (2, 1), (3, 1)) s (tenant, id) "
+                "ON o.tenant + 0 = s.tenant AND o.id = s.id")
+
+
+@pytest.mark.parametrize("write, expected_rows", [
+    (f"DELETE FROM orders WHERE {IS_LARGE}", [(1, 1, 0), (1, 2, 0)]),
+    (f"UPDATE orders SET amount = amount + 1 WHERE {IS_LARGE}", [(1, 1, 0), (1, 2, 0), (2, 1, 8)]),
+    (f"{MERGE_ORDERS} WHEN MATCHED AND {IS_LARGE} THEN UPDATE SET amount = amount + 1",
+     [(1, 1, 0), (1, 2, 0), (2, 1, 8)]),
+    (f"{MERGE_ORDERS} WHEN MATCHED AND {IS_LARGE} THEN UPDATE SET amount = amount + 1 "
+     "WHEN MATCHED AND amount = 9 THEN DELETE "
+     "WHEN NOT MATCHED THEN INSERT VALUES (s.tenant, s.id, 1)",
+     [(1, 1, 0), (1, 2, 0), (2, 1, 8), (3, 1, 1)])], ids=["delete", "update", "merge", "clauses"])
+def test_write_of_several_shards_locks_only_the_rows_that_pass_the_coordinator(
+        create_tables, write, expected_rows):
+    writer, other = create_tables(2)
+    writer.execute("INSERT INTO orders VALUES (1, 2, 5);"
+                   "UPDATE orders SET amount = 5 WHERE tenant = 2")
+    other.execute(f"BEGIN; {LOCK_ORDER}; UPDATE orders SET amount = 0 WHERE id = 2;"
+                  "UPDATE orders SET amount = 7 WHERE tenant = 2")
+    outcome = writer.start_statement(f"BEGIN; {write}")
+    assert not outcome.done()
+    other.execute("COMMIT")
+    assert outcome.result(20).startswith(write.split()[0])
+    assert other.execute(f"{LOCK_ORDER} NOWAIT") == [(1,)]
+    assert other.execute("SELECT FROM orders WHERE tenant = 2 FOR SHARE NOWAIT") == "55P03"
+    assert writer.execute("COMMIT; SELECT * FROM orders ORDER BY 1, 2") == expected_rows
+
+
 @mark_open_bug("write-locks-unchanged-rows", is_strict=True)
-def test_write_of_several_shards_locks_only_the_rows_that_pass_the_coordinator(module_cluster):
+def test_upsert_by_merge_locks_only_the_rows_that_it_changes(module_cluster):
     with open_sessions(module_cluster, 2) as (writer, other):
         writer.execute(SCHEMA)
         distribute_table(writer.connection, "orders", "c", "tenant")
         writer.execute("INSERT INTO orders VALUES (1, 1, 0), (2, 1, 5)")
-        assert writer.execute("BEGIN; DELETE FROM orders WHERE "
-                              "amount * 1e10 > extract(epoch FROM clock_timestamp())") == "DELETE 1"
+        assert writer.execute(
+            f"BEGIN; {MERGE_ORDERS.replace(' + 0', '')} WHEN MATCHED AND amount > 0 THEN DELETE "
+            "WHEN NOT MATCHED THEN INSERT VALUES (s.tenant, s.id, 1)") == "MERGE 3"
         outcome = other.execute(f"{LOCK_ORDER} NOWAIT")
         expect_fixed(outcome == [(1,)], f"NOWAIT got {outcome}")
 

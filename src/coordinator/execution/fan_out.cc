@@ -283,7 +283,8 @@ Task<Status> FanOut::StartCall(CallGroup& group, size_t index, rpc::Operation op
     }
     CO_ASSIGN_OR_RETURN(RowBatch batch, co_await ReadInput(index));
     input_positions_[index].next_row_index += batch.row_count;
-    *request.mutable_statement()->mutable_inputs(0) = ConvertToRowSet(std::move(batch));
+    *request.mutable_statement()->mutable_inputs(statement_.partitioned_input_index) =
+        ConvertToRowSet(std::move(batch));
   }
   if (operation == rpc::Request::kWrite) {
     *request.mutable_write() = statement_.write;
@@ -362,7 +363,9 @@ Status FanOut::CheckCall(ShardCall& call) {
   const rpc::Request& request = call.request();
   if (!call.status().ok() && !input_positions_.empty() && request.statement().inputs_size() > 0) {
     const uint64_t end_index = input_positions_[FindTarget(request.shard_id())].next_row_index;
-    failed_write_ = FailedWrite{request, end_index - request.statement().inputs(0).row_count()};
+    failed_write_ = FailedWrite{
+        request,
+        end_index - request.statement().inputs(statement_.partitioned_input_index).row_count()};
   }
   if (call.status().ok() && statement_.is_batched_upsert && !call.response().has_tracked_upsert()) {
     return Error{.sqlstate = std::string(sqlstate::kProgramLimitExceeded),

@@ -53,8 +53,9 @@ struct ShardStatement {
   rpc::Statement statement;
   rpc::Write write;                  // The arguments that all its WRITEs share.
   std::vector<ShardTarget> targets;  // Sorted by shard id, without duplicates.
-  // If not null, each target's partition replaces the statement's first input.
+  // If not null, each target's partition replaces the statement's input of that index.
   const RowSpool* partitioned_input = nullptr;
+  int partitioned_input_index = 0;
   // A large partition may be sent in several executions of the statement.
   bool splits_input = false;
   bool is_batched_upsert = false;  // See rpc::TransactionState.upsert_batch.

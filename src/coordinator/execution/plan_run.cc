@@ -209,7 +209,7 @@ Task<Status> PlanRun::RunLocalStep(const sql::Step& step, RowSink* sink) {
 Task<Status> PlanRun::RunReferenceWrite(const sql::Step& step, RowSink* sink) {
   rpc::Statement statement;
   FillStatement(step, statement);
-  CO_RETURN_IF_ERROR(co_await AddInputs(step, 0, statement));
+  CO_RETURN_IF_ERROR(co_await AddInputs(step, statement));
   CO_RETURN_IF_ERROR(session_.statement.cancellation().reason());
   has_written_ = true;
   CO_ASSIGN_OR_RETURN(const ReferenceWriteResult result,
@@ -383,11 +383,11 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
   statement.mutable_context()->set_clock_offset_us(std::max<int64_t>(clock_offset_us, 0));
 }
 
-Task<Status> PlanRun::AddInputs(const sql::Step& step, size_t first_index,
-                                rpc::Statement& statement) {
+Task<Status> PlanRun::AddInputs(const sql::Step& step, rpc::Statement& statement,
+                                std::optional<size_t> omitted_index) {
   for (size_t index = 0; index < step.inputs.size(); ++index) {
     rpc::RowSet* input = statement.add_inputs();
-    if (index < first_index || step.inputs[index].kind == sql::RowSource::Kind::kShardKeys) {
+    if (index == omitted_index || step.inputs[index].kind == sql::RowSource::Kind::kShardKeys) {
       continue;
     }
     CO_ASSIGN_OR_RETURN(RowBatch batch, co_await LoadInput(step.inputs[index]));

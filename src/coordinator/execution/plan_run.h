@@ -108,8 +108,9 @@ class PlanRun final : private SchemaGuard {
   types::ValueView GetValue(const sql::ValueSource& source) const;
   // Sets everything but the inputs.
   void FillStatement(const sql::Step& step, rpc::Statement& statement) const;
-  // Adds the step's inputs, leaving those before `first_index` empty.
-  Task<Status> AddInputs(const sql::Step& step, size_t first_index, rpc::Statement& statement);
+  // Adds the step's inputs, leaving that of `omitted_index` empty.
+  Task<Status> AddInputs(const sql::Step& step, rpc::Statement& statement,
+                         std::optional<size_t> omitted_index = std::nullopt);
   Task<Result<RowBatch>> LoadInput(const sql::RowSource& source);
   // Returns the rows of `source`, which are in `buffer` unless they are an earlier step's result.
   Task<Result<const RowSpool*>> SpoolInput(const sql::RowSource& source, RowSpool& buffer);

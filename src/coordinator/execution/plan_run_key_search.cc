@@ -64,7 +64,7 @@ Task<Status> PlanRun::SearchKeys(const sql::Step& step, ShardStatement& statemen
   FillStatement(step, search.statement);
   search.statement.mutable_transaction_state()->set_written_table_id(step.written_table_id);
   search.statement.set_sql(step.key_search->sql);
-  CO_RETURN_IF_ERROR(co_await AddInputs(step, 0, search.statement));
+  CO_RETURN_IF_ERROR(co_await AddInputs(step, search.statement));
   KeyCollector collector;
   {
     FanOut fan_out(session_.context.shard_client(), search, session_.shard_transaction.get(),

@@ -18,7 +18,8 @@ bool MayLockRows(const sql::Step& step, const ShardStatement& statement, bool ha
                  bool has_transaction_snapshot) {
   // It cannot lock its rows before its transaction's snapshot, and so gains nothing from a wider
   // lock.
-  if (has_transaction_snapshot && step.route != sql::Route::kPartitionedInput) return true;
+  if (has_transaction_snapshot && (step.locks_rows || step.route != sql::Route::kPartitionedInput))
+    return true;
   if (step.skips_locked_rows) return true;
   // A write of whole shards is long, and would be undone and repeated for each other writer.
   if (statement.targets[0].key_hashes.empty()) {

@@ -23,6 +23,8 @@ namespace {
 // A session keeps no larger messages between statements.
 constexpr size_t kMaxRetainedMessageBytes = 16 << 10;
 const ShrinkableLimit<uint64_t> kMaxUnbatchedBytes("plan_run.max_unbatched_bytes", 16 << 20, 256);
+// Each shard gets all of a smaller sql::Step::keyed_input_index.
+constexpr uint64_t kMinPartitionedInputBytes = 1 << 20;
 
 // The memory that SQL threads are about to allocate for requests with large parameters. A check of
 // the process alone would let all of them count on the same room.
@@ -61,10 +63,17 @@ std::optional<int> FindKeyInput(const sql::Step& step) {
   return input - step.inputs.begin();
 }
 
-int64_t SumResultBytes(std::span<const sql::RowSource> inputs, const auto& step_results) {
+std::optional<size_t> FindPartitionedInput(const ShardStatement& statement) {
+  if (statement.partitioned_input == nullptr) return std::nullopt;
+  return statement.partitioned_input_index;
+}
+
+int64_t SumResultBytes(std::span<const sql::RowSource> inputs, const auto& step_results,
+                       std::optional<size_t> omitted_index = std::nullopt) {
   int64_t size_bytes = 0;
-  for (const sql::RowSource& input : inputs) {
-    if (input.kind != sql::RowSource::Kind::kStepResult) continue;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const sql::RowSource& input = inputs[index];
+    if (input.kind != sql::RowSource::Kind::kStepResult || index == omitted_index) continue;
     size_bytes += static_cast<int64_t>(step_results.at(input.index)->rows.size_bytes());
   }
   return size_bytes;
@@ -242,8 +251,19 @@ Task<Status> PlanRun::RouteMultiShardStep(const sql::Step& step, RowSink* sink) 
                                 (step.route == sql::Route::kPlainShard && step.is_batchable &&
                                  NeedsBatches(SumResultBytes(step.inputs, results_)));
   if (!partitions_input) {
-    CO_RETURN_IF_ERROR(CheckRequestMemory(SumResultBytes(step.inputs, results_)));
     statement.targets = ListTargets(step, *group);
+    std::unique_ptr<RowPartitioner> partitioner;
+    if (step.keyed_input_index && statement.targets.size() > 1) {
+      const RowSpool& input = results_.at(step.inputs[*step.keyed_input_index].index)->rows;
+      if (input.size_bytes() >= kMinPartitionedInputBytes) {
+        partitioner =
+            std::make_unique<RowPartitioner>(session_.context, step, *group, temporary_space_);
+        CO_RETURN_IF_ERROR(co_await input.SendTo(*partitioner, &session_.statement.cancellation()));
+        partitioner->AssignPartitions(statement);
+      }
+    }
+    CO_RETURN_IF_ERROR(
+        CheckRequestMemory(SumResultBytes(step.inputs, results_, FindPartitionedInput(statement))));
     statement.key_input_index = FindKeyInput(step);
     if (SearchesKeys(step)) CO_RETURN_IF_ERROR(co_await SearchKeys(step, statement));
     if (sink == nullptr || !LocksRowsWithoutKeys(step))
@@ -315,15 +335,14 @@ Task<Status> PlanRun::RunFanOut(const sql::Step& step, ShardStatement& statement
   if (statement.splits_input && !step.is_splittable) {
     statement.statement.mutable_transaction_state()->set_is_statement_batch(true);
   }
-  const size_t first_shared_input = statement.partitioned_input == nullptr ? 0 : 1;
+  const std::optional<size_t> partitioned_index = FindPartitionedInput(statement);
   {
     // FanOut charges the inputs only once they have been loaded.
-    const int64_t input_bytes =
-        SumResultBytes(std::span(step.inputs).subspan(first_shared_input), results_);
+    const int64_t input_bytes = SumResultBytes(step.inputs, results_, partitioned_index);
     if (step.IsWrite()) CO_RETURN_IF_ERROR(CheckWriteInputSize(input_bytes));
     NodeMemoryCharge charge;
     CO_RETURN_IF_ERROR(charge.Resize(input_bytes));
-    CO_RETURN_IF_ERROR(co_await AddInputs(step, first_shared_input, statement.statement));
+    CO_RETURN_IF_ERROR(co_await AddInputs(step, statement.statement, partitioned_index));
   }
   if (step.key_search && statement.key_input_index == std::ssize(step.inputs)) {
     statement.statement.set_sql(step.key_search->restricted_sql);

@@ -104,6 +104,17 @@ void RowPartitioner::FillStatement(ShardStatement& statement) const {
   std::ranges::sort(statement.targets, {}, &ShardTarget::shard_id);
 }
 
+void RowPartitioner::AssignPartitions(ShardStatement& statement) const {
+  const auto has_rows = [this](const ShardTarget& target) {
+    return partitions_.contains(target.shard_id);
+  };
+  if (!std::ranges::all_of(statement.targets, has_rows)) return;
+  statement.partitioned_input = &spool_;
+  statement.partitioned_input_index = static_cast<int>(step_.keyed_input_index.value_or(0));
+  for (ShardTarget& target : statement.targets)
+    target.partition = partitions_.at(target.shard_id).target.partition;
+}
+
 std::optional<uint64_t> RowPartitioner::FindInputIndex(ShardId shard_id, uint64_t row_index) const {
   if (step_.route == sql::Route::kPlainShard) return row_index;
   if (!has_input_order_) return std::nullopt;

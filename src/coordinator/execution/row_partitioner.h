@@ -15,7 +15,8 @@
 
 namespace kintsugi::coordinator {
 
-// Splits the first input of a step of kPartitionedInput or kPlainShard by shard, in bounded memory.
+// Splits the first input of a step of kPartitionedInput or kPlainShard by shard, in bounded memory,
+// or the keyed input of a step of kKeys.
 class RowPartitioner final : public RowSink {
  public:
   // `step` must outlive the partitioner.
@@ -34,6 +35,9 @@ class RowPartitioner final : public RowSink {
 
   // Sets the targets and the partitioned input, which lives as long as this object.
   void FillStatement(ShardStatement& statement) const;
+
+  // Sets the partitioned input for the targets that `statement` has, if each of them has rows.
+  void AssignPartitions(ShardStatement& statement) const;
 
   // Returns the position among all appended rows of a row of the shard's partition. Only the first
   // few million rows are tracked.

@@ -200,7 +200,8 @@ Result<BoundStatement> Binder::BindMerge(const pg_query::MergeStmt& node, Scope*
   MergeInput input{.with_scope = {.parent = outer}};
   RETURN_IF_ERROR(BindWith(node.with_clause(), &input.with_scope));
   RETURN_IF_ERROR(BindMergeInput(node, &input));
-  BoundStatement bound{.command = Command::kMerge, .returns_rows = false};
+  BoundStatement bound{
+      .command = Command::kMerge, .returns_rows = false, .merged_rows = input.rows};
   for (const pg_query::CmdType command : kWriteOrder) {
     for (int i = 0; i < node.merge_when_clauses_size(); ++i) {
       if (node.merge_when_clauses(i).merge_when_clause().command_type() != command) continue;

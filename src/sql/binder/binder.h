@@ -43,6 +43,7 @@ struct BoundStatement {
   bool returns_rows = true;
   RelationPtr write;                          // The main write, if any.
   std::vector<RelationPtr> modifying_tables;  // The writes of data-modifying WITH queries.
+  RelationPtr merged_rows;                    // For MERGE: the step that all its writes read.
   std::vector<types::Type> parameter_types;
   std::vector<TableAccess> tables;
   std::vector<uint32_t> checked_sequence_ids;

@@ -147,7 +147,7 @@ Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& root
     if ((is_restartable || skips_locked_rows) &&
         (LocksDroppedRows(*query, scan_ids) ||
          (!skips_locked_rows && JoinsOnAllShards(*query, scan_ids)))) {
-      RETURN_IF_ERROR(LockAfterReading(SplitOffset(query), scan_ids));
+      RETURN_IF_ERROR(LockAfterReading(SplitOffset(query), scan_ids, /*is_for_write=*/false));
       query->is_located = false;
     }
     const bool is_written =
@@ -173,29 +173,34 @@ Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& root
   return {};
 }
 
-Status LockingQueryPlanner::NarrowWriteLocks(Relation* write) {
-  if (write->write->target_variables.empty() || !write->table->triggers().empty() ||
-      ContainsInAnyStep(*write, PreventsRestart)) {
-    return {};
+Status LockingQueryPlanner::NarrowWriteLocks(const std::vector<Relation*>& writes,
+                                             Relation* source) {
+  VariableSet scan_ids;
+  bool inserts_rows = false;
+  for (const Relation* write : writes) {
+    if (ContainsInAnyStep(*write, PreventsRestart)) return {};
+    if (!write->write) continue;
+    if (!write->table->triggers().empty()) return {};
+    inserts_rows |= write->write->target_variables.empty();
+    if (!write->write->target_variables.empty()) scan_ids.insert(write->write->target_variables[0]);
   }
-  Relation* source = write->children[0].get();
-  const VariableSet scan_ids = {write->write->target_variables[0]};
   const auto scans_target = [&](const Relation& node) { return IsScanOf(node, scan_ids); };
-  // Each shard would get the identities of all rows, which a mass write has too many of.
-  const auto reads_several_shards = [&](const Relation& node) {
-    return node.kind == Kind::kGather && ContainsRelation(*node.children[0], scans_target) &&
-           !node.children[0]->location.IsSingleShard();
+  // The locks of these keys make concurrent upserts take turns, where they would insert duplicates.
+  const auto upserts_keys = [&](const Relation& node) {
+    return inserts_rows && node.kind == Kind::kGather &&
+           ContainsRelation(*node.children[0], scans_target) &&
+           !node.children[0]->location.keys.empty();
   };
   // The writers of one row queue for its lock, where they would otherwise restart.
   const auto reads_one_row = [&](const Relation& node) {
     return node.kind == Kind::kFilter && scans_target(*node.children[0]) &&
            IsUniqueLookup(node, {});
   };
-  if (!LocksDroppedRows(*source, scan_ids) || ContainsInAnyStep(*source, reads_several_shards) ||
+  if (!LocksDroppedRows(*source, scan_ids) || ContainsInAnyStep(*source, upserts_keys) ||
       ContainsInAnyStep(*source, reads_one_row)) {
     return {};
   }
-  return LockAfterReading(source, scan_ids);
+  return LockAfterReading(source, scan_ids, /*is_for_write=*/true);
 }
 
 Status LockingQueryPlanner::CheckRemainingQueries() const {
@@ -210,18 +215,29 @@ Status LockingQueryPlanner::CheckRemainingQueries() const {
 
 // A leader notices a change since the snapshot only in the values that the step returns.
 void LockingQueryPlanner::MarkComparedColumns() const {
-  for (const auto& [step, columns] : lock_steps_) {
-    if (step->is_pruned) MarkUsedVariables(step.get(), columns);
+  for (const LockStep& step : lock_steps_) {
+    if (!step.rows->is_pruned) continue;
+    VariableSet columns;
+    for (const Relation* scan : ListRelations(step.read_rows.get())) {
+      if (!IsScanOf(*scan, {step.read_scan_id})) continue;
+      for (size_t index = 0; index < GetRowIdIndex(*scan->table); ++index) {
+        // All columns of a mass write's rows could exceed the limit on a shard's result.
+        if (!step.is_for_write || scan->used_variables.contains(scan->variables[index]))
+          columns.insert(step.locked_variables[index]);
+      }
+    }
+    MarkUsedVariables(step.rows.get(), columns);
   }
 }
 
-Status LockingQueryPlanner::LockAfterReading(Relation* result, const VariableSet& scan_ids) {
+Status LockingQueryPlanner::LockAfterReading(Relation* result, const VariableSet& scan_ids,
+                                             bool is_for_write) {
   const RelationPtr rows = MakeGather(MakeRelation(std::move(*result)));
   RETURN_IF_ERROR(distributor_->Distribute(rows.get()));
   ExpressionList losses;
   for (Relation* node : ListRelations(rows.get())) {
     if (!IsScanOf(*node, scan_ids)) continue;
-    ASSIGN_OR_RETURN(losses.emplace_back(), AddLockStep(rows, node));
+    ASSIGN_OR_RETURN(losses.emplace_back(), AddLockStep(rows, node, is_for_write));
   }
   const ExpressionPtr check =
       MakeExpression(Expression::Kind::kCase, types::oid::kBool,
@@ -236,7 +252,8 @@ Status LockingQueryPlanner::LockAfterReading(Relation* result, const VariableSet
   return {};
 }
 
-Result<ExpressionPtr> LockingQueryPlanner::AddLockStep(const RelationPtr& result, Relation* scan) {
+Result<ExpressionPtr> LockingQueryPlanner::AddLockStep(const RelationPtr& result, Relation* scan,
+                                                       bool is_for_write) {
   const catalog::Table& table = *scan->table;
   const RelationPtr locked_scan = MakeRelation({.kind = Kind::kTable,
                                                 .table = &table,
@@ -245,13 +262,16 @@ Result<ExpressionPtr> LockingQueryPlanner::AddLockStep(const RelationPtr& result
                                                 .fails_if_locked = scan->fails_if_locked,
                                                 .skips_locked_rows = scan->skips_locked_rows});
   scan->is_locked = scan->fails_if_locked = false;
-  VariableSet columns;
-  for (const VariableId variable : scan->variables) {
+  for (const VariableId variable : scan->variables)
     locked_scan->variables.push_back(context_->AddVariable(context_->GetVariable(variable)));
-    if (columns.size() < GetRowIdIndex(table)) columns.insert(locked_scan->variables.back());
-  }
 
   Relation distinct{.kind = Kind::kAggregate, .children = {result}};
+  if (is_for_write) {
+    // The unmatched rows of a MERGE have no identity.
+    const VariableId variable = scan->variables[GetIdentityIndexes(table).back()];
+    distinct.children = {
+        MakeFilter(result, {MakeNot(MakeIsNull(context_->MakeReference(variable)))})};
+  }
   ExpressionList equalities;
   ExpressionPtr key;
   for (const size_t index : GetIdentityIndexes(table)) {
@@ -273,11 +293,13 @@ Result<ExpressionPtr> LockingQueryPlanner::AddLockStep(const RelationPtr& result
       MakeJoin(Kind::kInnerJoin, identities, locked_scan, std::move(equalities));
   RETURN_IF_ERROR(distributor_->Distribute(join.get()));
   // The distributor routes only by an equality, but NULL is a key too.
-  if (key != nullptr && types::GetArrayType(key->type.oid) != types::oid::kInvalid)
-    join->location.keys = {{.value = key, .rows = identities}};
+  if (key != nullptr &&
+      (is_for_write || types::GetArrayType(key->type.oid) != types::oid::kInvalid))
+    join->location.keys = {{.value = key, .rows = identities, .partitions_rows = is_for_write}};
   const RelationPtr locked_rows = MakeGather(join);
   RETURN_IF_ERROR(distributor_->Distribute(locked_rows.get()));
-  lock_steps_.emplace_back(locked_rows, std::move(columns));
+  lock_steps_.push_back(
+      {locked_rows, result, scan->variables[0], locked_scan->variables, is_for_write});
   const auto count_rows = [this](const RelationPtr& step) {
     return MakeAggregateSubquery(step, MakeAggregateCall("count", {}), context_);
   };

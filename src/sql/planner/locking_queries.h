@@ -1,6 +1,5 @@
 #pragma once
 
-#include <utility>
 #include <vector>
 
 #include "common/status.h"
@@ -22,9 +21,10 @@ class LockingQueryPlanner {
 
   // Call it before anything else is distributed. See Distributor::GatherEarlyReads() for `reads`.
   Status DistributeQueries(const std::vector<Relation*>& roots, std::vector<RelationPtr>* reads);
-  // Call it once `write`, the statement's only one, is distributed. If one shard has its rows, but
-  // a later step evaluates its condition, it then locks only the rows that it changes.
-  Status NarrowWriteLocks(Relation* write);
+  // Call it once the statement's `writes` are distributed. All of them get their rows from
+  // `source`. If a later step than its scan evaluates its conditions, it then locks only the rows
+  // that pass.
+  Status NarrowWriteLocks(const std::vector<Relation*>& writes, Relation* source);
   // Call it once the roots are distributed. Fails if another query would make SKIP LOCKED lock rows
   // that it does not return.
   Status CheckRemainingQueries() const;
@@ -37,15 +37,23 @@ class LockingQueryPlanner {
     VariableSet scan_ids;  // The first variable of each locked scan.
   };
 
+  struct LockStep {
+    RelationPtr rows;
+    RelationPtr read_rows;
+    VariableId read_scan_id = 0;               // The first variable of its table in `read_rows`.
+    std::vector<VariableId> locked_variables;  // Those of its own scan.
+    bool is_for_write = false;
+  };
+
   // Replaces `result`, which is distributed, by the steps that read and then lock its rows.
-  Status LockAfterReading(Relation* result, const VariableSet& scan_ids);
+  Status LockAfterReading(Relation* result, const VariableSet& scan_ids, bool is_for_write);
   // Locks the rows of `scan` that the step `result` has. Returns whether some of them are missing.
-  Result<ExpressionPtr> AddLockStep(const RelationPtr& result, Relation* scan);
+  Result<ExpressionPtr> AddLockStep(const RelationPtr& result, Relation* scan, bool is_for_write);
 
   StatementContext* const context_;
   Distributor* const distributor_;
-  std::vector<Query> remaining_queries_;                         // With SKIP LOCKED.
-  std::vector<std::pair<RelationPtr, VariableSet>> lock_steps_;  // With their tables' columns.
+  std::vector<Query> remaining_queries_;  // With SKIP LOCKED.
+  std::vector<LockStep> lock_steps_;
 };
 
 }  // namespace kintsugi::sql

@@ -1,6 +1,7 @@
 #include "sql/planner/step_builder.h"
 
 #include <algorithm>
+#include <set>
 
 #include "catalog/catalog.h"
 #include "sql/deferred_error.h"
@@ -120,6 +121,7 @@ class StepBuilder::Environment : public SqlEnvironment {
                                        ? AddStepErrorParameters(rows.source.index)
                                        : 0;
     if (is_new) step_->inputs.push_back(std::move(rows.source));
+    if (!is_new) repeated_input_numbers_.insert(entry->second);
     return Input{entry->second, std::move(rows.columns), error_parameter};
   }
 
@@ -128,6 +130,19 @@ class StepBuilder::Environment : public SqlEnvironment {
     Result<Input> input = AddInput(relation);
     builder_->is_conditional_ = was_conditional;
     return input;
+  }
+
+  // Sets the step's `keyed_input_index`, if the rows of `key` have no other use in its SQL.
+  Status SetKeyedInput(const ShardKey& key) {
+    ASSIGN_OR_RETURN(const Rows rows, builder_->GetRows(*key.rows));
+    const auto entry = input_numbers_.find({RowSource::Kind::kStepResult, rows.source.index, 0});
+    const auto column = std::ranges::find(rows.columns, key.value->id);
+    if (rows.source.kind == RowSource::Kind::kStepResult && entry != input_numbers_.end() &&
+        !repeated_input_numbers_.contains(entry->second) && column != rows.columns.end()) {
+      step_->keyed_input_index = entry->second - 1;
+      step_->key_column = column - rows.columns.begin();
+    }
+    return {};
   }
 
   // By their first variables.
@@ -189,6 +204,7 @@ class StepBuilder::Environment : public SqlEnvironment {
   const Location& location_;
   std::map<std::pair<ValueSource::Kind, size_t>, size_t> parameter_numbers_;
   std::map<InputKey, size_t> input_numbers_;
+  std::set<size_t> repeated_input_numbers_;
   std::map<VariableId, TableScan> scans_;
 };
 
@@ -273,7 +289,7 @@ StepBuilder::Rows StepBuilder::AppendStep(Step step, std::vector<VariableId> col
           std::move(columns)};
 }
 
-Status StepBuilder::SetRoute(const Relation& relation, Step* step) {
+Status StepBuilder::SetRoute(const Relation& relation, Environment* environment, Step* step) {
   const Location& location = step->IsWrite() ? relation.write->location : relation.location;
   if (plan_->steps.size() >= kMaxStepCount) {
     return MakeError(sqlstate::kStatementTooComplex, "statement needs more than {} steps",
@@ -291,6 +307,16 @@ Status StepBuilder::SetRoute(const Relation& relation, Step* step) {
     }
   }
   std::vector<ShardKey> keys = location.keys;
+  if (keys.size() == 1 && keys[0].rows != nullptr && step->TakesLocks()) {
+    RETURN_IF_ERROR(environment->SetKeyedInput(keys[0]));
+    if (keys[0].partitions_rows) {
+      KINTSUGI_CHECK(step->keyed_input_index == 0);
+      step->keyed_input_index.reset();
+      step->route = Route::kPartitionedInput;
+      step->touches_only_keys = true;
+      return {};
+    }
+  }
   for (ShardKey& key : keys) {
     // Each guard takes a pass over the relation.
     if (key.rows != nullptr || keys.size() <= kMaxGuardedKeyCount)
@@ -311,7 +337,7 @@ Result<StepBuilder::Rows> StepBuilder::AddQuery(const Relation& relation,
   Step step;
   Environment environment(this, &step, relation.location);
   ASSIGN_OR_RETURN(step.sql, SqlGenerator(context_, &environment).GenerateQuery(relation, columns));
-  RETURN_IF_ERROR(SetRoute(relation, &step));
+  RETURN_IF_ERROR(SetRoute(relation, &environment, &step));
   RETURN_IF_ERROR(AddScans(relation, environment, &step));
   if (step.locks_rows) RETURN_IF_ERROR(AddKeySearch(relation, columns, &environment, &step));
   step.defers_error = is_conditional_ && !step.locks_rows;
@@ -349,7 +375,7 @@ Result<StepBuilder::Rows> StepBuilder::AddWriteStep(const Relation& write,
   step.is_replay_safe = IsReplaySafe(write);
   generator.set_checks_work(!step.is_replay_safe);
   ASSIGN_OR_RETURN(step.sql, generator.GenerateWrite(write, columns));
-  RETURN_IF_ERROR(SetRoute(write, &step));
+  RETURN_IF_ERROR(SetRoute(write, &environment, &step));
   RETURN_IF_ERROR(AddScans(write, environment, &step));
   RETURN_IF_ERROR(AddUniqueChecks(write, &step));
   if (write.table->kind() == catalog::TABLE_REFERENCE) step.route = Route::kReferenceWrite;

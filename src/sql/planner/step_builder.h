@@ -58,7 +58,7 @@ class StepBuilder {
   Status AddUniqueChecks(const Relation& write, Step* step);
   Result<Rows> AddCall(const Relation& call);
   Rows AppendStep(Step step, std::vector<VariableId> columns);
-  Status SetRoute(const Relation& relation, Step* step);
+  Status SetRoute(const Relation& relation, Environment* environment, Step* step);
 
   StatementContext* const context_;
   Distributor* const distributor_;

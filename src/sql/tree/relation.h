@@ -34,6 +34,8 @@ struct ShardKey {
   bool is_array = false;
   // If set, `value` is a variable of this gather, and each of its rows gives a key.
   RelationPtr rows;
+  // `rows` is the only input of a step that locks rows, and may be too large for a list of keys.
+  bool partitions_rows = false;
   // The IN or = ANY condition that lists the key, if any.
   ExpressionPtr list_condition;
 };
