@@ -6,12 +6,15 @@ from contextlib import ExitStack
 import psycopg
 import pytest
 
+from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
 
 JOB_COUNT = 240
 CLAIM = "SELECT id FROM jobs WHERE state = 0 {} FOR UPDATE SKIP LOCKED".format
 CLAIM_AND_UPDATE = ("UPDATE jobs SET state = state + 1 WHERE id = (" + CLAIM("ORDER BY id LIMIT 1")
                     + ") RETURNING id")
+IS_DUE = ("CREATE OR REPLACE FUNCTION is_due(id int) RETURNS bool LANGUAGE plpgsql "
+          "AS 'DECLARE n int := id; BEGIN RETURN n < 4; END'")
 
 
 def create_queue(session, kind):
@@ -89,7 +92,33 @@ def test_claim_does_not_skip_the_rows_that_its_statement_has_locked(module_clust
                                                                     expected):
     with module_cluster.connect() as consumer:
         create_queue(consumer, "c")
-        consumer.execute("CREATE OR REPLACE FUNCTION is_due(id int) RETURNS bool LANGUAGE plpgsql "
-                         "AS 'DECLARE n int := id; BEGIN RETURN n < 4; END'")
+        consumer.execute(IS_DUE)
         consumer.execute("UPDATE jobs SET state = 1 WHERE id = 2")
         assert consumer.execute(statement).fetchone() == (expected,)
+
+
+def claim_beside_a_locked_job(cluster, condition):
+    """Returns the outcome of a claim that does not join on the distribution column."""
+    with cluster.connect() as holder, cluster.connect() as consumer:
+        create_queue(holder, "c")
+        holder.execute(IS_DUE)
+        holder.execute("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE")
+        consumer.execute("BEGIN; SET lock_timeout = '2s'")
+        try:
+            return consumer.execute(
+                f"WITH due AS (SELECT priority FROM jobs {condition} FOR UPDATE SKIP LOCKED) "
+                "UPDATE jobs SET state = 1 FROM due WHERE jobs.priority = due.priority"
+            ).rowcount
+        except psycopg.errors.LockNotAvailable as error:
+            return error.sqlstate
+
+
+@pytest.mark.parametrize("condition, row_count", [("", JOB_COUNT - 1), ("WHERE id < 4", 2)])
+def test_claim_that_joins_on_another_column_does_not_wait(module_cluster, condition, row_count):
+    assert claim_beside_a_locked_job(module_cluster, condition) == row_count
+
+
+@mark_open_bug("write-locks-unchanged-rows", is_strict=True)
+def test_claim_that_calls_a_function_does_not_wait(module_cluster):
+    outcome = claim_beside_a_locked_job(module_cluster, "WHERE is_due(id)")
+    expect_fixed(outcome == 2, f"the claim got {outcome}")
