@@ -131,8 +131,10 @@ void StateMachine::RestoreGroup(const ClusterContent::Group& group,
 
 Status StateMachine::RestoreShard(const ShardRestore& restore) {
   const Shard* restored = state_.FindShard(restore.target().shard_id());
-  const Witness witness =
+  Witness witness =
       restored != nullptr && restore.keeps_witness() ? restored->members.witness() : Witness();
+  // The damaged leader may be running, and no existing log reaches this position for a takeover.
+  if (witness.node_id != 0 && restored->is_damaged) witness.min_position = {restored->epoch + 1, 0};
   if (restore.requires_rebuildable() && (restored == nullptr || !restored->is_rebuildable)) {
     return MakeError(sqlstate::kSerializationFailure, "shard {} may have later writes",
                      restore.target().shard_id());

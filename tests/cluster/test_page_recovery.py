@@ -100,8 +100,8 @@ def test_a_sole_placement_is_repaired_once_its_damaged_table_is_truncated(start_
 def damage_table_of_sole_placement(start_cluster, page_number=500, backup_directory=None,
                                    **settings):
     """Returns once a repair has refused to give up the page, which the killed follower has."""
-    cluster = start_pair(start_cluster, workers=3, racks=3, cache_size_bytes=1 << 20,
-                         repair_grace_ms=200, **settings)
+    cluster = start_pair(start_cluster, cache_size_bytes=1 << 20, repair_grace_ms=200,
+                         **{"workers": 3, "racks": 3, **settings})
     shard_id, leader, follower = create_shard(cluster)
     path = wait_for_checkpoint(cluster, leader, shard_id)
     wait_for_checkpoint(cluster, follower, shard_id)
@@ -151,6 +151,22 @@ def test_a_shard_with_a_lost_page_is_reported_and_can_be_restored(start_cluster,
     assert cluster.query_value("SELECT is_consistent FROM kintsugi.verify_placements() "
                                "WHERE shard_id = %s", [shard_id])
     assert [damaged_reports, get_reports()] == [(1, True), (0, False)]
+
+
+def test_a_damaged_leader_does_not_undo_its_restore(start_cluster, tmp_path):
+    cluster, shard_id, leader, follower = damage_table_of_sole_placement(
+        start_cluster, backup_directory=tmp_path, workers=5, racks=5)
+    cluster.query("SELECT kintsugi.remove_worker(%s)", [follower])
+    wait_until(lambda: cluster.query("SELECT 1 FROM kintsugi.shards WHERE is_damaged"))
+    # The copy has lost pages, but has met no fault.
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    cluster.kill(leader)
+    cluster.query("UPDATE items SET amount = 2 WHERE id = 1")
+    wait_until(lambda: cluster.query("SELECT 1 FROM kintsugi.witnesses WHERE shard_id = %s",
+                                     [shard_id]))
+    cluster.query("UPDATE items SET amount = 2 WHERE id = 2")
+    query_with_timeout(cluster, "SELECT kintsugi.restore_shard(%s, confirm => true)", [shard_id])
+    assert cluster.query_value(SUM_QUERY) == ROW_COUNT + 2
 
 
 def test_a_table_with_a_lost_page_is_not_rewritten_and_can_be_truncated(start_cluster):
