@@ -210,14 +210,20 @@ def test_the_keys_of_deferred_checks_are_charged(connection):
             connection.execute(f"UPDATE links SET target = repeat(url, 900000 + {index})")
 
 
-def test_the_rows_for_an_after_trigger_are_dropped_beyond_the_limit(connection):
-    connection.execute("""
+def test_the_rows_for_an_after_trigger_are_dropped_beyond_the_limit(start_cluster):
+    cluster = start_pair(start_cluster, max_statement_memory_bytes=32 * MIB)
+    cluster.query("""
         CREATE TABLE audited (id int PRIMARY KEY, body text);
         SELECT create_distributed_table('audited', 'id', shard_count => 16);
         CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
         CREATE TRIGGER audit AFTER UPDATE ON audited FOR EACH ROW EXECUTE FUNCTION audit()""")
-    connection.execute("INSERT INTO audited SELECT n, repeat('x', 20000) "
-                       "FROM generate_series(1, 3000) n")
+    cluster.query("INSERT INTO audited SELECT n, repeat('x', 20000) "
+                  "FROM generate_series(1, 3000) n")
+    process_id = cluster.get_node("coordinator-1")["pid"]
+    Path(f"/proc/{process_id}/clear_refs").write_text("5")
+    initial_bytes = read_peak_memory_bytes(process_id)
     with assert_out_of_memory():
-        connection.execute("UPDATE audited SET body = body")
-    assert connection.execute("UPDATE audited SET body = body WHERE id < 100").rowcount == 99
+        cluster.query("UPDATE audited SET body = body")
+    # The old and new rows have 120 MB, and the shards may return all of them at once.
+    assert read_peak_memory_bytes(process_id) - initial_bytes < 250 * MIB
+    assert len(cluster.query("UPDATE audited SET body = body WHERE id < 100 RETURNING id")) == 99
