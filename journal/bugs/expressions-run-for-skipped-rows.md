@@ -46,3 +46,7 @@ And if a sort key called a function, all other calls of the select list preceded
 **Limit.** The first error stands if the exact plan would be refused, or if rows were already sent. The calls of a select list stay with those of its sort keys if it has a subquery or `set_config`.
 So do functions other than `nextval` in a query without a `LIMIT`, which thus run in the order of the input: moving them made a cursor refuse to fetch a part of the rows.
 `SELECT nextval('s'), currval('s') ... ORDER BY 1` gives each row its own value twice, whereas PostgreSQL calls `currval` after the sort.
+
+**Still open.** A reviewer, a model, compared 5,567 random queries with PostgreSQL: 487 had become right, and 6 seemed to have become wrong. They call a `STABLE` or `IMMUTABLE` PL/pgSQL function that is inlined, and so precedes the sort like any expression.
+PostgreSQL postpones it because of its cost of 100. We examined one: its plan had not changed, and the earlier version failed on it in another run. The outcome depends on the order in which the shards' rows arrive.
+No fix was tried. `test_inlined_function_is_not_evaluated_beyond_a_sorted_limit` is expected to fail.

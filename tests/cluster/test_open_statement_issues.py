@@ -17,6 +17,17 @@ def get_empty_cluster(module_cluster):
     drop_all_objects(module_cluster)
 
 
+@mark_open_bug("expressions-run-for-skipped-rows", is_strict=True)
+def test_inlined_function_is_not_evaluated_beyond_a_sorted_limit(cluster):
+    cluster.query("CREATE TABLE divisors (n int); INSERT INTO divisors VALUES (0), (1), (2);"
+                  "CREATE FUNCTION divide(n int) RETURNS int STABLE LANGUAGE plpgsql "
+                  "AS 'BEGIN RETURN 6 / n; END'")
+    try:
+        assert cluster.query("SELECT divide(n) FROM divisors ORDER BY n DESC LIMIT 1") == [(3,)]
+    except errors.DivisionByZero as error:
+        expect_fixed(False, error)
+
+
 @mark_open_bug("migration-commit-fails-waiting-write")
 def test_write_that_has_changed_a_setting_outlasts_a_migration(cluster):
     cluster.query(SCHEMA)
