@@ -16,15 +16,14 @@ file after a rollback. While it lasts, a leader without requests evicts its resi
 gets a descriptor for 5 s, as when a snapshot holds them all, the waiting reads and writes of transactions get `53000`, which releases what they hold.
 
 Tried in vain: making one `UPDATE` of 100 shards succeed with 128 descriptors, by polling idle leaders on each tick of a shortage. That statement has a snapshot on the worker, and its files
-stayed open, so it got `53000`.
+stayed open, so it gets `53000`. Its test, `test_one_statement_over_more_shards_than_descriptors_succeeds`, is expected to fail.
 
-That was fixed by separating an open file from its descriptor. `CreateDescriptorCache` closes the descriptors of idle files in the shard directory when an open fails, and opens them again at their
-next use. A file keeps its descriptor while it has unsynced writes, because another descriptor might not report their errors, and once it is removed or replaced, because a snapshot may still read it.
-The cost is one uncontended mutex for each file operation. Only beyond the limit, a read on the event loop may open a file. If sockets take every descriptor at that moment, the read fails like an I/O error.
+Tried and undone (a470c174): a cache that closed the descriptors of idle shard files, and opened them again at their next use. That test then passed. But a read cannot wait for a descriptor, as an open can.
+A tester, a model, halved a running worker's limit for 8 s under load: all 24 shards lost a placement, and 157 statements failed, against none without the cache. A clear error of one statement is the lesser harm.
 
 A shortage while a placement is first loaded, or its file is replaced, was [fixed later](descriptor-shortage-faults-loading-placements.md).
 
-Tests: `test_worker_resources.py`, `test_descriptor_shortage.py` and `DescriptorCacheTest`. `test_a_snapshot_outlasts_the_descriptors_of_its_files` replaces a test that required the `53000`.
+Tests: `test_worker_resources.py` and `test_descriptor_shortage.py`.
 
 Unexplained: `test_more_shards_than_descriptors_cause_no_fault` takes about 51 s. With large updates of one row during its wait, meant to
 cause checkpoints sooner, the worker did not get over 256 shard files within 60 s, in three of three runs. No placement became faulty.

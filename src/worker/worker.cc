@@ -23,10 +23,6 @@ storage::ShardDirectory::Options DivideCache(uint64_t cache_size_bytes) {
 
 }  // namespace
 
-std::string GetShardDirectoryPath(const NodeConfig& config) {
-  return config.data_directory + "/shards";
-}
-
 Worker::Worker(const NodeConfig& config, EventLoop& loop, EventLoop& copy_loop,
                EventLoop& probe_loop, FileSystem& file_system)
     : config_(config),
@@ -49,7 +45,7 @@ Status Worker::Start() {
   options.disk_limits = storage::DiskLimits::FromConfig(config_);
   options.max_open_shard_count = config_.max_open_shard_count;
   ASSIGN_OR_RETURN(auto directory, storage::ShardDirectory::Open(
-                                       &file_system_, GetShardDirectoryPath(config_), options));
+                                       &file_system_, config_.data_directory + "/shards", options));
   directory->pool()->DeferFileRemoval();
   PollUnusedFiles(directory->pool());
   node_ = std::make_unique<WorkerNode>(config_, loop_, copy_loop_, probe_loop_, file_system_,

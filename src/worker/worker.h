@@ -16,8 +16,6 @@ namespace kintsugi::worker {
 
 class WorkerNode;
 
-std::string GetShardDirectoryPath(const NodeConfig& config);
-
 // A worker node. Repair copies run on `copy_loop`, heartbeats on `probe_loop`, and all else on
 // `loop`. It may be destroyed while no loop runs a callback, and none may run one afterwards.
 class Worker {

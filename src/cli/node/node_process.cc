@@ -27,7 +27,6 @@
 #include "common/work_meter.h"
 #include "coordinator/coordinator.h"
 #include "io/background_pool.h"
-#include "io/descriptor_cache.h"
 #include "io/file_system.h"
 #include "io/long_job_group.h"
 #include "io/real_time.h"
@@ -282,9 +281,7 @@ Status RunNode(NodeConfig config) {
   }
 
   if (config.role == NodeRole::kWorker) {
-    const std::unique_ptr<FileSystem> descriptor_cache =
-        CreateDescriptorCache(file_system, worker::GetShardDirectoryPath(config));
-    worker::Worker node(config, *loops[0], *loops[1], *probe_loop, *descriptor_cache);
+    worker::Worker node(config, *loops[0], *loops[1], *probe_loop, file_system);
     node.set_fatal_handler(ExitOnFatalError);
     StartAndServe(config, loops, *probe_loop, node);
   }

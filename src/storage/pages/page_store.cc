@@ -78,8 +78,7 @@ Status PageStore::ReadPage(PageNumber page_number, char* output, ReadMode mode) 
 }
 
 Status PageStore::NoteReadStatus(PageNumber page_number, Status status) const {
-  if (!status.ok() && !status.HasCode(kNotCachedCode) &&
-      !status.HasCode(sqlstate::kInsufficientResources) && unreadable_page_number_) {
+  if (!status.ok() && !status.HasCode(kNotCachedCode) && unreadable_page_number_) {
     *unreadable_page_number_ = page_number;
   }
   return status;
