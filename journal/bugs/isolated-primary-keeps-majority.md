@@ -15,3 +15,7 @@ Requiring that the coordinators hear each other keeps the role from rotating whe
 **Cost.** Two fields in a heartbeat. A process makes at most one such handover in 30 s. Coordinators that had already lost their votes when the links were cut request none.
 
 **Test.** `test_the_coordinators_that_reach_each_other_take_over`.
+
+**Open: a regression.** A tester of the fix, a model, also cut the two other coordinators off from the workers that do not vote. The primary, which reached every worker, handed its role over, and no coordinator could read all shards
+until the links returned. The request does not depend on which workers its senders reach, and they learn that only from their clients' statements. No fix was tried. We kept the handover, since its own fault needs fewer broken links.
+`test_a_primary_stays_if_the_other_coordinators_lack_most_workers` is expected to fail.

@@ -69,7 +69,8 @@ A shard has one active placement, and no other worker accepts its entries. It ca
 reports it in `kintsugi_shards_without_witness`. The number of failed witnesses only decides how long it waits before that.
 
 The primary also passed over draining and suspected workers, which was no necessary limit. They are now its last choices. It still passes over a worker that is silent, stalled or deactivated: commits would
-wait for it until the leader removed it, and again at each retry. The cost is that a slow witness slows its shard until the detector deactivates it, and that stopping a drained witness pauses the shard like a follower's stop.
+wait for it until the leader removed it, and again at each retry. The cost is that a slow witness slows its shard, and that stopping a drained witness pauses the shard like a follower's stop.
+The detector does not observe a draining worker. With syncs of 0.5 s on one, a tester, a model, measured a median write of 1,040 ms instead of 7 ms without a witness, for the whole run of 40 s.
 The tests are `test_a_draining_worker_is_a_witness_if_there_is_no_other` and `SuspectedWorkerIsTheLastChoiceForAWitness`.
 
 **Review.** A model that had not written it checked each argument.

@@ -1,11 +1,13 @@
 """With five voters, the primary loses its links to the other coordinators, and keeps a majority."""
 
 import contextlib
+import time
 
 import psycopg
 import pytest
 
 from harness import wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from routed_cluster import run_routed_cluster
 from routed_network import PARTITION, can_create_network, list_links
 from test_voters import list_voters
@@ -33,3 +35,21 @@ def test_the_coordinators_that_reach_each_other_take_over():
                 wait_until(lambda: try_insert(cluster, name), 30)
                 assert cluster.get_primary_name(name) in other_names
         wait_until(lambda: try_insert(cluster, primary), 30)
+
+
+@mark_open_bug("isolated-primary-keeps-majority")
+def test_a_primary_stays_if_the_other_coordinators_lack_most_workers():
+    with run_routed_cluster(workers=6, default_placement_count=3,
+                            request_timeout_ms=2000) as cluster:
+        cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+        cluster.query("CREATE TABLE kinds (id int); SELECT create_reference_table('kinds')")
+        wait_until(lambda: len(list_voters(cluster, 0)) == 5, 30)
+        primary = cluster.get_primary_name()
+        other_names = set(cluster.get_node_names("coordinator")) - {primary}
+        lost_names = set(cluster.get_node_names("worker")) - set(list_voters(cluster, 0))
+        with cluster.network.apply_conditions(list_links([primary, *lost_names], other_names),
+                                              PARTITION):
+            try_insert(cluster, primary)
+            time.sleep(5)
+            is_primary = cluster.get_metrics(primary)["kintsugi_is_primary"]
+    expect_fixed(is_primary, "the role went to a coordinator that lacks most workers")
