@@ -7,5 +7,6 @@ The runbook's `accept_data_loss` then lost 2 of 205 acknowledged rows. A restart
 
 **Fix.** Once the leader is lost, a former placement clears a lack of space or an I/O error every 100 ms, as a sole leader does. Damage and unreadable pages still stop it.
 `accept_data_loss` now [fetches the witness's entries](declared-loss-discards-witness-log.md) too.
+A tester of that fix, a model, called it while the disk was still full. The fetch gave up at its first fault, and the writes were lost. It now waits for space, also in a restore.
 
 **Test.** `test_a_former_placement_takes_over_after_its_disk_was_full`.

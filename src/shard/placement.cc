@@ -194,7 +194,8 @@ void Placement::FollowAsTarget(RepairId repair_id) {
 
 bool Placement::FetchWitnessLog() {
   Witness witness = members().witness();
-  if (!IsWitnessRunning() || !store_.fault().ok()) return true;
+  if (!IsWitnessRunning()) return true;
+  if (!store_.fault().ok()) return !store_.health().HasTransientFault();
   witness.min_position = {};  // The operator has accepted a loss.
   if (!takeover_) {
     takeover_ = std::make_unique<WitnessTakeover>(host_, store_, config().epoch(), witness);

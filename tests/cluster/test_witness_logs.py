@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 
 import psycopg
 import pytest
@@ -41,7 +42,8 @@ def test_the_witness_keeps_its_log_through_a_declared_loss(start_cluster, has_em
     assert cluster.query_value(SUM_QUERY) == 3 * ROW_COUNT
 
 
-def test_a_former_placement_takes_over_after_its_disk_was_full(start_cluster,
+@pytest.mark.parametrize("accepts_loss", [False, True])
+def test_a_former_placement_takes_over_after_its_disk_was_full(start_cluster, accepts_loss,
                                                                restart_on_volume):  # noqa: F811
     cluster = start_cluster(workers=3, racks=3, balance_leaders=False, failure_timeout_ms=3000)
     restart_on_volume(cluster, cluster.get_node_names("worker"), VOLUME_BYTES)
@@ -57,8 +59,14 @@ def test_a_former_placement_takes_over_after_its_disk_was_full(start_cluster,
     wait_until(is_deactivated_by_write)
     wait_for_witness(cluster, shard_id)
     cluster.query("UPDATE items SET amount = 2")
-    filler.unlink()
-    cluster.kill(sole)
+    if accepts_loss:
+        cluster.kill(sole)
+        accept_data_loss(cluster, shard_id, former)
+        time.sleep(2)  # The placement meanwhile fails to append the witness's entries.
+        filler.unlink()
+    else:
+        filler.unlink()
+        cluster.kill(sole)
     wait_for_takeover(cluster, shard_id, former)
     assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
 
