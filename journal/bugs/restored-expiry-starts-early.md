@@ -32,7 +32,8 @@ an old row expired before the row that references it arrived, and that table's `
 expiry asks all coordinators for such a session (`RestoreDetector`). That order leaves no race: the session that loaded a row is either seen or over. Silence counts as a restore.
 `application_name` would have missed `psql`. A session stops counting after 10 idle minutes, or an open `psql` that once read a dump would stop expiry for good.
 
-**Cost.** One request to each coordinator for every 256 rows of a referenced table, shared between workers, and at most ten a second. A restore into any database delays the expiry of all referenced tables.
+**Cost.** One request to each coordinator for every 256 rows of a referenced table, shared between workers. A fixed pause of 100 ms after each delayed other tables' expiry from 13 s to 80 s beside 12 referenced tables of 128 shards, as a tester, a model, found.
+The pause is now twice the request's duration, and its script took 26 s against 22 s without the check, in one run each. A restore into any database delays the expiry of all referenced tables.
 
 **Test.** `test_expiry_waits_for_the_end_of_a_data_only_restore` in `tests/cluster/test_dump_loading.py`, with `pg_restore`, its `--jobs`, and `psql`. Without the fix both orders were deleted.
 

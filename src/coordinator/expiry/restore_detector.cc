@@ -9,8 +9,10 @@
 namespace kintsugi::coordinator {
 namespace {
 
-// Each request visits every session of the cluster.
-constexpr int64_t kMinRequestIntervalUs = 100 * kMicrosecondsPerMillisecond;
+// Each request visits every session of the cluster, so a pause follows it. A worker's shards wait
+// for that in turn, so it is proportional to the request's duration.
+constexpr int64_t kPauseFactor = 2;
+constexpr int64_t kMaxPauseUs = 100 * kMicrosecondsPerMillisecond;
 
 bool MayHaveRestore(const SessionDirectory::Answer& answer) {
   return !answer.status.ok() || answer.response.has_restore();
@@ -29,6 +31,7 @@ Task<> RestoreDetector::AnswerWaiters() {
     const std::vector<Promise<bool>> waiters = std::exchange(waiters_, {});
     rpc::SessionRequest request;
     request.set_action(rpc::SessionRequest::FIND_RESTORE);
+    const int64_t start_time_us = context_.loop().GetMonotonicTimeUs();
     const auto answers =
         co_await context_.session_directory().SendRequest(context_, std::move(request), nullptr);
     const auto found = std::ranges::find_if(*answers, MayHaveRestore);
@@ -38,7 +41,8 @@ Task<> RestoreDetector::AnswerWaiters() {
                found->coordinator_name, "has_answered", found->status.ok());
     }
     for (const Promise<bool>& waiter : waiters) waiter.Set(is_restoring);
-    co_await Sleep(context_.loop(), kMinRequestIntervalUs);
+    const int64_t duration_us = context_.loop().GetMonotonicTimeUs() - start_time_us;
+    co_await Sleep(context_.loop(), std::min(kPauseFactor * duration_us, kMaxPauseUs));
   }
   is_answering_ = false;
 }
