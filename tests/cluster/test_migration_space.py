@@ -140,6 +140,10 @@ def fill_disks_before_migration(start_cluster, restart_on_volume, fills_follower
         filler_paths.append(directory / "filler")
         with filler_paths[-1].open("wb") as file:
             file.truncate(volume_bytes - used_bytes - 6 * MIB)
+    # Until the primary knows that the follower is full too, it could make that one the leader.
+    wait_until(lambda: not fills_follower or cluster.query_value(
+        "SELECT free_disk_bytes < %s FROM kintsugi.nodes WHERE node_name = %s",
+        [16 * MIB, follower]))
     cluster.resume(leader)
     wait_until(lambda: "cannot migrate a shard" in Path(
         cluster.get_node(leader)["log_file"]).read_text(), 30)
