@@ -456,4 +456,25 @@ The testers were models. The ids are labels by which these files refer to each o
 - [H63: a coordinator without metadata looked healthy, and held logins](waiting-coordinator-looks-healthy.md)
 - [H70: waits that no rule can shorten safely](waits-that-protect-data.md)
 - [A write whose condition the coordinator evaluates locked more rows than it changed (partly open)](write-locks-unchanged-rows.md)
-- [Single statements that claim a row on all shards sometimes deadlock (open)](claims-on-many-shards-deadlock.md)
+- [Single statements that claim a row on all shards sometimes deadlocked](claims-on-many-shards-deadlock.md)
+- [Under an rlimit, a burst of log lines hung a node for good](allocator-hook-deadlock.md)
+- [The rows for an `AFTER` trigger aborted a coordinator](captured-rows-abort-coordinator.md)
+- [A coordinator that reached no worker stayed ready](coordinator-without-workers-is-ready.md)
+- [A shard with lost pages looked healthy, and could not be restored](damaged-shard-looks-healthy.md)
+- [A declared loss of a voter made a running witness discard the only copy of writes](declared-loss-discards-witness-log.md)
+- [A former placement whose disk had been full never took over](former-placement-keeps-its-fault.md)
+- [A load whose rows preceded their parents took quadratic time](forward-references-take-quadratic-time.md)
+- [A GIN build over large arrays aborted a worker](gin-build-aborts-worker.md)
+- [An interrupted restore of incomplete shards left their global indexes valid](interrupted-restore-keeps-global-index.md)
+- [With five voters, a primary that lost its links to the other coordinators stopped both of them](isolated-primary-keeps-majority.md)
+- [A restore whose coordinator is killed delays retention by an hour (open)](killed-restore-leaves-pin.md)
+- [A new column with a default of 20 MB aborted both workers, also after a restart](large-default-aborts-workers.md)
+- [One large row of a publisher aborted each primary in turn](large-source-row-aborts-primaries.md)
+- [After a declared loss of metadata, a new enum label took over the rows of a lost one](lost-enum-value-is-reused.md)
+- [A shard whose leader had no space for a committed migration stopped](migration-without-space.md)
+- [Cached plans filled a coordinator, and one `RETURN QUERY` then aborted it](plan-caches-are-uncounted.md)
+- [A replaced witness discards its log before its successor has it (open)](replaced-witness-discards-its-log.md)
+- [A zone file that was briefly wrong stayed in use for good](reverted-zone-file-is-not-adopted.md)
+- [`SKIP LOCKED` skipped the rows that its own statement had locked](skip-locked-skips-own-locks.md)
+- [Beside a voter with a slow disk, a dead primary's locks last over 10 s (open)](slow-voter-delays-lock-release.md)
+- [A subscription lost a row that the source inserted before it deleted the old one](subscription-merges-duplicate-with-delete.md)
