@@ -73,5 +73,5 @@ The parcel mix on four cores, in one run: 59,400 operations/s closed-loop with 4
 - Only writes of fixed keys keep their turn when they restart. Other statements with a snapshot still restart up to 8 times behind a hot row, and then lock its key.
 - A waiter with thousands of blockers, as behind `FOR KEY SHARE`, probes each of them.
 - At 12,000 clients, three times `max_connections`, a hot row kept 29% of its rate in one run, before the three later fixes. That was not measured again.
-- On a quiet machine ([figures](../docs/performance.md#thousands-of-clients)), uneven keys reach only 52 to 62% of their peak after a failover, which misses the goal. The paused worker's shards then have
-  witnesses or are under repair; whether that is the cause was not measured. The hot row with 6 or 189 clients is 13 to 28% slower than on e8f966f, for a cause that is not known.
+- On a quiet machine ([figures](../docs/performance.md#thousands-of-clients)), uneven keys reach only 55 to 56% of their peak after a failover, which misses the goal. The paused worker's shards then have
+  witnesses or are under repair; whether that is the cause was not measured. The hot row with 6 or 189 clients is 2 to 18% slower than on e8f966f, for a cause that is not known.

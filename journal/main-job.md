@@ -131,3 +131,58 @@ A backup during the loss was not run, since these machines share no directory. T
 **Question.** Those fixes changed the election's timeouts, the detector's rule for bulk writes, witnesses, log syncs and the order of shard writes after reference writes. Does the main job on 400 workers still hold:
 no lost write, wrong answer or unavailable shard, and no more disruption, restore time, needless deactivations or changes of primary than on 67fa20fd? One machine cannot run 400 loaded workers at 99,000 operations/s, and
 the needless deactivations have only appeared on separate machines. The cluster is the same 278 cores as above, so that the figures replace those of af687536.
+
+**Result.** 67fa20fd and 46c570f0 ran alternately, five times each, in 27 minutes; a sixth pair was begun and cancelled. The [manual](../docs/performance.md#400-workers) has each run. None lost a write or gave a wrong answer.
+These machines were slower than the last: 67fa20fd saturated at 80,000 to 110,000 operations/s, so the rate was 72,000, and that was 58 to 96% of each run's own saturation. Before the cut, 6 to 28% of the requests were late on both commits.
+
+The first two pairs looked like a regression: 6.6 and 21.5 s of disruption, against 1.3 and 2.5. The first guess was the election's doubled timeout, but each election took one term.
+The runs had cut off different machines. After eleven minutes the hosts had withheld 30, 7 and 28% of the three voters' CPU time, idle time included, and the primary had been on the fast one only in the new commit's runs.
+So the last two pairs placed the primary the other way round.
+
+| the cut hits | commit | runs | election, s | disruption, s |
+|---|---|---|---|---|
+| a slow voter | 67fa20fd | 1, 2, 3 | 0.33, 0.22, 0.17 | 1.3, 2.5, 1.6 |
+| | 46c570f0 | 4, 5 | 0.07, 0.27 | 1.9, 1.9 |
+| the fast voter | 67fa20fd | 4, 5 | 0.43, 0.12 | 8.2, 2.6 |
+| | 46c570f0 | 1, 2, 3 | 1.16, 0.83, 0.15 | 6.6, 21.5, 2.0 |
+
+The machine explains much of the difference, but these runs do not exclude a regression. In the two slowest elections no voter logged a suspicion of the primary, and Raft's timeout ended the silence.
+A suspicion needs both other voters, and each subtracts its own pauses. That would fit, but no log shows it. The code that observes the primary is the same in both commits. The second of those runs also had
+[unavailable shards](bugs/starved-primary-marks-workers-down.md).
+
+| 46c570f0, runs 1, 3, 4 and 5; s after the cut | limit | half | 90% | last |
+|---|---|---|---|---|
+| failover, by shard | 0.1 | 2.3, 0.48, 0.34, 0.60 | 2.5, 0.53, 0.40, 0.67 | 2.6, 0.58, 0.51, 1.2 |
+| restore, by placement | 2.3 | 6.5, 3.7, 3.6, 4.0 | 7.3, 4.6, 4.2, 4.7 | 7.9, 5.1, 7.8, 5.4 |
+
+| share of the machines' time from the cut on, in run 3 | nodes, user | nodes, kernel | virtual network and others | waiting for the disk | withheld by the host | idle |
+|---|---|---|---|---|---|---|
+| workers | 10% | 10% | 13% | 3% | 21% | 43% |
+| coordinators | 10% | 6% | 21% | 0% | 18% | 43% |
+
+In that run the median request took 40 ms before the cut and 59 ms until the restore, and the p99 was 232 and 736 ms. The machines still mostly wait.
+
+Reference writes gained from [dropping their second wait](bugs/shard-write-overtakes-reference-write.md). Their median latency in the runs with a cut was 0.2, 4.7, 0.3, 2.2 and 1.5 s, against 1.2, 11.3, 9.1, 4.3 and 4.5.
+So four a second on one connection still fell behind in three runs of five.
+
+### On one machine
+
+A machine that ran nothing else compared ef3d3058 with 67fa20fd; the [manual](../docs/performance.md) has each run. The fixes cost the parcel mix 3 us for an operation and 4% of its peak, and the stand-in's restore 0.5 s.
+In both, the ranges of three runs do not overlap. Neither was profiled or bisected, so the causes are unknown. With thousands of clients, nothing became slower.
+
+These figures of b3974146 and e8f966f, from an earlier machine, were in the manual before:
+
+| | b3974146 | e8f966f |
+|---|---|---|
+| peak, 1,000 operations/s; the peer had 69 / 55 / 66 | 148 / 142 / 150 | 137 / 138 / 110 |
+| its server CPU per operation, us | 90 / 94 / 90 | 99 / 98 / 123 |
+| stand-in: the shards' time with a single copy of their writes, % | 0 / 0 / 0 | 1.9 / 0.68 / 2.2 |
+| until traffic flows again, s | 0.19 / 0.14 / 0.16 | 2.5 / 2.5 / 2.6 |
+| disruption above a healthy window's, s | 0.03 / 0 / 0.01 | 3.3 / 3.3 / 4.5 |
+| restore, s; that of e8f966f is from three separate runs | 4.9 / 4.6 / 4.4 | 8.4 / 11.5 / 11.4 |
+| p99 without a fault, ms | 66 / 76 / 64 | 43 / 51 / 52 |
+| transfers/s of 4,095 clients | 21,560 / 24,179 / 24,037 | 5,937 / 6,034 / 5,280 |
+| the same 5 s after a leader was paused | 13,334 / 12,640 / 12,930 | 11 / 293 / 113 |
+| one hot row, 6 clients | 372 / 336 / 341 | 430 / 400 / 395 |
+| 4,095 clients | 262 / 297 / 280 | 101 / 89 / 79 |
+| the same 5 s after a leader was paused | 331 / 291 / 269 | 80 / 59 / 78 |

@@ -27,7 +27,7 @@ An observer now syncs its own log while a peer reports a stall, and both runs ha
 
 A model that tested failover found that this fix had no end: with syncs of 2 s, one row of 100 kB every few seconds kept the worker active, and other clients fell from 370 to 7 updates a second.
 The volume cannot tell the two apart: by estimate a worker of the load above logs 3 MB in 10 s, and one of that test 1 MB. So a worker stops renewing the 10 s once each of its syncs has taken `failure_timeout_ms`
-for that long. A slow disk is then waited for about 20 s. The load above was not measured again, and one that leaves no faster sync for 10 s can cause a failover again.
+for that long. A slow disk is then waited for about 20 s. A load that leaves no faster sync for 10 s can cause a failover again.
 The finder's script then had 8 and 36 updates a second in the first 20 s of two runs, and over 360 afterwards.
 `BulkWriteDetectorTest` covers the rule. Four attempts at a test in the simulator passed without the fix too.
 
@@ -38,3 +38,16 @@ With 40 other seeds, that happened 4 times on 67fa20fd and 3 times afterwards. T
 The first guess, that the simulator's shrunk limits split the write, was wrong: one row of 320 KB gave 35 of 80. The leader looked at the log's unsynced bytes before the polls that append,
 and if its next iteration was the end of that sync, it never saw them. It now looks after the polls, and no follower was removed early in 80 seeds. In one of them a write waited for over 15 s, which we did not examine.
 Test: `BulkWriteTest.IdleLeaderWaitsLongerForItsFollowerAfterOneLargeWrite`.
+
+## The load again
+
+`bench/scale/saturated_disk_load.py --parcels 400000 --write-bytes-per-second 4000000`, three alternating runs at load averages of 55 to 99. It rebuilds the first set-up, whose script was not kept,
+and its loads are faster at the same quota. So the quota is half, and e8f966f is the control. Each worker wrote about 3.5 MB/s, and no load failed.
+
+| | placements deactivated | load, s |
+|---|---|---|
+| e8f966f, without the fix | 40 / 0 / 8 | 43 / 44 / 40 |
+| 67fa20fd, with the first fix | 0 / 0 / 0 | 38 / 38 / 40 |
+| ef3d3058, with the two later ones | 0 / 0 / 0 | 39 / 40 / 41 |
+
+At 8 MB/s, single loads of 100,000, 400,000 and 1,000,000 parcels on 46c570f0 deactivated nothing either. Slower disks were not tried.
