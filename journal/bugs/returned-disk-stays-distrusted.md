@@ -24,3 +24,6 @@ the next registration passes if its position is of the same incarnation, and not
 **Cost.** One pass over the shards for each registration, and new fields in the metadata. Entries without `trusts_returned_disk` replay as before.
 
 **Tests.** `tests/cluster/test_returned_disk.py`, `OldDiskIsNotTrustedAfterAShortStartWithTheIntactOne`, `DiskThatHasNotSyncedIsCurrentUnlikeThoseThatRanBeforeIt`, and the simulator's rules `returned_disk_is_current` and `returned_disk_is_unused`.
+
+**Open.** A tester of the third version, a model, started one old image twice within about a second, and then the intact disk, which stayed distrusted. A coordinator's report of the first process distrusts the shard again,
+which clears `intact_incarnation`. No fix was tried. `test_the_intact_disk_is_trusted_after_two_short_starts_of_an_old_one` is expected to fail.

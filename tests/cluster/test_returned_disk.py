@@ -2,12 +2,15 @@
 
 import contextlib
 import shutil
+import time
 
 import psycopg
 import pytest
 
 from harness import LONG_TIMEOUTS, wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from process_status import is_stopped
+from test_open_outages import does_hold_soon
 from test_worker_disks import get_data_directory
 
 
@@ -142,3 +145,24 @@ def test_an_older_disk_does_not_replace_the_accepted_one(start_cluster, tmp_path
     wait_until(accept_before_the_worker_is_down)
     start_with_disks(cluster, {"worker-1": tmp_path / "restarted"})
     assert count_distrusted_shards(cluster) == 1, cluster.query("TABLE items")
+
+
+@mark_open_bug("returned-disk-stays-distrusted")
+def test_the_intact_disk_is_trusted_after_two_short_starts_of_an_old_one(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, racks=1)
+    directory = get_data_directory(cluster, "worker-1")
+    cluster.query("CREATE TABLE items (id int); INSERT INTO items VALUES (0)")
+    for disk_name in ["old", "intact"]:
+        cluster.kill("worker-1")
+        shutil.copytree(directory, tmp_path / disk_name)
+        if disk_name == "old":
+            cluster.start_node("worker-1")
+            cluster.query("INSERT INTO items VALUES (1)")
+    for _ in range(2):
+        start_with_disks(cluster, {"worker-1": tmp_path / "old"})
+        wait_until(lambda: count_distrusted_shards(cluster))
+        time.sleep(0.3)
+        cluster.kill("worker-1")
+    start_with_disks(cluster, {"worker-1": tmp_path / "intact"})
+    expect_fixed(does_hold_soon(lambda: not count_distrusted_shards(cluster)),
+                 "the intact disk counts as old")
