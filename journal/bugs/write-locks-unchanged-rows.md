@@ -21,6 +21,7 @@ The clauses of a `MERGE` share one such step.
 | names one row by a unique key | It locks at most that row. The writers of a busy row queue for it, and would instead restart. |
 | has triggers, or a function that is not inlined | It cannot restart, and would get `40001`. So such a claim with `SKIP LOCKED` can still wait. |
 | a `MERGE` that may insert, and finds its rows by several distribution keys | It locks each matched row. Outside a block, its key locks make concurrent upserts take turns, which would instead get `23505`. |
+| several shards test a column of variable length | The lock step returns each column that was read. A tester, a model, showed that a filter on a wide one then failed at 256 MiB, and took 6 to 8 times as long below that (`test_write_of_several_shards_does_not_return_a_wide_column_of_its_filter`). |
 | a data-modifying `WITH` query | Several writes share the rows. |
 
 Passing the time to the shard as a parameter was rejected by reasoning: after a wait, the statement would compare the holder's new value with the old time, and skip the row.

@@ -78,6 +78,27 @@ bool JoinsOnAllShards(const Relation& query, const VariableSet& scan_ids) {
   });
 }
 
+// Whether a step on several shards tests a column of these scans whose values may be large. A lock
+// step would have to return all of those values.
+bool FiltersByWideColumn(const Relation& step, const VariableSet& scan_ids,
+                         const StatementContext& context) {
+  if (step.kind != Kind::kGather || step.children[0]->location.IsSingleShard()) return false;
+  VariableSet tested_variables;
+  ContainsRelation(*step.children[0], [&](const Relation& node) {
+    for (const ExpressionPtr& condition : node.conditions)
+      tested_variables.merge(GetFreeVariables(*condition));
+    return false;
+  });
+  const auto is_wide = [&](VariableId variable) {
+    if (!tested_variables.contains(variable)) return false;
+    const types::TypeInfo& type = types::GetTypeInfo(context.GetVariable(variable).type.oid);
+    return type.length < 0 && type.category != types::Category::kNumeric;
+  };
+  return ContainsRelation(*step.children[0], [&](const Relation& node) {
+    return IsScanOf(node, scan_ids) && std::ranges::any_of(node.variables, is_wide);
+  });
+}
+
 ExpressionPtr ReadClockOnce(const ExpressionPtr& expression, StatementContext* context) {
   if (expression->kind == Expression::Kind::kHostCall && expression->text == "clock_timestamp")
     return MakeSingleEvaluation(expression, context);
@@ -196,7 +217,11 @@ Status LockingQueryPlanner::NarrowWriteLocks(const std::vector<Relation*>& write
     return node.kind == Kind::kFilter && scans_target(*node.children[0]) &&
            IsUniqueLookup(node, {});
   };
+  const auto filters_by_wide_column = [&](const Relation& node) {
+    return FiltersByWideColumn(node, scan_ids, *context_);
+  };
   if (!LocksDroppedRows(*source, scan_ids) || ContainsInAnyStep(*source, upserts_keys) ||
+      ContainsInAnyStep(*source, filters_by_wide_column) ||
       ContainsInAnyStep(*source, reads_one_row)) {
     return {};
   }
