@@ -26,6 +26,6 @@ Those of a reference table stay on the coordinator, which also runs its writes.
 **Cost.** 32 bytes of the node's memory limit for each violating row that the transaction has updated; beyond that limit it fails with `53200`. Requests to shards carry no hashes any more.
 Each later update of a reference table copies that table's hashes.
 
-**Limit.** Rows that the transaction wrote before it added the key are not known.
+**Limit.** Rows that the transaction wrote before it added the key are not known. No fix was tried, and `test_open_statement_issues.py` has an expected failure.
 
 **Test.** `test_not_valid_keys.py`.

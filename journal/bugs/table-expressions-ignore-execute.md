@@ -22,6 +22,6 @@ A comparison of the combinations of index, change, kind of table and content wit
 
 **Fix.** The editor stays pure. It returns the error that applies if the table has rows, and the schema transaction decides: it counts a reference table's rows, and knows its own writes.
 
-**Limit.** A plain or distributed table counts as empty only if nobody has written it, so one whose rows were all deleted needs the privilege.
+**Limit.** A plain or distributed table counts as empty only if nobody has written it, so one whose rows were all deleted needs the privilege. No fix was tried, and `test_open_statement_issues.py` has an expected failure.
 
 **Test.** `test_execute_in_schema_changes.py`, whose six cases failed before.

@@ -17,6 +17,35 @@ def get_empty_cluster(module_cluster):
     drop_all_objects(module_cluster)
 
 
+@mark_open_bug("not-valid-key-on-second-update", is_strict=True)
+def test_update_checks_a_row_that_its_transaction_wrote_before_it_added_the_key(cluster):
+    cluster.query("CREATE TABLE parents (id int PRIMARY KEY);"
+                  "CREATE TABLE children (id int PRIMARY KEY, n int)")
+    with open_sessions(cluster, 1) as [session]:
+        assert session.execute(
+            "BEGIN; INSERT INTO children VALUES (1, 0);"
+            "ALTER TABLE children ADD FOREIGN KEY (id) REFERENCES parents NOT VALID"
+        ) == "ALTER TABLE"
+        outcome = session.execute("UPDATE children SET n = 1")
+        session.execute("ROLLBACK")
+    expect_fixed(outcome == "23503", outcome)
+
+
+@mark_open_bug("table-expressions-ignore-execute", is_strict=True)
+def test_index_on_an_emptied_table_needs_no_execute(cluster):
+    cluster.query("CREATE ROLE owner_role; CREATE TABLE rates (n int);"
+                  "ALTER TABLE rates OWNER TO owner_role;"
+                  "CREATE FUNCTION get_key(n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT n';"
+                  "REVOKE EXECUTE ON FUNCTION get_key FROM PUBLIC")
+    cluster.query("INSERT INTO rates VALUES (1)")
+    cluster.query("DELETE FROM rates")
+    cluster.query("VACUUM rates")
+    try:
+        cluster.query("CREATE INDEX ON rates (get_key(n))")
+    except errors.InsufficientPrivilege as error:
+        expect_fixed(False, error)
+
+
 @mark_open_bug("expressions-run-for-skipped-rows", is_strict=True)
 def test_inlined_function_is_not_evaluated_beyond_a_sorted_limit(cluster):
     cluster.query("CREATE TABLE divisors (n int); INSERT INTO divisors VALUES (0), (1), (2);"
