@@ -1,4 +1,4 @@
-# Single statements that claim a row on all shards sometimes deadlocked
+# Single statements that claim a row on all shards sometimes deadlocked (partly open)
 
 **Found by** `test_concurrent_statements_that_lock_every_shard_do_not_deadlock`, in a run of all tests.
 
@@ -16,3 +16,11 @@ That also covers a later step of the statement, and one that widens its row lock
 **Wrong guess.** The entry first blamed a row lock that a restart keeps. Only a statement with constant keys keeps one.
 
 **Tests.** `test_restarted_claim_does_not_wait_out_of_shard_order` builds the cycle step by step, and fails without the fix. With the sessions of the original test in a loop, one cluster had 2 deadlocks in 27 rounds before the fix, and four had none in 671 rounds after it.
+
+## Still open: `SKIP LOCKED` claims in blocks
+
+**Found by** a tester, a model. Eight sessions repeat `BEGIN; UPDATE ... WHERE id IN (SELECT ... LIMIT 2 FOR UPDATE SKIP LOCKED); COMMIT` on 4 shards. 10 of 7,348 claims got `40P01`, against 49 of 7,293 before the fix above. In PostgreSQL such a claim never waits.
+
+**Likely cause, by reading.** The fix covers only key locks. An attempt that holds a claimed row on a higher shard still waits in its write, which takes row locks, for a lower shard whose keys a restarted claim has locked.
+
+**Test.** `test_concurrent_claims_in_blocks_do_not_deadlock` is expected to fail.

@@ -1,5 +1,6 @@
 """SKIP LOCKED hands each job of a queue to one consumer."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -122,3 +123,49 @@ def test_claim_that_joins_on_another_column_does_not_wait(module_cluster, condit
 def test_claim_that_calls_a_function_does_not_wait(module_cluster):
     outcome = claim_beside_a_locked_job(module_cluster, "WHERE is_due(id)")
     expect_fixed(outcome == 2, f"the claim got {outcome}")
+
+
+def list_failed_claims(cluster, kind, claim):
+    """Runs `claim` in 8 sessions, and returns the outcomes that do not have 2 rows."""
+    with cluster.connect() as session:
+        session.execute("DROP TABLE IF EXISTS jobs, results")
+        session.execute("CREATE TABLE jobs (id int, queue_id int, state int, delay_s int, "
+                        "PRIMARY KEY (queue_id, id)); CREATE INDEX ON jobs (state, id)")
+        distribute_table(session, "jobs", kind, "queue_id")
+        session.execute("INSERT INTO jobs SELECT id, id % 5, 0, 0 FROM generate_series(1, 6000) id")
+    failures = []
+    deadline = time.monotonic() + 20
+
+    def claim_jobs(consumer):
+        with cluster.connect(consumer % 3) as session:
+            for _ in range(300):
+                if failures or time.monotonic() > deadline:
+                    return
+                try:
+                    with session.transaction():
+                        row_count = session.execute(claim).rowcount
+                    if row_count != 2:
+                        failures.append(row_count)
+                except psycopg.Error as error:
+                    failures.append(error.sqlstate)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(claim_jobs, range(8)))
+    return failures
+
+
+@mark_open_bug("restarted-claim-locks-shard")
+def test_concurrent_claims_with_a_coordinator_condition_get_rows(module_cluster):
+    failures = list_failed_claims(
+        module_cluster, "p",
+        f"WITH next AS ({CLAIM('ORDER BY id LIMIT 2')}) UPDATE jobs SET state = 1 FROM next "
+        "WHERE jobs.id = next.id AND clock_timestamp() > now() - delay_s * interval '1 s'")
+    expect_fixed(not failures, f"claims got {failures} instead of 2 rows")
+
+
+@mark_open_bug("claims-on-many-shards-deadlock")
+def test_concurrent_claims_in_blocks_do_not_deadlock(module_cluster):
+    failures = list_failed_claims(
+        module_cluster, "c",
+        f"UPDATE jobs SET state = 1 WHERE id IN ({CLAIM('ORDER BY id LIMIT 2')})")
+    expect_fixed(not failures, f"claims got {failures} instead of 2 rows")

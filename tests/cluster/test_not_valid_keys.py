@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
 
 UPDATE = "UPDATE children SET n = n + 1"
@@ -59,3 +60,20 @@ def test_second_update_checks_each_of_many_violating_rows(module_cluster, kinds)
         assert connection.execute(f"{UPDATE} WHERE id > 20000").rowcount == 10000
         assert get_outcome(connection, f"{UPDATE} WHERE id = 30000")[0] == b"23503"
         connection.execute("ROLLBACK")
+
+
+@mark_open_bug("match-full-unchecked-on-update", is_strict=True)
+@pytest.mark.parametrize("kinds", ["pp", "cc", "rp", "rc", "rr"])
+def test_update_checks_an_unchanged_key_that_is_partly_null(module_cluster, kinds):
+    with module_cluster.connect() as connection:
+        connection.execute("DROP TABLE IF EXISTS children, parents;"
+                           "CREATE TABLE parents (id int, part int, PRIMARY KEY (id, part));"
+                           "CREATE TABLE children (id int PRIMARY KEY, part int, n int DEFAULT 0)")
+        for table, kind in zip(["parents", "children"], kinds):
+            distribute_table(connection, table, kind, "id")
+        connection.execute("INSERT INTO children VALUES (1, 1), (2, NULL)")
+        connection.execute("ALTER TABLE children ADD FOREIGN KEY (id, part) REFERENCES parents "
+                           "MATCH FULL NOT VALID")
+        assert connection.execute(f"{UPDATE} WHERE id = 1").rowcount == 1
+        outcome = get_outcome(connection, f"{UPDATE} WHERE id = 2")[0]
+        expect_fixed(outcome == b"23503", outcome)
