@@ -170,6 +170,18 @@ So four a second on one connection still fell behind in three runs of five.
 A machine that ran nothing else compared ef3d3058 with 67fa20fd; the [manual](../docs/performance.md) has each run. The fixes cost the parcel mix 3 us for an operation and 4% of its peak, and the stand-in's restore 0.5 s.
 In both, the ranges of three runs do not overlap. Neither was profiled or bisected, so the causes are unknown. With thousands of clients, nothing became slower.
 
+Another machine then checked the later fixes, with `healthy_seconds=15`. Its host withheld 66 to 99 s of CPU time in each run of a minute. No request failed, no shard was unavailable or had a single copy of its writes,
+and no primary changed without a fault. The logs of the run with deactivations were not kept, so their cause is unknown.
+
+| | fb494b30 | ef3d3058 |
+|---|---|---|
+| peak, 1,000 operations/s | 132 / 144 / 142 | 136 / 133 / 100 |
+| its server CPU per operation, us | 101 / 93 / 92 | 99 / 100 / 115 |
+| stand-in: until traffic flows again, s | 0.15 / 0.24 / 0.14 | 0.17 / 0.15 / 0.18 |
+| disruption above a healthy window's, s | 0.04 / 0.02 / 0.01 | **0.16** / 0.08 / **0.12** |
+| restore, s | 4.8 / 4.3 / 5.1 | 5.5 / 4.8 / 5.7 |
+| placements deactivated without a fault | 0 / 0 / **1,598** | 0 / 0 / 0 |
+
 These figures of b3974146 and e8f966f, from an earlier machine, were in the manual before:
 
 | | b3974146 | e8f966f |
