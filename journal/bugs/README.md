@@ -456,7 +456,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [H63: a coordinator without metadata looked healthy, and held logins](waiting-coordinator-looks-healthy.md)
 - [H70: waits that no rule can shorten safely](waits-that-protect-data.md)
 - [A write whose condition the coordinator evaluates locked more rows than it changed (partly open)](write-locks-unchanged-rows.md)
-- [Single statements that claim a row on all shards sometimes deadlocked](claims-on-many-shards-deadlock.md)
+- [Single statements that claim a row on all shards sometimes deadlocked (partly open)](claims-on-many-shards-deadlock.md)
 - [Under an rlimit, a burst of log lines hung a node for good](allocator-hook-deadlock.md)
 - [The rows for an `AFTER` trigger aborted a coordinator](captured-rows-abort-coordinator.md)
 - [A coordinator that reached no worker stayed ready](coordinator-without-workers-is-ready.md)
@@ -478,3 +478,6 @@ The testers were models. The ids are labels by which these files refer to each o
 - [`SKIP LOCKED` skipped the rows that its own statement had locked](skip-locked-skips-own-locks.md)
 - [Beside a voter with a slow disk, a dead primary's locks last over 10 s (open)](slow-voter-delays-lock-release.md)
 - [A subscription lost a row that the source inserted before it deleted the old one](subscription-merges-duplicate-with-delete.md)
+- [An update accepts an unchanged, partly NULL key of a `MATCH FULL` foreign key (open)](match-full-unchecked-on-update.md)
+- [A `SKIP LOCKED` claim returns no row while thousands are free (open)](restarted-claim-locks-shard.md)
+- [A starved primary marks running workers down (open)](starved-primary-marks-workers-down.md)
