@@ -1,9 +1,13 @@
-# An update accepts an unchanged, partly NULL key of a `MATCH FULL` foreign key (open)
+# An update accepted an unchanged, partly NULL key of a `MATCH FULL` foreign key
 
 **Found by** a tester, a model.
 
-**Symptom.** A row has the key `(2, NULL)`, and the table then gets a `MATCH FULL ... NOT VALID` foreign key. An update of another column succeeds. PostgreSQL fails it with `23503`. No new violation can be stored this way.
+**Symptom.** A row has the key `(2, NULL)`, and the table then gets a `MATCH FULL ... NOT VALID` foreign key. An update of another column succeeded. PostgreSQL fails it with `23503`. No new violation could be stored this way.
 
-**Cause.** The update trigger checks only changed keys. PostgreSQL always checks a partly NULL key under `MATCH FULL`.
+**Cause.** The update trigger checks only changed keys. PostgreSQL checks a partly NULL key under `MATCH FULL` on every update.
 
-**Test.** `test_update_checks_an_unchanged_key_that_is_partly_null` is expected to fail.
+**Fix.** `ViolationTracker`, which [checks a violating row's second update](not-valid-key-on-second-update.md), queues the check at once if the key has a NULL. For a table with such a foreign key it now also runs outside transaction blocks.
+
+**Cost.** Such a table's updates look up each row's parent outside blocks too, until the key is validated. That was not measured.
+
+**Test.** `test_update_checks_an_unchanged_key_that_is_partly_null` compares with PostgreSQL, and fails without the fix.

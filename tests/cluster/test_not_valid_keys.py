@@ -3,7 +3,6 @@
 import psycopg
 import pytest
 
-from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
 
 UPDATE = "UPDATE children SET n = n + 1"
@@ -62,18 +61,34 @@ def test_second_update_checks_each_of_many_violating_rows(module_cluster, kinds)
         connection.execute("ROLLBACK")
 
 
-@mark_open_bug("match-full-unchecked-on-update", is_strict=True)
+def list_match_full_outcomes(connection, kinds, options):
+    connection.execute("DROP TABLE IF EXISTS children, parents;"
+                       "CREATE TABLE parents (id int, part int, PRIMARY KEY (id, part));"
+                       "CREATE TABLE children (id int PRIMARY KEY, part int, n int DEFAULT 0)")
+    for table, kind in zip(["parents", "children"], kinds):
+        distribute_table(connection, table, kind, "id")
+    connection.execute("INSERT INTO children VALUES (1, 1), (2, NULL)")
+    connection.execute("ALTER TABLE children ADD FOREIGN KEY (id, part) REFERENCES parents "
+                       f"MATCH FULL {options} NOT VALID")
+    update_orphan, update_null = (f"{UPDATE} WHERE id = {key}" for key in (1, 2))
+    statements = [
+        update_orphan, update_orphan, "BEGIN", update_orphan, "COMMIT", update_null, UPDATE,
+        "BEGIN", update_null, "COMMIT",
+        "BEGIN", update_null, "DELETE FROM children WHERE id = 2", "ROLLBACK",
+        "INSERT INTO children VALUES (2) ON CONFLICT (id) DO UPDATE SET n = 5",
+        "ALTER TABLE children ALTER n TYPE bigint USING n + 1",
+        "BEGIN", "ALTER TABLE children ALTER n TYPE numeric USING n + 1", "COMMIT",
+        "INSERT INTO parents VALUES (2, 2)", "UPDATE children SET part = 2 WHERE id = 2", UPDATE,
+        "TABLE children"]
+    return [(statement, get_outcome(connection, statement)[0]) for statement in statements]
+
+
 @pytest.mark.parametrize("kinds", ["pp", "cc", "rp", "rc", "rr"])
-def test_update_checks_an_unchanged_key_that_is_partly_null(module_cluster, kinds):
-    with module_cluster.connect() as connection:
-        connection.execute("DROP TABLE IF EXISTS children, parents;"
-                           "CREATE TABLE parents (id int, part int, PRIMARY KEY (id, part));"
-                           "CREATE TABLE children (id int PRIMARY KEY, part int, n int DEFAULT 0)")
-        for table, kind in zip(["parents", "children"], kinds):
-            distribute_table(connection, table, kind, "id")
-        connection.execute("INSERT INTO children VALUES (1, 1), (2, NULL)")
-        connection.execute("ALTER TABLE children ADD FOREIGN KEY (id, part) REFERENCES parents "
-                           "MATCH FULL NOT VALID")
-        assert connection.execute(f"{UPDATE} WHERE id = 1").rowcount == 1
-        outcome = get_outcome(connection, f"{UPDATE} WHERE id = 2")[0]
-        expect_fixed(outcome == b"23503", outcome)
+@pytest.mark.parametrize("options", ["", "INITIALLY DEFERRED"])
+def test_update_checks_an_unchanged_key_that_is_partly_null(module_cluster, postgres_url, kinds,
+                                                            options):
+    with module_cluster.connect() as kintsugi, \
+            psycopg.connect(postgres_url, autocommit=True) as postgres:
+        assert (list_match_full_outcomes(kintsugi, kinds, options)
+                == list_match_full_outcomes(postgres, "pp", options))
+    module_cluster.assert_placements_match()

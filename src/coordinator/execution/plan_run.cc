@@ -64,6 +64,14 @@ std::shared_ptr<const storage::ReferenceSnapshot> GetPublishedReferences(
                              : session.context.snapshot()->references;
 }
 
+// Even a row's first update fails if such a key is partly NULL. `table` may be null.
+bool HasUnvalidatedMatchFullKey(const catalog::Table* table) {
+  return table != nullptr &&
+         std::ranges::any_of(table->constraints(), [](const catalog::Constraint& constraint) {
+           return constraint.is_match_full() && constraint.is_not_valid();
+         });
+}
+
 Task<Status> SendRows(RowSink* sink, RowBatchView batch, Cancellation* cancellation) {
   if (sink == nullptr || batch.row_count == 0) co_return Status();
   while (sink->IsFull()) CO_RETURN_IF_ERROR(co_await sink->WaitUntilWritable(cancellation));
@@ -371,6 +379,12 @@ void PlanRun::FillStatement(const sql::Step& step, rpc::Statement& statement) co
       DeferSubscribedKeys(catalog, step.written_table_id, only_inserts, statement);
     } else {
       for (const sql::RowChange& change : plan_.row_changes)
+        session_.queued_checks.TrackViolations(change.table_id, catalog, statement);
+    }
+  } else if (step.IsWrite()) {
+    const catalog::Catalog& catalog = *session_.context.snapshot()->catalog;
+    for (const sql::RowChange& change : plan_.row_changes) {
+      if (HasUnvalidatedMatchFullKey(catalog.FindTable(change.table_id)))
         session_.queued_checks.TrackViolations(change.table_id, catalog, statement);
     }
   }

@@ -1,5 +1,6 @@
 #include "storage/execution/violation_tracker.h"
 
+#include <algorithm>
 #include <span>
 #include <utility>
 
@@ -82,7 +83,9 @@ Status ViolationTracker::AddUpdate(const RowChange& change, Key& key) {
                    ReturnsRow(change.connection, definition.violation_sql(), values));
   if (!is_violation) return {};
   const uint64_t old_hash = change.old_row.HashIdentity(*table, salt_);
-  if (key.row_hashes.contains(old_hash) ||
+  // Only MATCH FULL makes a key with a NULL a violation. PostgreSQL checks it on every update.
+  const bool is_partly_null = std::ranges::any_of(values, &types::ValueView::is_null);
+  if (is_partly_null || key.row_hashes.contains(old_hash) ||
       (earlier_rows_ != nullptr && earlier_rows_->Contains(definition.constraint_id(), old_hash))) {
     std::string parameters;
     for (const types::ValueView value : values) types::AppendValue(value, &parameters);
