@@ -21,6 +21,17 @@ That also covers a later step of the statement, and one that widens its row lock
 
 **Found by** a tester, a model. Eight sessions repeat `BEGIN; UPDATE ... WHERE id IN (SELECT ... LIMIT 2 FOR UPDATE SKIP LOCKED); COMMIT` on 4 shards. 10 of 7,348 claims got `40P01`, against 49 of 7,293 before the fix above. In PostgreSQL such a claim never waits.
 
-**Likely cause, by reading.** The fix covers only key locks. An attempt that holds a claimed row on a higher shard still waits in its write, which takes row locks, for a lower shard whose keys a restarted claim has locked.
+**Likely cause.** The fix covers only key locks. An attempt that holds a claimed row on a higher shard still waits in its write, which takes row locks, for a lower shard whose keys a restarted claim has locked.
+A trace showed that claims do reach the key locks, and the second attempt supports this. The cycle itself was not captured.
+
+**Attempts.** The two of [the empty claims](restarted-claim-locks-shard.md) were run here too, on a busy machine. Neither was kept.
+
+| version | `40P01` with 8 consumers | beside sessions that update other rows |
+|---|---|---|
+| unchanged | 7 of 2,088 claims | 62 claims of 2 consumers succeeded in 6 s. |
+| Lost races for a row do not count toward the key locks | 1 of 11,416 | 4 of 2,102 claims of 4 consumers got `40P01`. |
+| The write never locks keys | 0 of 2,513 | One claim of 2 consumers succeeded, and one failed with `40001` after 30 s. |
+
+The first only makes the deadlock rarer, because the write's own restarts still lead to key locks. Not tried: a write that restarts instead of waiting out of shard order.
 
 **Test.** `test_concurrent_claims_in_blocks_do_not_deadlock` is expected to fail.

@@ -5,6 +5,19 @@
 **Symptom.** Eight sessions claim rows of a plain table with `WITH next AS (SELECT ... LIMIT 2 FOR UPDATE SKIP LOCKED) UPDATE ... FROM next WHERE ... AND <a condition with clock_timestamp()>`.
 63 of 320 claims were empty, and none without the condition. Sessions that take turns get the right rows.
 
-**Likely cause, by reading.** The coordinator evaluates the condition, so the `UPDATE` gets [a lock step of its own](write-locks-unchanged-rows.md), without `SKIP LOCKED`. After two restarts that step locks the whole shard, and the other claims skip every row.
+**Cause.** The coordinator evaluates the condition, so the `UPDATE` gets [a lock step of its own](write-locks-unchanged-rows.md), without `SKIP LOCKED`. A trace showed that the leader refuses that step's snapshot after other claims' writes.
+After two restarts the step locks the whole shard, and the other claims skip every row. No job is lost or claimed twice in this way, but a consumer may conclude that the queue is empty.
+
+**Attempts.** Both were built and run, and neither was kept. Each figure is one run of 6 s on a busy machine.
+
+| version | 8 consumers | 2 consumers, and 4 sessions that update other rows |
+|---|---|---|
+| unchanged | 45 of 207 claims were empty | 3 of 66 were empty |
+| A restart that precedes every locking step without `SKIP LOCKED` does not count toward the wider lock | 33 of 230 | 3 of 59 |
+| A step that follows a `SKIP LOCKED` step keeps its row locks, however often it restarts | 0 of 198, which confirms the cause | Both consumers' first claims failed with `40001` after 30 s. |
+
+The first guessed wrongly that the claim's own step causes the restarts: two thirds came from the write's lock step. The second stops a queue beside any steady writer, which is worse.
+
+**Not tried.** The lock step could compare its outcome with the snapshot's, so that other rows' changes do not restart it. `IsAlsoReadWithoutLocks` rules that out for a table that the plan also reads without locks, as this one does.
 
 **Test.** `test_concurrent_claims_with_a_coordinator_condition_get_rows` is expected to fail.
