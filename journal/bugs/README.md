@@ -478,6 +478,6 @@ The testers were models. The ids are labels by which these files refer to each o
 - [`SKIP LOCKED` skipped the rows that its own statement had locked](skip-locked-skips-own-locks.md)
 - [Beside a voter with a slow disk, a dead primary's locks last over 10 s (open)](slow-voter-delays-lock-release.md)
 - [A subscription lost a row that the source inserted before it deleted the old one](subscription-merges-duplicate-with-delete.md)
-- [An update accepts an unchanged, partly NULL key of a `MATCH FULL` foreign key (open)](match-full-unchecked-on-update.md)
+- [An update accepted an unchanged, partly NULL key of a `MATCH FULL` foreign key](match-full-unchecked-on-update.md)
 - [A `SKIP LOCKED` claim returns no row while thousands are free (open)](restarted-claim-locks-shard.md)
 - [A starved primary marks running workers down (open)](starved-primary-marks-workers-down.md)

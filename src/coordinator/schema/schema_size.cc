@@ -47,7 +47,8 @@ TableSize MeasureTable(const catalog::Catalog& catalog, const catalog::Table& ta
   const int64_t parsed_bytes = database.ok() && (*database)->ExecuteScript(script).ok()
                                    ? (*database)->MeasureSchemaBytes()
                                    : 0;
-  // The step that adds a column has the value of the earlier rows as a literal, of up to double size.
+  // The step that adds a column has the value of the earlier rows as a literal, of up to double
+  // size.
   int64_t literal_bytes = 0;
   for (const catalog::Column& column : table.columns())
     literal_bytes += 2 * std::ssize(column.initial_value());
