@@ -48,3 +48,6 @@ answered each other first. A repetition that forgets other voters now waits agai
 after a power loss in which a worker died. The outage could still end by itself, if coordinators that have served nothing since their start discarded their logs for a current voter's. That was not built.
 
 **Tests.** `test_former_voters_with_old_disks_find_a_running_voter`. `test_former_voters_with_old_disks_follow_voters_that_start_later` is expected to fail.
+
+**The wait for later voters hid a mutation.** `deliver_committed_decisions` was caught in 13 of 80 seeds before it, and in none of 300 afterwards. Its scenario restarts all coordinators, and in the added 0.5 s the simulated network presumably
+retransmitted the decision that the follower must lack. The scenario now keeps that link cut for 2 s more, and 6 of 40 seeds catch the mutation.

@@ -53,6 +53,10 @@ void Simulation::LoseUncommittedDecision(const Cast& /*cast*/) {
     RunFor(4 * kSecondUs);
     Impose("power_loss", cast->leader);
     Heal();
+    // The network would deliver the decision while the restarted coordinators elect a primary.
+    Cut(cast->leader, cast->follower);
+    RunFor(2 * kSecondUs);
+    Heal();
     RequireHealth();
   }
 }
