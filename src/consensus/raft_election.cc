@@ -146,6 +146,11 @@ void Raft::HandleVoteRequest(const Message& message) {
       }
     }
     outbox_.push_back(std::move(reply));
+    // The votes are split with the leader's successor, and that leader's own may take long.
+    if (role_ == Role::kCandidate && request.is_transfer() && !request.is_pre_vote() &&
+        message.term() == term_) {
+      election_deadline_ = std::min(election_deadline_, now_ + 4 * options_.fast_election_interval);
+    }
     // The member whose turn it was cannot win.
     if (!is_up_to_date && fast_elections_left_ == kFastElectionCount && role_ == Role::kFollower) {
       Campaign(/*is_pre_vote=*/true, /*is_transfer=*/false);

@@ -142,6 +142,29 @@ TEST(RaftTest, TransfersLeadership) {
   EXPECT_TRUE(group.HasApplied(group.FindLeader(), "pending"));
 }
 
+TEST(RaftTest, TransferThatSplitsTheVotesDoesNotWaitForTheSlowLeader) {
+  SimulatedGroup group(3, 1);
+  group.RunFor(200ms);
+  const PeerId leader_id = group.FindLeader();
+  const auto [first_id, second_id] = std::minmax({GetNext(leader_id), GetNext(GetNext(leader_id))});
+  // The leader's successor is then the second follower.
+  group.cut_links.insert({leader_id, first_id});
+  group.cut_links.insert({first_id, leader_id});
+  group.RunFor(400ms);
+  group.GetMember(leader_id).extra_write_delay = 5s;
+  // Each follower's vote for itself is still unwritten when the other one campaigns.
+  group.GetMember(first_id).extra_write_delay = 20ms;
+  for (const PeerId& id : {second_id, first_id})
+    group.GetMember(id).raft->ReportAgreedFailure(leader_id, group.now());
+  const Term term = group.GetMember(leader_id).raft->term();
+  for (int step = 0; step < 50 && group.GetMember(first_id).raft->term() == term; ++step)
+    group.RunFor(1ms);
+  ASSERT_TRUE(group.GetMember(leader_id).raft->TransferLeadership(group.now()));
+  group.RunFor(300ms);
+  EXPECT_EQ(group.FindLeader(), first_id);
+  EXPECT_EQ(group.GetMember(first_id).raft->term(), term + 2);
+}
+
 TEST(RaftTest, EmptyDiskCannotElectMemberThatLacksCommittedEntry) {
   SimulatedGroup group(3, 1);
   group.RunFor(200ms);
