@@ -59,10 +59,11 @@ def measure_load(arguments: argparse.Namespace) -> Report:
         start_time = time.monotonic()
         result = harness.run_command(harness.REPOSITORY / "workloads/parcel/load_data", cluster.url,
                                      arguments.shards, arguments.parcels, check=False)
-        return {"load_seconds": round(time.monotonic() - start_time, 1),
-                "written_mb": round(read_written_bytes(cgroup) / 1e6),
-                "deactivated_placements": count_deactivations(cluster),
-                "load_error": result.stderr[-200:] if result.returncode else None}
+        report: Report = {"load_seconds": round(time.monotonic() - start_time, 1),
+                          "written_mb": round(read_written_bytes(cgroup) / 1e6),
+                          "deactivated_placements": count_deactivations(cluster),
+                          "load_error": result.stderr[-200:] if result.returncode else None}
+    return report
 
 
 def main() -> None:
