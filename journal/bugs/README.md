@@ -481,3 +481,4 @@ The testers were models. The ids are labels by which these files refer to each o
 - [An update accepted an unchanged, partly NULL key of a `MATCH FULL` foreign key](match-full-unchecked-on-update.md)
 - [A `SKIP LOCKED` claim returns no row while thousands are free (open)](restarted-claim-locks-shard.md)
 - [A starved primary marks running workers down (open)](starved-primary-marks-workers-down.md)
+- [A slow primary's handover split the votes, and the election took over a second](transfer-splits-the-votes.md)

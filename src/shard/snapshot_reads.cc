@@ -127,8 +127,9 @@ void SnapshotReads::Start(RequestPointer request, PrivateView::Definition view,
   read->is_long = read->request->is_long || view.own_writes.is_long();
   view.query = read->request->request.statement().sql();
   view.runs_write = read->request->request.has_write();
-  // A LockCollector runs the queries of its rules.
-  view.restricts_schema = !view.runs_write && !read->request->lock_collector;
+  // A LockCollector runs the queries of its rules, and kintsugi_execute one in hexadecimal.
+  view.restricts_schema = !view.runs_write && !read->request->lock_collector &&
+                          view.query.find("kintsugi_execute(x'") == std::string_view::npos;
   read->view.emplace(store_.shard_id(), std::move(view));
   read->references = read->request->GetReferences(host_.cluster());
   if (const auto earlier_attempt = std::exchange(reads_[read->key()], read))

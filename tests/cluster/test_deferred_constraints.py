@@ -143,3 +143,20 @@ def test_rows_before_their_parents_do_not_each_scan_the_table(start_cluster, mod
             copy_rows("0\t-1\n" + rows)
         copy_rows(rows)
     assert cluster.query_value("SELECT count(*) FROM nodes") == row_count
+
+
+@pytest.mark.parametrize("is_valid", [False, True])
+def test_a_long_check_of_a_deferred_key_runs_beside_many_tables(start_cluster, is_valid):
+    """It runs on a view, which for other reads loads only the tables that their text names."""
+    cluster = start_cluster(coordinators=1, workers=2, racks=2)
+    cluster.query("CREATE TABLE parents (id int PRIMARY KEY);"
+                  "CREATE TABLE children (id int REFERENCES parents INITIALLY DEFERRED)")
+    columns = ", ".join(f"value{index} int" for index in range(100))
+    cluster.query(";".join(f"CREATE TABLE wide{index} ({columns})" for index in range(400)))
+    cluster.query("INSERT INTO parents VALUES (0);"
+                  "INSERT INTO children SELECT 0 FROM generate_series(1, 200000)")
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO children VALUES (1)")
+        if is_valid:
+            connection.execute("UPDATE children SET id = 0 WHERE id = 1")
+        assert get_sqlstate(connection, "COMMIT") == (None if is_valid else "23503")
