@@ -219,3 +219,5 @@ power losses, I/O errors, and old and empty disks, and had no violation. The che
 row locks within one key, queues, write skew, migrations, splits, global indexes and the cause of each `55000`. It does not cover latency, the detector, clock faults, damaged pages, large shards, backups or SQL's results.
 
 Its six finds all came from reading the code. Three lost a witness's writes, each only with two faults and an operator's call, which no random run combined.
+
+Another model repeated all nine profiles at 1e26546b, after the fixes. Its 548,000 operations had no lost write, and one false `55P03`, beside a `create_distributed_table` ([open](bugs/nowait-beside-long-write.md)).

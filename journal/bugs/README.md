@@ -482,3 +482,4 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A `SKIP LOCKED` claim returns no row while thousands are free (open)](restarted-claim-locks-shard.md)
 - [A starved primary marks running workers down (open)](starved-primary-marks-workers-down.md)
 - [A slow primary's handover split the votes, and the election took over a second](transfer-splits-the-votes.md)
+- [A long check of a deferred key failed with `no such table` beside many tables](deferred-check-lacks-its-tables.md)

@@ -10,3 +10,5 @@ The runbook's `accept_data_loss` then lost 2 of 205 acknowledged rows. A restart
 A tester of that fix, a model, called it while the disk was still full. The fetch gave up at its first fault, and the writes were lost. It now waits for space, also in a restore.
 
 **Test.** `test_a_former_placement_takes_over_after_its_disk_was_full`.
+
+**Limit.** That wait ends once the witness is marked down, or a lost witness would stop the shard for good. So a pause of 6 s while the disk was full lost the witness's writes, as a later tester, a model, showed.

@@ -11,3 +11,6 @@
 **Cost.** Such a table's updates look up each row's parent outside blocks too, until the key is validated. That was not measured.
 
 **Test.** `test_update_checks_an_unchanged_key_that_is_partly_null` compares with PostgreSQL, and fails without the fix.
+
+**Open: a regression.** A tester of the fix, a model, updated such a row under a deferred key, deleted or corrected it, and got a false `23503` at `COMMIT`. By reading, the queued check looks for any partly NULL row, not for this key.
+An inserted and deleted row failed so before. Comparing the columns with `IS` was not tried. We kept the fix, since its bug needed no deferred key and no second row. `test_deferred_match_full_check_skips_a_deleted_row` is expected to fail.

@@ -17,3 +17,5 @@ A fix needs both sets of rows. The second attempt could collect those of `NOWAIT
 In a block, the answer would also only postpone the wait: the transaction's next write, or its `COMMIT`, needs the shard's connection.
 
 **Test.** `test_nowait_succeeds_beside_a_long_write_of_another_row`, which is expected to fail.
+
+**Another form.** A tester, a model, got `55P03` on an unlocked row 22 times in 6 s while `create_distributed_table` moved 60,000 rows of another table into the co-location group. With 5,000 rows it passed. Its cause is not established, and it has no test.

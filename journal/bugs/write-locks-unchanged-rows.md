@@ -27,3 +27,6 @@ The clauses of a `MERGE` share one such step.
 Passing the time to the shard as a parameter was rejected by reasoning: after a wait, the statement would compare the holder's new value with the old time, and skip the row.
 
 **Tests.** `test_write_locks_only_the_rows_that_pass_the_coordinator` and `test_write_of_several_shards_locks_only_the_rows_that_pass_the_coordinator` in `tests/cluster/test_row_lock_conflicts.py`. `test_claim_that_joins_on_another_column_does_not_wait` shows the claim. `test_upsert_by_merge_locks_only_the_rows_that_it_changes` and `test_claim_that_calls_a_function_does_not_wait` are expected to fail.
+
+**Open on one shard.** The lock step of a plain table or of one key still returns a wide column of the filter, and gets `54000` at 256 MiB, as another tester, a model, found. No fix was tried.
+`test_write_of_one_shard_does_not_return_a_wide_column_of_its_filter` is expected to fail.

@@ -31,6 +31,20 @@ def test_update_checks_a_row_that_its_transaction_wrote_before_it_added_the_key(
     expect_fixed(outcome == "23503", outcome)
 
 
+@mark_open_bug("match-full-unchecked-on-update", is_strict=True)
+def test_deferred_match_full_check_skips_a_deleted_row(cluster):
+    cluster.query("CREATE TABLE parents (id int, part int, PRIMARY KEY (id, part));"
+                  "CREATE TABLE children (id int PRIMARY KEY, part int, n int);"
+                  "INSERT INTO children VALUES (1, NULL, 0), (2, NULL, 0)")
+    cluster.query("ALTER TABLE children ADD FOREIGN KEY (id, part) REFERENCES parents "
+                  "MATCH FULL INITIALLY DEFERRED NOT VALID")
+    with open_sessions(cluster, 1) as [session]:
+        assert session.execute("BEGIN; UPDATE children SET n = 1 WHERE id = 1;"
+                               "DELETE FROM children WHERE id = 1") == "DELETE 1"
+        outcome = session.execute("COMMIT")
+    expect_fixed(outcome == "COMMIT", outcome)
+
+
 @mark_open_bug("table-expressions-ignore-execute", is_strict=True)
 def test_index_on_an_emptied_table_needs_no_execute(cluster):
     cluster.query("CREATE ROLE owner_role; CREATE TABLE rates (n int);"

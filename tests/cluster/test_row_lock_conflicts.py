@@ -170,17 +170,27 @@ def test_write_of_several_shards_locks_only_the_rows_that_pass_the_coordinator(
     assert writer.execute("COMMIT; SELECT * FROM orders ORDER BY 1, 2") == expected_rows
 
 
-def test_write_of_several_shards_does_not_return_a_wide_column_of_its_filter(start_cluster):
+def update_by_wide_filter(start_cluster, condition):
     cluster = start_cluster(coordinators=1, workers=1, racks=1)
     cluster.query("CREATE TABLE notes (tenant int, id int, version int, body text);"
                   "SELECT create_distributed_table('notes', 'tenant', shard_count => 2)")
     for _ in range(7):  # Together they exceed the 256 MiB of one shard's result.
         cluster.query("INSERT INTO notes SELECT 1, n, 0, repeat('x', 100000) "
                       "FROM generate_series(1, 400) n")
-    with cluster.connect() as connection:
-        assert connection.execute(
+    with open_sessions(cluster, 1) as [session]:
+        return session.start_statement(
             "UPDATE notes SET version = 1 WHERE id < extract(epoch FROM clock_timestamp()) "
-            "AND body IS NOT NULL").rowcount == 2800
+            f"AND body IS NOT NULL AND {condition}").result(120)
+
+
+def test_write_of_several_shards_does_not_return_a_wide_column_of_its_filter(start_cluster):
+    assert update_by_wide_filter(start_cluster, "true") == "UPDATE 2800"
+
+
+@mark_open_bug("write-locks-unchanged-rows", is_strict=True)
+def test_write_of_one_shard_does_not_return_a_wide_column_of_its_filter(start_cluster):
+    outcome = update_by_wide_filter(start_cluster, "tenant = 1")
+    expect_fixed(outcome == "UPDATE 2800", outcome)
 
 
 @mark_open_bug("write-locks-unchanged-rows", is_strict=True)
