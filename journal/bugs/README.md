@@ -483,3 +483,4 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A starved primary marks running workers down (open)](starved-primary-marks-workers-down.md)
 - [A slow primary's handover split the votes, and the election took over a second](transfer-splits-the-votes.md)
 - [A long check of a deferred key failed with `no such table` beside many tables](deferred-check-lacks-its-tables.md)
+- [A damaged last placement waits for former ones that do not restore it (open)](repair-waits-for-useless-placement.md)
