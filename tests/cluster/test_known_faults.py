@@ -221,7 +221,7 @@ def resume_stopped_nodes(cluster):
 
 
 def repair_until_probe(cluster, shard_id, probe):
-    """Starts a repair of the shard, and returns the node that stops at the probe."""
+    """Starts a repair of the shard, and returns the nodes that have stopped at the probe."""
     def find_stopped_nodes():
         return [name for name in cluster.get_node_names()
                 if get_process_state(cluster, name) == "T"]
@@ -235,7 +235,8 @@ def repair_until_probe(cluster, shard_id, probe):
         cluster.start_node(follower, fault=f"pause:{probe}")
     else:
         cluster.query("SELECT kintsugi.deactivate_placement(%s, %s)", [shard_id, follower])
-    return wait_until(find_stopped_nodes)[0]
+    wait_until(find_stopped_nodes)
+    return find_stopped_nodes()  # A scan is not atomic, so it can miss the node that stopped first.
 
 
 @pytest.mark.parametrize("victim_role", ["source", "target", "primary"])
@@ -251,7 +252,11 @@ def test_writes_resume_after_a_kill_between_cutover_steps(start_cluster, monkeyp
     coordinator = min(set(cluster.get_node_names("coordinator")) - {names["primary"]})
     with Repeater(cluster, increment_balance, coordinator, {"40001"}) as writer:
         writer.wait_for_successes()
-        assert repair_until_probe(cluster, shard_id, probe) == names[stopped_role]
+        stopped_names = set(repair_until_probe(cluster, shard_id, probe))
+        # A stopped primary has a successor after about 60 ms, which stops at the probe too.
+        successor_names = cluster.get_node_names("coordinator") if stopped_role == "primary" else []
+        assert names[stopped_role] in stopped_names
+        assert stopped_names <= {names[stopped_role], *successor_names}
         cluster.kill(names[victim_role])
         with resume_stopped_nodes(cluster):
             # The source holds the only active placement, so writes need it back.
@@ -295,7 +300,7 @@ def test_a_counter_rises_once_per_write_if_io_fails_after_the_file_is_installed(
     shard_id = create_one_shard(cluster, padding_row_count=1000)
     with Repeater(cluster, increment_balance) as writer:
         writer.wait_for_successes()
-        target = repair_until_probe(cluster, shard_id, "repair.target_file_installed")
+        [target] = repair_until_probe(cluster, shard_id, "repair.target_file_installed")
         # Every later write of the target to a file fails.
         resource.prlimit(cluster.get_node(target)["pid"], resource.RLIMIT_FSIZE, (0, 0))
         cluster.resume(target)
