@@ -131,9 +131,8 @@ SearchPath ResolveSearchPath(const CatalogData& data, DatabaseId database_id, Ro
 
 SearchPath MakeSchemaSearchPath(const CatalogData& data, SchemaId schema_id) {
   const Schema* schema = FindSchema(data, schema_id);
-  return schema != nullptr
-             ? ResolveSearchPath(data, schema->database_id(), kBootstrapRoleId, {schema->name()})
-             : SearchPath();
+  if (schema == nullptr) return {};
+  return ResolveSearchPath(data, schema->database_id(), kBootstrapRoleId, {schema->name()});
 }
 
 std::string GetDisplayName(const CatalogData& data, SchemaId schema_id, const std::string& name) {

@@ -46,7 +46,8 @@ Status RunSteps(const DemoOptions& options, const std::string& directory) {
   bench.should_load = false;
   bench.duration_seconds = 15;
   bench.rate = options.rate > 0 ? options.rate : kRatePerCore * std::thread::hardware_concurrency();
-  (options.should_pause ? bench.pause_names : bench.kill_names) = {"rack-1"};
+  auto& faulted_names = options.should_pause ? bench.pause_names : bench.kill_names;
+  faulted_names = {"rack-1"};
   RETURN_IF_ERROR(RunBench(bench));
   fmt::print("\n== The cluster after the repair\n");
   return PrintStatus(bench.location, /*should_watch=*/false);

@@ -86,10 +86,10 @@ std::string FormatViewQuery(const catalog::Catalog& catalog, const catalog::Tabl
     text.append(query.text(), offset, source.offset() - offset);
     offset = source.offset();
     const bool may_be_hidden = may_have_common_tables || relation->name().starts_with("pg_");
-    text +=
-        FormatRelationName(catalog, may_be_hidden ? catalog::SearchPath{.schema_ids = {}} : path,
-                           relation->schema_id(), relation->name()) +
-        FormatAlias(source, *relation, &used_names);
+    const catalog::SearchPath empty_path{.schema_ids = {}};
+    text += FormatRelationName(catalog, may_be_hidden ? empty_path : path, relation->schema_id(),
+                               relation->name()) +
+            FormatAlias(source, *relation, &used_names);
   }
   return text.append(query.text(), offset);
 }

@@ -130,8 +130,8 @@ bool ShareSubscription(const catalog::Catalog& catalog, const catalog::Table& le
     const catalog::SearchPath path{.database_id = subscription.database_id()};
     const catalog::NameResolver names(catalog.definitions(), path);
     const auto has_table = [&](const catalog::Table& table) {
-      return names.IsInDatabase(table.schema_id()) &&
-             IsSubscribed(subscription,
+      if (!names.IsInDatabase(table.schema_id())) return false;
+      return IsSubscribed(subscription,
                           {.schema_name = std::string(names.GetSchemaName(table.schema_id())),
                            .name = table.name()});
     };

@@ -77,7 +77,8 @@ Result<std::optional<NamedZone>> FindNamedZone(const std::string& lower_case_nam
     const ThrowingAllocationScope scope(/*may_throw=*/false);
     zone.parsed = TryParseZoneRules(zone.rules);
   });
-  return zone.parsed ? std::optional(NamedZone{zone.name, *zone.parsed}) : std::nullopt;
+  if (!zone.parsed) return std::optional<NamedZone>();
+  return std::optional(NamedZone{zone.name, *zone.parsed});
 }
 
 }  // namespace kintsugi::types

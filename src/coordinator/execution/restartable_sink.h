@@ -26,7 +26,8 @@ class RestartableSink final : public RowSink {
   // Forwards the buffered rows regardless of the barrier, and ends the buffering.
   Status FlushRows() {
     is_buffering_ = awaits_barrier_ = false;
-    return buffer_.row_count == 0 ? Status() : ForwardRows(std::exchange(buffer_, {}).view());
+    if (buffer_.row_count == 0) return {};
+    return ForwardRows(std::exchange(buffer_, {}).view());
   }
   bool has_forwarded_rows() const { return has_forwarded_rows_; }
 

@@ -339,7 +339,7 @@ Status Binder::BindTableFunction(const Node& node, Scope* lateral,
     for (size_t i = 0; i < (is_split ? arguments.size() : 1); ++i) {
       ASSIGN_OR_RETURN(
           const ExpressionPtr function,
-          AddLocation(ApplyFunction(name, is_split ? ExpressionList{arguments[i]} : arguments),
+          AddLocation(ApplyFunction(name, is_split ? ExpressionList(1, arguments[i]) : arguments),
                       call.location()));
       functions->push_back(MakeFunctionItem(function));
     }

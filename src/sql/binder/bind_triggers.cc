@@ -184,8 +184,11 @@ Status Binder::InlineAssignments(std::span<const Statement> statements, const Ex
     }
     assigned->emplace(column->id(), value);
     ExpressionPtr& field = scope->items[0].columns[GetColumnIndex(table, column->id())].value;
-    field = guard == nullptr ? value
-                             : MakeExpression(Expression::Kind::kCase, type, {guard, value, field});
+    if (guard == nullptr) {
+      field = value;
+    } else {
+      field = MakeExpression(Expression::Kind::kCase, type, {guard, value, field});
+    }
     constexpr uint32_t kMaxInlinedWeight = 500;
     if (field->weight > kMaxInlinedWeight) return MakeNotInlinableError();
   }

@@ -80,9 +80,8 @@ ExpressionList ListPresenceTests(const Function& function, const ExpressionList&
 }
 
 ExpressionPtr ApplyPresenceTests(const ExpressionList& tests, const ExpressionPtr& value) {
-  return tests.empty() ? value
-                       : MakeExpression(Kind::kCase, value->type,
-                                        {MakeAnd(tests), value, MakeNull(value->type)});
+  if (tests.empty()) return value;
+  return MakeExpression(Kind::kCase, value->type, {MakeAnd(tests), value, MakeNull(value->type)});
 }
 
 bool IsPlainBlock(const plpgsql::Statement& statement) {

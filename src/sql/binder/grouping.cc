@@ -70,10 +70,11 @@ RelationPtr ExtractVolatileArguments(RelationPtr rows, std::vector<Definition>* 
       if (!IsVolatile(*argument)) continue;
       ExpressionPtr& reference = references[argument];
       if (reference == nullptr) {
-        const ExpressionPtr value =
-            filter == nullptr ? argument
-                              : MakeExpression(Expression::Kind::kCase, argument->type,
-                                               {filter, argument, MakeNull(argument->type)});
+        ExpressionPtr value = argument;
+        if (filter != nullptr) {
+          value = MakeExpression(Expression::Kind::kCase, argument->type,
+                                 {filter, argument, MakeNull(argument->type)});
+        }
         reference = context->MakeReference(context->AddDefinition(value, &values));
       }
       argument = reference;

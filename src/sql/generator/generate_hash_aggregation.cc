@@ -59,9 +59,11 @@ SqlGenerator::Block SqlGenerator::BuildHashAggregation(const Relation& relation)
     }
     add_column(definition.variable, std::move(argument));
     calls.push_back(call.call);
-    sorted_results.push_back(argument_count == 0
-                                 ? fmt::format("count({})", columns.back())
-                                 : types::RenderAggregate(call.call, {&columns.back(), 1}, {}));
+    if (argument_count == 0) {
+      sorted_results.push_back(fmt::format("count({})", columns.back()));
+    } else {
+      sorted_results.push_back(types::RenderAggregate(call.call, {&columns.back(), 1}, {}));
+    }
   }
   // The filter must see each joined row once, and only after all conditions.
   AddFence(&input.limit);

@@ -51,13 +51,16 @@ RelationPtr SortSetCallInput(const Relation& rows, const Relation& order) {
     return input->used_variables.contains(key.expression->id);
   };
   if (!std::ranges::all_of(order.order_keys, is_input_key)) return nullptr;
-  // The OFFSET keeps SQLite from dropping the sort of a subquery.
-  input = has_set_calls ? MakeRelation({.kind = Relation::Kind::kOrder,
-                                        .children = {input},
-                                        .order_keys = order.order_keys,
-                                        .offset = MakeInteger(types::oid::kInt8, 0),
-                                        .used_variables = input->used_variables})
-                        : SortSetCallInput(*input, order);
+  if (has_set_calls) {
+    // The OFFSET keeps SQLite from dropping the sort of a subquery.
+    input = MakeRelation({.kind = Relation::Kind::kOrder,
+                          .children = {input},
+                          .order_keys = order.order_keys,
+                          .offset = MakeInteger(types::oid::kInt8, 0),
+                          .used_variables = input->used_variables});
+  } else {
+    input = SortSetCallInput(*input, order);
+  }
   if (input == nullptr) return nullptr;
   RelationPtr copy = MakeRelation(rows);
   copy->children[0] = std::move(input);

@@ -139,7 +139,8 @@ void RowLockSet::AppendLocks(std::vector<ShardLock>* locks) const {
 
 RowLockSet::Table& RowLockSet::GetTable(TableId table_id) {
   const auto table = std::ranges::find(tables_, table_id, &Table::id);
-  return table != tables_.end() ? *table : tables_.emplace_back(Table{.id = table_id});
+  if (table != tables_.end()) return *table;
+  return tables_.emplace_back(Table{.id = table_id});
 }
 
 void RowLockSet::AddKeyLock(Table& table, uint64_t key_hash, LockModes modes) const {

@@ -1,3 +1,4 @@
+#include "common/work_meter.h"
 #include "unit/sql/parcel_fixture.h"
 
 namespace kintsugi::sql {
@@ -92,6 +93,32 @@ TEST_F(LimitsTest, UnhandledSyntaxIsRefusedByName) {
     const Status status = runner.CompileText(entry.first).status();
     ASSERT_TRUE(status.HasCode(sqlstate::kFeatureNotSupported)) << entry.first;
     EXPECT_THAT(status.error().message, testing::HasSubstr(entry.second));
+  }
+}
+
+// With AddressSanitizer, this checks the destructors that run when a budget ends at each step.
+TEST_F(LimitsTest, CompilationStopsCleanlyAtEveryBudget) {
+  constexpr uint64_t kBudgetStep = 10;  // The work of one node.
+  for (const char* query :
+       {"SELECT generate_series(1, depot_id) FROM depots ORDER BY name LIMIT 3",
+        "SELECT depot_id, count(*), sum(weight) FROM parcels GROUP BY 1 ORDER BY 2 LIMIT 1",
+        "SELECT name, (SELECT max(event_id) FROM events e WHERE e.parcel_id = p.parcel_id) "
+        "FROM parcels p LEFT JOIN customers USING (customer) WHERE weight BETWEEN 1 AND 5",
+        "UPDATE parcels SET scan_count = scan_count + 1 WHERE parcel_id IN "
+        "(SELECT parcel_id FROM parcels LIMIT 2 FOR UPDATE SKIP LOCKED) RETURNING *",
+        "INSERT INTO memos SELECT depot_id, name FROM depots "
+        "ON CONFLICT (id) DO UPDATE SET body = excluded.body"}) {
+    const Result<std::vector<ParsedStatement>> parsed = ParseQuery(query);
+    ASSERT_TRUE(parsed.ok()) << query;
+    const Catalogs catalogs = runner.GetCatalogs();
+    const auto compile = [&] { return Compile(parsed->front(), catalogs); };
+    uint64_t budget = 1;
+    Status status;
+    while ((status = RunWithLimits(budget, compile).status()).HasCode(kWorkBudgetExceededCode)) {
+      budget += kBudgetStep;
+    }
+    EXPECT_TRUE(status.ok()) << query << ": " << status.ToString();
+    EXPECT_GT(budget, 1) << query;
   }
 }
 
