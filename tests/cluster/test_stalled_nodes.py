@@ -74,7 +74,9 @@ def test_wait_for_the_schema_on_a_sole_placement_times_out(start_cluster):
     run_update(cluster)
     primary = cluster.get_primary_name()
     other = min(set(cluster.get_node_names("coordinator")) - {primary})
-    (directories[leader] / f"recv-{get_host(cluster, primary)}").touch()
+    # The leader still answers requests. Any voter that it reached would become the primary.
+    for name in cluster.get_node_names("coordinator"):
+        (directories[leader] / f"recv-{get_host(cluster, name)}").touch()
     cluster.query("ALTER TABLE items ADD note text")
     with cluster.connect(other, options=OPTIONS) as connection:
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is unavailable"):
