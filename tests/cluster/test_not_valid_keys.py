@@ -92,3 +92,44 @@ def test_update_checks_an_unchanged_key_that_is_partly_null(module_cluster, post
         assert (list_match_full_outcomes(kintsugi, kinds, options)
                 == list_match_full_outcomes(postgres, "pp", options))
     module_cluster.assert_placements_match()
+
+
+# The rows 1 to 40 have the key (id, NULL), so each shard keeps some that violate MATCH FULL.
+DEFERRED_MATCH_FULL_TRANSACTIONS = [
+    [f"{UPDATE} WHERE id = 1", "DELETE FROM children WHERE id = 1"],
+    [f"{UPDATE} WHERE id = 2", "UPDATE children SET part = 1 WHERE id = 2"],
+    [f"{UPDATE} WHERE id IN (3, 4)", "DELETE FROM children WHERE id = 3"],
+    [f"{UPDATE} WHERE id = 3", "SAVEPOINT a", "DELETE FROM children WHERE id = 3", "ROLLBACK TO a"],
+    [f"{UPDATE} WHERE id = 3", "DELETE FROM children WHERE id = 3",
+     "SET CONSTRAINTS ALL IMMEDIATE"],
+    ["INSERT INTO children VALUES (50)", "DELETE FROM children WHERE id = 50"],
+    ["INSERT INTO children VALUES (50), (51)", "DELETE FROM children WHERE id = 50"],
+    ["INSERT INTO children VALUES (50)", "UPDATE children SET part = 1 WHERE id = 50"],
+    ["INSERT INTO children VALUES (51)", "UPDATE children SET part = 9 WHERE id = 51"],
+    ["UPDATE children SET part = NULL WHERE id = 2"],
+    ["UPDATE children SET part = NULL WHERE id = 2", "UPDATE children SET part = 1 WHERE id = 2"]]
+
+
+def list_deferred_match_full_outcomes(connection, kinds):
+    connection.execute("DROP TABLE IF EXISTS children, parents;"
+                       "CREATE TABLE parents (id int, part numeric, PRIMARY KEY (id, part));"
+                       "CREATE TABLE children (id int PRIMARY KEY, part numeric, n int DEFAULT 0)")
+    for table, kind in zip(["parents", "children"], kinds):
+        distribute_table(connection, table, kind, "id")
+    connection.execute("INSERT INTO parents VALUES (2, 1), (50, 1)")
+    connection.execute("INSERT INTO children SELECT generate_series(1, 40)")
+    connection.execute("ALTER TABLE children ADD FOREIGN KEY (id, part) REFERENCES parents "
+                       "MATCH FULL INITIALLY DEFERRED NOT VALID")
+    return [(statement, get_outcome(connection, statement)[0])
+            for transaction in DEFERRED_MATCH_FULL_TRANSACTIONS
+            for statement in ["BEGIN", *transaction, "COMMIT", "TABLE children"]]
+
+
+@pytest.mark.parametrize("kinds", ["pp", "cc", "rp", "rc", "rr"])
+def test_deferred_match_full_check_ignores_other_partly_null_keys(module_cluster, postgres_url,
+                                                                  kinds):
+    with module_cluster.connect() as kintsugi, \
+            psycopg.connect(postgres_url, autocommit=True) as postgres:
+        assert (list_deferred_match_full_outcomes(kintsugi, kinds)
+                == list_deferred_match_full_outcomes(postgres, "pp"))
+    module_cluster.assert_placements_match()

@@ -32,15 +32,15 @@ def test_update_checks_a_row_that_its_transaction_wrote_before_it_added_the_key(
 
 
 @mark_open_bug("match-full-unchecked-on-update", is_strict=True)
-def test_deferred_match_full_check_skips_a_deleted_row(cluster):
-    cluster.query("CREATE TABLE parents (id int, part int, PRIMARY KEY (id, part));"
-                  "CREATE TABLE children (id int PRIMARY KEY, part int, n int);"
-                  "INSERT INTO children VALUES (1, NULL, 0), (2, NULL, 0)")
-    cluster.query("ALTER TABLE children ADD FOREIGN KEY (id, part) REFERENCES parents "
-                  "MATCH FULL INITIALLY DEFERRED NOT VALID")
+def test_deferred_check_skips_a_deleted_row_whose_key_another_row_has(cluster):
+    cluster.query("CREATE TABLE parents (id int PRIMARY KEY);"
+                  "CREATE TABLE children (id int PRIMARY KEY, parent_id int);"
+                  "INSERT INTO children VALUES (1, 7)")
+    cluster.query("ALTER TABLE children ADD FOREIGN KEY (parent_id) REFERENCES parents "
+                  "INITIALLY DEFERRED NOT VALID")
     with open_sessions(cluster, 1) as [session]:
-        assert session.execute("BEGIN; UPDATE children SET n = 1 WHERE id = 1;"
-                               "DELETE FROM children WHERE id = 1") == "DELETE 1"
+        assert session.execute("BEGIN; INSERT INTO children VALUES (2, 7);"
+                               "DELETE FROM children WHERE id = 2") == "DELETE 1"
         outcome = session.execute("COMMIT")
     expect_fixed(outcome == "COMMIT", outcome)
 

@@ -123,6 +123,11 @@ std::string RenderKeyEquality(const catalog::Table& table, ColumnIdSpan column_i
   return CompareKeys(table, column_ids, left, "=", right, " AND ");
 }
 
+std::string RenderKeyNotDistinct(const catalog::Table& table, ColumnIdSpan column_ids,
+                                 const Key& left, const Key& right) {
+  return CompareKeys(table, column_ids, left, "IS", right, " AND ");
+}
+
 std::string RenderKeyDifference(const catalog::Table& table, ColumnIdSpan column_ids,
                                 const Key& left, const Key& right) {
   return CompareKeys(table, column_ids, left, "IS NOT", right, " OR ");

@@ -52,6 +52,8 @@ std::string RenderAllNotNull(const Key& key);
 std::string RenderAnyNotNull(const Key& key);
 std::string RenderKeyEquality(const catalog::Table& table, ColumnIdSpan column_ids, const Key& left,
                               const Key& right);
+std::string RenderKeyNotDistinct(const catalog::Table& table, ColumnIdSpan column_ids,
+                                 const Key& left, const Key& right);
 std::string RenderKeyDifference(const catalog::Table& table, ColumnIdSpan column_ids,
                                 const Key& left, const Key& right);
 // Whether an update changed the key, if only to an equal value, such as 1.0 to 1.00 or -0 to 0.

@@ -1,5 +1,6 @@
 #include "sql/ddl/triggers.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -177,17 +178,35 @@ std::string MarkDeferrable(const ForeignKey& foreign_key, const std::string& che
   return rpc::RenderDeferrableMarker(constraint.id(), constraint.is_initially_deferred()) + check;
 }
 
-// Whether a child row still has `key`, or violates MATCH FULL if `key` does.
+// Whether the child table has a row whose key is partly NULL.
+std::string RenderAnyPartlyNullChild(const ForeignKey& foreign_key) {
+  const Key columns = RenderColumns(foreign_key.child_column_ids());
+  return fmt::format("EXISTS (SELECT 1 FROM {} WHERE {} AND NOT {})",
+                     catalog::GetPhysicalTableName(foreign_key.child.id()),
+                     RenderAnyNotNull(columns), RenderAllNotNull(columns));
+}
+
+// Whether a child row has `key`, with NULL in the same columns.
+std::string RenderNotDistinctChild(const ForeignKey& foreign_key, const Key& key) {
+  const ColumnIdSpan column_ids = foreign_key.child_column_ids();
+  return fmt::format(
+      "EXISTS (SELECT 1 FROM {} WHERE {})", catalog::GetPhysicalTableName(foreign_key.child.id()),
+      RenderKeyNotDistinct(foreign_key.child, column_ids, RenderColumns(column_ids), key));
+}
+
+// Whether a child row still has `key`. An immediate check assumes so if `key` has a NULL.
 std::string RenderChildRemains(const ForeignKey& foreign_key, const Key& key) {
   const std::string child = catalog::GetPhysicalTableName(foreign_key.child.id());
   const std::string has_child = foreign_key.RenderChildExists(child, key);
   if (!foreign_key.constraint.is_deferrable()) {
     return fmt::format("(NOT {} OR {})", RenderAllNotNull(key), has_child);
   }
-  const Key columns = RenderColumns(foreign_key.child_column_ids());
-  return fmt::format("iif({}, {}, EXISTS (SELECT 1 FROM {} WHERE {} AND NOT {}))",
-                     RenderAllNotNull(key), has_child, child, RenderAnyNotNull(columns),
-                     RenderAllNotNull(columns));
+  // MATCH SIMPLE queues no key with a NULL. Its text must equal that of the stored triggers, which
+  // DeferForeignKey() and GenerateInsertChecks() rely on.
+  const std::string has_partly_null_child = foreign_key.constraint.is_match_full()
+                                                ? RenderNotDistinctChild(foreign_key, key)
+                                                : RenderAnyPartlyNullChild(foreign_key);
+  return fmt::format("iif({}, {}, {})", RenderAllNotNull(key), has_child, has_partly_null_child);
 }
 
 // Evaluates `if_missing` unless the reference table has `key`.
@@ -223,6 +242,13 @@ std::string RenderQueuedCheck(const ForeignKey& foreign_key, bool may_change_aga
                         RenderChildRemains(foreign_key, parameters));
   }
   return MarkDeferrable(foreign_key, "SELECT " + check);
+}
+
+// Returns the text of RenderQueuedCheck()'s `sql` in a trigger that version 0.5 has created.
+std::string ConvertToFormerCheck(const ForeignKey& foreign_key, const std::string& sql) {
+  const Key parameters = RenderParameters(foreign_key.column_count());
+  return absl::StrReplaceAll(sql, {{RenderNotDistinctChild(foreign_key, parameters),
+                                    RenderAnyPartlyNullChild(foreign_key)}});
 }
 
 // The statement that checks a written child `key`. `conditions` restrict it to changed keys.
@@ -419,7 +445,8 @@ void DeferForeignKey(const catalog::Catalog& catalog, const ForeignKey& foreign_
   std::map<std::string, std::string> checks;  // By the statement that each replaces.
   for (const bool is_update : {false, true}) {
     if (!is_parent_write) {
-      checks[RenderQueuedCheck(foreign_key, /*may_change_again=*/is_update)] =
+      const std::string sql = RenderQueuedCheck(foreign_key, /*may_change_again=*/is_update);
+      checks[sql] = checks[ConvertToFormerCheck(foreign_key, sql)] =
           RenderQueuedCheck(deferred_key, /*may_change_again=*/true);
     } else if (foreign_key.GetScope() == ForeignKey::Scope::kLocal) {
       std::string& check = checks[RenderQueuedAction(foreign_key, is_update)] =
