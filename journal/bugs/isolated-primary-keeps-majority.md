@@ -16,6 +16,10 @@ Requiring that the coordinators hear each other keeps the role from rotating whe
 
 **Test.** `test_the_coordinators_that_reach_each_other_take_over`.
 
-**Open: a regression.** A tester of the fix, a model, also cut the two other coordinators off from the workers that do not vote. The primary, which reached every worker, handed its role over, and no coordinator could read all shards
-until the links returned. The request does not depend on which workers its senders reach, and they learn that only from their clients' statements. No fix was tried. We kept the handover, since its own fault needs fewer broken links.
-`test_a_primary_stays_if_the_other_coordinators_lack_most_workers` is expected to fail.
+**A regression.** A tester of the fix, a model, also cut the two other coordinators off from the workers that do not vote. The primary, which reached every worker, handed its role over, and no coordinator could read all shards
+until the links returned. The request did not depend on which workers its senders reach, and they learned that only from their clients' statements.
+
+Now a coordinator that has had no leader for 1 s, and hears a voting worker that has one, pings all workers that are up. It requests the handover only while most of them answer, and one placement of each shard.
+That delays the handover by one heartbeat, 200 ms. Its metadata is as old as the cut, so a worker that has died since counts against the handover, and the primary then stays.
+An ordinary election still ignores which workers a candidate reaches, as with three voters.
+The test is `test_a_primary_stays_if_the_other_coordinators_lack_most_workers`.

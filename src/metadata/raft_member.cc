@@ -234,7 +234,7 @@ void RaftMember::AddStandingDeclarations(Heartbeat& heartbeat) {
   }
 }
 
-void RaftMember::AddHandoverRequest(Heartbeat& heartbeat) const {
+void RaftMember::AddHandoverRequest(Heartbeat& heartbeat) {
   const consensus::Raft& raft = log_->raft();
   if (raft.role() == Role::kRecovering || !IsVoter(raft.configuration(), config_.name)) return;
   heartbeat.set_lacks_leader(running_time_us_ - leader_known_at_us_ >= kLeaderAbsenceTimeoutUs);
@@ -248,10 +248,19 @@ void RaftMember::AddHandoverRequest(Heartbeat& heartbeat) const {
     leaderless_count += peer != nullptr && peer->lacks_leader();
     is_requested |= peer != nullptr && peer->requests_handover();
   }
-  heartbeat.set_requests_handover(config_.role == NodeRole::kWorker
-                                      ? is_requested && !heartbeat.lacks_leader()
-                                      : heartbeat.lacks_leader() &&
-                                            leaderless_count > coordinator_count / 2);
+  if (config_.role == NodeRole::kWorker) {
+    heartbeat.set_requests_handover(is_requested && !heartbeat.lacks_leader());
+  } else if (heartbeat.lacks_leader() && leaderless_count > coordinator_count / 2) {
+    heartbeat.set_requests_handover(!handlers_.reaches_workers || handlers_.reaches_workers());
+  }
+}
+
+bool RaftMember::IsCutOffFromLeader() const {
+  if (!sent_heartbeat_.lacks_leader()) return false;
+  return std::ranges::any_of(log_->raft().configuration().voters(), [this](const auto& voter) {
+    const Heartbeat* peer = voter.is_standby() ? FindHeartbeat(voter.id()) : nullptr;
+    return peer != nullptr && !peer->lacks_leader();
+  });
 }
 
 const Heartbeat* RaftMember::FindHeartbeat(const std::string& name) const {

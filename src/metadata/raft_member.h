@@ -25,6 +25,8 @@ class RaftMember {
     ReplicatedLog::ProgressHandler on_progress;
     // Runs at least every 25 ms. `is_heartbeat_due` is true every 200 ms.
     Function<void(bool is_heartbeat_due)> on_tick;
+    // Whether this coordinator could serve the shards as the primary. See IsCutOffFromLeader.
+    Function<bool()> reaches_workers;
   };
 
   RaftMember(EventLoop& loop, const NodeConfig& config, rpc::Credentials credentials,
@@ -51,6 +53,8 @@ class RaftMember {
   bool IsPrimaryAwaitingFirstWorker() const;
   // The nodes that the recovery of this member or of a peer waits for.
   std::set<std::string> ListAwaitedNames() const;
+  // Whether this voter has had no leader for a second, and hears a voting worker that has one.
+  bool IsCutOffFromLeader() const;
 
   // Requires Start().
   ReplicatedLog& log() { return *log_; }
@@ -72,9 +76,10 @@ class RaftMember {
   const Node* FindRemovedNode(const std::string& name) const;
   void AddStandingDeclarations(Heartbeat& heartbeat);
   // Voting workers can give a majority to a primary that the other coordinators do not reach. If
-  // most voting coordinators hear each other but no leader, they request a handover. Each voting
-  // worker repeats that request, and the primary follows it once all that it hears do.
-  void AddHandoverRequest(Heartbeat& heartbeat) const;
+  // most voting coordinators hear each other but no leader, those that reach the workers request a
+  // handover. Each voting worker repeats that request, and the primary follows it once all that it
+  // hears do.
+  void AddHandoverRequest(Heartbeat& heartbeat);
   void HandOverIfRequested();
   const Heartbeat* FindHeartbeat(const std::string& name) const;
   void UpdateLostPeers();

@@ -95,7 +95,8 @@ Status Replica::Start(const rpc::Credentials& credentials) {
           },
           [this](const std::string& peer_name) { HandleConnected(peer_name); },
           [this](const Changes& changes, bool was_restored) { OnProgress(changes, was_restored); },
-          [this](bool is_heartbeat_due) { Tick(is_heartbeat_due); }});
+          [this](bool is_heartbeat_due) { Tick(is_heartbeat_due); },
+          [this] { return ReachesWorkers(); }});
   RETURN_IF_ERROR(member_->Start(file_system_));
   log_ = &member_->log();
   health_ = std::make_unique<CoordinatorHealth>(config_, loop_, probe_loop_, *log_, [this] {
@@ -170,6 +171,33 @@ bool Replica::AreMostWorkersSilent() const {
 bool Replica::IsCutOffFromWorkers() const {
   return AreMostWorkersSilent() && loop_.GetMonotonicTimeUs() - reached_workers_at_us_ >
                                        2 * health::GetStallTimeoutUs(config_);
+}
+
+std::vector<NodeId> Replica::ListProbedWorkers() const {
+  const auto& requested_ids = cluster_report_.probed_worker_ids();
+  if (!member_->IsCutOffFromLeader()) return {requested_ids.begin(), requested_ids.end()};
+  std::vector<NodeId> worker_ids;
+  snapshot_->nodes.Visit([&](const Node& node) {
+    if (node.role == NodeRole::kWorker && node.is_up) worker_ids.push_back(node.id);
+  });
+  return worker_ids;
+}
+
+bool Replica::ReachesWorkers() const {
+  if (!member_->IsCutOffFromLeader()) return false;
+  const std::vector<NodeId> up_ids = ListProbedWorkers();
+  const auto is_up = [&](NodeId id) { return absl::c_binary_search(up_ids, id); };
+  const auto has_answered = [this](NodeId id) {
+    return absl::c_binary_search(sent_report_.reachable_worker_ids(), id);
+  };
+  if (2 * std::ranges::count_if(up_ids, has_answered) <= std::ssize(up_ids)) return false;
+  bool reaches_all_shards = true;
+  snapshot_->shards.Visit([&](const Shard& shard) {
+    const auto placements = shard.members.placements();
+    reaches_all_shards &= std::ranges::any_of(placements, has_answered, &Member::node_id) ||
+                          std::ranges::none_of(placements, is_up, &Member::node_id);
+  });
+  return reaches_all_shards;
 }
 
 // Not while another voter has answered: an operator would then restart that one too.
@@ -539,7 +567,6 @@ void Replica::Publish() {
     snapshot_ = std::make_shared<const State>(log_->state());
   }
   const auto& lock_ids = cluster_report_.undrained_lock_ids();
-  const auto& worker_ids = cluster_report_.probed_worker_ids();
   SharedState::Publication publication{.snapshot = snapshot_,
                                        .node_id = session_->node_id(),
                                        .session_id = session_->session_id(),
@@ -547,7 +574,7 @@ void Replica::Publish() {
                                        .unavailability_reason = DescribeUnavailability(),
                                        .everywhere_applied_index = cluster_report_.applied_index(),
                                        .undrained_lock_ids = {lock_ids.begin(), lock_ids.end()},
-                                       .probed_worker_ids = {worker_ids.begin(), worker_ids.end()}};
+                                       .probed_worker_ids = ListProbedWorkers()};
   // Only this thread writes the publication, so it may read it without the mutex.
   if (publication != shared_state_.publication) {
     {

@@ -51,6 +51,10 @@ class Replica {
   bool AwaitsOnlyWorkers() const;
   bool AreMostWorkersSilent() const;
   bool IsCutOffFromWorkers() const;
+  // Those that the primary requests, or all that are up while this voter is cut off from it.
+  std::vector<NodeId> ListProbedWorkers() const;
+  // Whether most workers that are up have just answered a probe, and one of each shard.
+  bool ReachesWorkers() const;
   bool IsBecomingPrimary() const;
   // Whether this is the primary, and no node has shown that the voters' disks are current.
   bool MayHaveOldDisks() const;
