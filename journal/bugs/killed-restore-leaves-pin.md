@@ -1,10 +1,20 @@
-# A restore whose coordinator is killed delays retention by an hour (open)
+# A restore whose coordinator was killed delayed retention by an hour
 
-**Found by** a model that tested the operator's tools. The restore finishes, but a pin stays in `restores/`, so the original cluster removes no backup until it expires. Nothing is lost, and the file may be deleted.
+**Found by** a model that tested the operator's tools. The restore finished, but a pin stayed in `restores/`, so the original cluster removed no backup until it expired. Nothing was lost.
 
-**Cause.** The pin that covers the time before the commit has a random id, which only the calling process releases.
+**Cause.** The pin that covers the time before the commit has a random id, which only the calling process released.
 
-**No fix was attempted.** Giving it the id of the primary's pin was rejected without a run: a second, failing call would then remove the pin of a running restore.
-The restore's order would have to carry the id, so that `RestorePinner` can remove it.
+**Fix.** The restore's order carries that id. Each coordinator that has seen the restore running removes the pin once no shard is restoring or rebuildable. That state is final, and the id belongs to one call, so no running restore loses its pin.
+The primary then removes its own pin too, which a restarted sole coordinator left if the restore finished between two polls.
 
-**Test.** `test_a_restore_whose_coordinator_was_killed_leaves_no_pin`, an expected failure.
+**Rejected**, all without a run.
+
+- Giving the call's pin the id of the primary's: a second, failing call would remove the pin of a running restore.
+- Removing all pins whose id has this cluster's prefix: two clusters' prefixes could collide.
+- Removing the pin at every start of a restored cluster: the old directory may be a hung mount by then.
+
+**Cost.** One field in the order.
+
+**Limit.** A call that is killed before its commit has started no restore, and its pin lasts the hour. The file may be deleted.
+
+**Test.** `test_a_restore_whose_coordinator_was_killed_leaves_no_pin`, which also checks that another cluster's running restore keeps its pins.

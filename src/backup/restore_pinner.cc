@@ -47,6 +47,15 @@ uint64_t CountRestoringShards(const metadata::Snapshot& snapshot) {
   return CombineReports(snapshot).restoring_shard_count;
 }
 
+// Unlike a CountRestoringShards() of 0, this is final: no failure makes a shard restore again.
+bool HasRestoreFinished(const metadata::Snapshot& snapshot) {
+  bool has_finished = true;
+  snapshot.shards.Visit([&](const metadata::Shard& shard) {
+    has_finished &= !shard.IsRestoring() && !shard.is_rebuildable;
+  });
+  return has_finished;
+}
+
 }  // namespace
 
 // Only background jobs use the mutex, and they may run in any order.
@@ -128,15 +137,41 @@ void ArchiveHold::Release() {
 
 RestorePinner::RestorePinner(metadata::Client& metadata, FileSystem& file_system)
     : metadata_(metadata), file_system_(file_system) {
+  // A small restore can finish between two polls.
+  metadata_.AddListener(lifetime_.Guard([this] { RecordOrder(); }));
   tasks_.Spawn(WatchRestores());
+}
+
+void RestorePinner::RecordOrder() {
+  const metadata::SnapshotPtr snapshot = metadata_.snapshot();
+  const uint64_t pin_id = snapshot->restore_order.pin_id();
+  if (pin_id == 0 || std::exchange(recorded_pin_id_, pin_id) == pin_id) return;
+  if (!HasRestoreFinished(*snapshot)) pinned_order_ = snapshot->restore_order;
+}
+
+Task<> RestorePinner::RemoveStalePins() {
+  const metadata::SnapshotPtr snapshot = metadata_.snapshot();
+  if (!pinned_order_ || !HasRestoreFinished(*snapshot)) co_return;
+  const rpc::RestoreOrder order = *std::exchange(pinned_order_, std::nullopt);
+  // A later restore reuses the primary's pin id, so only the task that would write it removes it.
+  const bool is_primary = snapshot->primary_node_id == metadata_.node_id();
+  auto unpin = [archive = Archive(file_system_, order.directory(), order.cluster_id()),
+                call_pin_id = order.pin_id(), primary_pin_id = snapshot->cluster_id, is_primary] {
+    archive.Unpin(call_pin_id);
+    if (is_primary) archive.Unpin(primary_pin_id);
+    return Status();
+  };
+  const auto removal = RunInBackground(metadata_.loop(), Lane::kArchive, std::move(unpin));
+  [[maybe_unused]] const Status status = co_await removal;
 }
 
 Task<> RestorePinner::WatchRestores() {
   while (true) {
     co_await Sleep(metadata_.loop(), kPollIntervalUs);
     // Without a session, this coordinator may be replaying old entries.
-    if (metadata_.session_id() == 0 || CountRestoringShards(*metadata_.snapshot()) == 0) continue;
-    co_await HoldArchive();
+    if (metadata_.session_id() == 0) continue;
+    if (CountRestoringShards(*metadata_.snapshot()) != 0) co_await HoldArchive();
+    co_await RemoveStalePins();
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "backup/archive.h"
 #include "io/future.h"
@@ -37,7 +38,8 @@ class ArchiveHold {
 };
 
 // Holds the archive from which this cluster restores shards, until the last one is rebuilt. Every
-// coordinator has the lock, and the primary writes the pin file.
+// coordinator has the lock, and the primary writes the pin file. After the restore of a cluster,
+// it also removes the pin files that a killed coordinator has left.
 class RestorePinner {
  public:
   // It runs on the loop of `metadata`. The references outlive it.
@@ -46,10 +48,17 @@ class RestorePinner {
  private:
   Task<> WatchRestores();
   Task<> HoldArchive();
+  void RecordOrder();
+  // Does nothing until the restore of `pinned_order_` has finished.
+  Task<> RemoveStalePins();
 
   metadata::Client& metadata_;
   FileSystem& file_system_;
+  uint64_t recorded_pin_id_ = 0;
+  // Only a restore that this process has seen running, since an old directory may be a hung mount.
+  std::optional<rpc::RestoreOrder> pinned_order_;
   TaskScope tasks_;
+  Lifetime lifetime_;
 };
 
 }  // namespace kintsugi::backup

@@ -2,7 +2,6 @@
 
 import contextlib
 import re
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -10,7 +9,6 @@ import pytest
 from psycopg import errors
 
 from harness import wait_until
-from open_bugs import expect_fixed, mark_open_bug
 from test_backup import (create_notes, destroy_placements, get_status, query_with_timeout,
                          restore_cluster, start_backup, wait_for_backup)
 from test_backup_coverage import SMALL, get_current_time, verify_time
@@ -102,21 +100,41 @@ def test_a_restore_of_incomplete_shards_names_the_invalid_indexes(start_cluster,
     assert re.search(report, " ".join(warnings))
 
 
-@mark_open_bug("killed-restore-leaves-pin", is_strict=True)
+def list_pins(pin_directory):
+    return {path.name for path in pin_directory.iterdir() if path.name.isdigit()}
+
+
 def test_a_restore_whose_coordinator_was_killed_leaves_no_pin(start_cluster, tmp_path):
     source = start_cluster(**SMALL)
     create_notes(source)
     start_backup(source, tmp_path)
-    target = start_cluster(coordinators=1, workers=1, racks=1)
+    # A paused worker must stay up until the restore has placed its shards.
+    settings = {"coordinators": 1, "workers": 1, "racks": 1, "failure_timeout_ms": 30000}
+    target = start_cluster(**settings)
     target.pause("worker-1")
     with ThreadPoolExecutor(1) as pool:
         restore = pool.submit(restore_cluster, target, tmp_path)
         wait_until(lambda: get_status(target)["restoring_shard_count"] > 0)
         target.kill("coordinator-1")
         assert isinstance(restore.exception(), psycopg.OperationalError)
-    target.resume("worker-1")
-    target.start()
-    wait_until(lambda: get_status(target)["restoring_shard_count"] == 0)
-    time.sleep(3)  # The primary releases its own pin within 500 ms.
-    pin_paths = list((tmp_path / "restores").iterdir())
-    expect_fixed(not pin_paths, f"the finished restore has left {pin_paths}")
+    pin_directory = tmp_path / "restores"
+    own_pins = list_pins(pin_directory)
+    assert own_pins
+    # The restore of another cluster is still running when this one finishes.
+    other = start_cluster(**settings)
+    other.pause("worker-1")
+    with ThreadPoolExecutor(1) as pool:
+        restore = pool.submit(restore_cluster, other, tmp_path)
+        try:
+            wait_until(lambda: len(list_pins(pin_directory) - own_pins) == 2)
+            other_pins = list_pins(pin_directory) - own_pins
+            target.resume("worker-1")
+            target.start()
+            wait_until(lambda: list_pins(pin_directory).isdisjoint(own_pins), 30,
+                       "the removal of the killed restore's pins")
+            assert get_status(target)["restoring_shard_count"] == 0
+            assert other_pins <= list_pins(pin_directory)
+        finally:
+            other.resume("worker-1")
+        restore.result()
+    wait_until(lambda: not list_pins(pin_directory))

@@ -26,7 +26,8 @@ namespace {
 namespace oid = types::oid;
 
 constexpr int64_t kPollIntervalUs = 100 * kMicrosecondsPerMillisecond;
-// The pin of a call whose coordinator dies. By then the backup::RestorePinner has its own.
+// The pin of a call whose coordinator dies. By then the backup::RestorePinner has its own, and it
+// removes both when the restore has finished.
 constexpr int64_t kPinDurationUs = 3600 * kMicrosecondsPerSecond;
 // A restore outlives its call, whose hold then lasts until the RestorePinner has one.
 constexpr int64_t kHoldHandoverDelayUs = 10 * kMicrosecondsPerSecond;
@@ -249,6 +250,7 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
            backup::FormatTime(prepared.time_us), "incomplete_shard_ids",
            absl::StrJoin(incomplete_shard_ids, ","));
   restore.set_upload_id(restore_id);
+  restore.mutable_order()->set_pin_id(restore_id);
   CO_RETURN_IF_ERROR(
       co_await UploadContent(call, restore.upload_id(), prepared.serialized_content));
   release_delay_us = kHoldHandoverDelayUs;
