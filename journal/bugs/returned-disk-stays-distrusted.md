@@ -25,5 +25,16 @@ the next registration passes if its position is of the same incarnation, and not
 
 **Tests.** `tests/cluster/test_returned_disk.py`, `OldDiskIsNotTrustedAfterAShortStartWithTheIntactOne`, `DiskThatHasNotSyncedIsCurrentUnlikeThoseThatRanBeforeIt`, and the simulator's rules `returned_disk_is_current` and `returned_disk_is_unused`.
 
-**Open.** A tester of the third version, a model, started one old image twice within about a second, and then the intact disk, which stayed distrusted. A coordinator's report of the first process distrusts the shard again,
-which clears `intact_incarnation`. No fix was tried. `test_the_intact_disk_is_trusted_after_two_short_starts_of_an_old_one` is expected to fail.
+**Fourth version.** A tester of the third version, a model, started one old image twice within about a second, and then the intact disk, which stayed distrusted. The second registration found no rollback, because the first process's sync was not stored yet.
+A coordinator's report of that process found it, and distrusted the shard again, which cleared `intact_incarnation`. Now such a report keeps an `intact_incarnation` that is below the reported process's. Reports without `keeps_intact_incarnation` replay as before.
+
+No old disk can pass because of this:
+
+1. `intact_incarnation` is *k* only if the shard has been distrusted ever since process *k* ended. Whatever lets it serve (a resumption, an accepted loss, a takeover, a restore) changes its members and clears the field, and the report never sets a field that was clear.
+2. So a process after *k* has acknowledged no write of that shard, and its rollback says nothing about which disk has those writes. A report of process *k* or an earlier one is handled as before.
+3. The test for a returning disk is unchanged: the id of *k*'s disk, at least the highest reported position of *k*, and a position of no later incarnation. An old image fails the second rule, and the third once it has run. The wait for the live coordinators' reports is unchanged too.
+4. The shard ends in the state that it already had when the registration, and not a report, found the same rollback.
+
+The tests are `OnlyTheIntactDiskIsTrustedAfterAReportedRollbackOfAnOldOne` and `test_the_intact_disk_is_trusted_after_two_short_starts_of_an_old_one`.
+
+**Remaining limit**, by reading. If such a report arrives only after the intact disk's registration, it stops the shard again, and an operator must accept the disk. The metadata then no longer shows that the reported process never served the shard.

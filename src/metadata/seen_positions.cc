@@ -46,6 +46,7 @@ PositionReport MakePositionReport(const Snapshot& state, NodeId coordinator_id,
                                   SharedState& shared_state) {
   PositionReport report;
   report.set_coordinator_id(coordinator_id);
+  report.set_keeps_intact_incarnation(true);
   state.nodes.Visit([&](const Node& node) {
     for (const auto& process : node.ended_processes) {
       uint64_t position = 0;

@@ -38,6 +38,19 @@ bool HasDiskOf(const Node& node, const EndedProcess& process) {
           !KINTSUGI_SAFETY_RULE("returned_disk_is_unused"));
 }
 
+// Returns each Shard::intact_incarnation of the worker that is below `end_incarnation`.
+std::map<ShardId, Incarnation> ListAwaitedIncarnations(const Snapshot& state, NodeId node_id,
+                                                       uint64_t end_incarnation) {
+  std::map<ShardId, Incarnation> incarnations;
+  state.shards.Visit([&](const Shard& shard) {
+    if (shard.leader().node_id == node_id && shard.intact_incarnation != 0 &&
+        shard.intact_incarnation < end_incarnation) {
+      incarnations[shard.id] = shard.intact_incarnation;
+    }
+  });
+  return incarnations;
+}
+
 }  // namespace
 
 EndedProcess& StateMachine::EditEndedProcess(NodeId node_id, Incarnation incarnation) {
@@ -163,7 +176,13 @@ void StateMachine::ApplyPositionReport(const PositionReport& report) {
         node->name, process->successor_position(), seen.position(), coordinator_name);
     has_rollback = true;
     EditEndedProcess(seen.node_id(), seen.incarnation()).set_is_rolled_back(true);
+    const std::map<ShardId, Incarnation> intact_incarnations = ListAwaitedIncarnations(
+        state_, seen.node_id(), report.keeps_intact_incarnation() ? seen.incarnation() : 0);
     DistrustPlacements(seen.node_id(), reason, seen.incarnation() + 1);
+    // These shards were distrusted before that process started, so it has no write of theirs.
+    for (const auto& [shard_id, incarnation] : intact_incarnations) {
+      EditShard(shard_id).intact_incarnation = incarnation;
+    }
   }
   if (has_rollback) {
     StopRolledBackShards(fmt::format(

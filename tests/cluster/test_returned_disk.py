@@ -8,9 +8,7 @@ import psycopg
 import pytest
 
 from harness import LONG_TIMEOUTS, wait_until
-from open_bugs import expect_fixed, mark_open_bug
 from process_status import is_stopped
-from test_open_outages import does_hold_soon
 from test_worker_disks import get_data_directory
 
 
@@ -147,7 +145,6 @@ def test_an_older_disk_does_not_replace_the_accepted_one(start_cluster, tmp_path
     assert count_distrusted_shards(cluster) == 1, cluster.query("TABLE items")
 
 
-@mark_open_bug("returned-disk-stays-distrusted")
 def test_the_intact_disk_is_trusted_after_two_short_starts_of_an_old_one(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, racks=1)
     directory = get_data_directory(cluster, "worker-1")
@@ -161,8 +158,10 @@ def test_the_intact_disk_is_trusted_after_two_short_starts_of_an_old_one(start_c
     for _ in range(2):
         start_with_disks(cluster, {"worker-1": tmp_path / "old"})
         wait_until(lambda: count_distrusted_shards(cluster))
+        # The process is ready only after the coordinators' reports of the previous one.
+        wait_until(lambda: cluster.fetch_health("worker-1")[0] == 200)
         time.sleep(0.3)
         cluster.kill("worker-1")
     start_with_disks(cluster, {"worker-1": tmp_path / "intact"})
-    expect_fixed(does_hold_soon(lambda: not count_distrusted_shards(cluster)),
-                 "the intact disk counts as old")
+    wait_until(lambda: not count_distrusted_shards(cluster), 30, "the end of the distrust")
+    assert cluster.query("TABLE items ORDER BY id") == [(0,), (1,)]

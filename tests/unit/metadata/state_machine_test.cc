@@ -449,6 +449,39 @@ TEST_F(StateMachineTest, DiskThatHasNotSyncedIsCurrentUnlikeThoseThatRanBeforeIt
   }
 }
 
+TEST_F(StateMachineTest, OnlyTheIntactDiskIsTrustedAfterAReportedRollbackOfAnOldOne) {
+  RegisterWorker(GetName(follower_id_), "r1", /*disk_id=*/2);
+  const auto get_position = [this](uint64_t sync_count) {
+    return state().FindNode(leader_id_)->incarnation * kFirstRegisteredPosition + sync_count;
+  };
+  const uint64_t old_position = get_position(5);
+  RegisterWorker(GetName(leader_id_), "r0", 1, old_position);
+  const uint64_t intact_position = get_position(9);
+  RegisterWorker(GetName(leader_id_), "r0", 1, old_position, intact_position);
+  ASSERT_TRUE(GetShard(kShardId).IsDistrusted());
+  // Only a coordinator has seen this process's sync, so the next registration finds no rollback.
+  const uint64_t restarted_position = get_position(1);
+  Command command;
+  SeenPosition& seen = *command.mutable_position_report()->add_positions();
+  seen.set_node_id(leader_id_);
+  seen.set_incarnation(state().FindNode(leader_id_)->incarnation);
+  seen.set_position(restarted_position);
+  RegisterWorker(GetName(leader_id_), "r0", 1, old_position);
+  const std::string image = StateMachine::Serialize(state());
+  for (const bool keeps_intact_incarnation : {false, true}) {
+    command.mutable_position_report()->set_keeps_intact_incarnation(keeps_intact_incarnation);
+    for (const uint64_t position : {intact_position, intact_position - 1, old_position,
+                                    restarted_position, get_position(1)}) {
+      ASSERT_TRUE(machine_.Restore(image).ok());
+      Apply(command);
+      RegisterWorker(GetName(leader_id_), "r0", 1, position);
+      EXPECT_EQ(GetShard(kShardId).IsDistrusted(),
+                !keeps_intact_incarnation || position != intact_position)
+          << position;
+    }
+  }
+}
+
 TEST_F(StateMachineTest, ShardThatStartsEmptyOnAnotherWorkerIsNotDamaged) {
   const NodeId empty_id = RegisterWorker("empty", "r2");
   State damaged = state();
