@@ -13,7 +13,7 @@ Status InventoryWriter::AddFile(BackupId backup_id, const std::string& path) {
     if (!is_complete) writer.reset();
   }
   if (!writer) {
-    const std::string name = MakeSegmentName(backup_id, incarnation_, ++file_count_);
+    const std::string name = MakeSegmentName(backup_id, incarnation_, ++sequence_);
     ASSIGN_OR_RETURN(writer, archive_.CreateFile(
                                  archive_.GetPath(backup_id, Section::kInventory, node_id_, name)));
   }

@@ -15,8 +15,12 @@ namespace kintsugi::backup {
 // Thread-safe.
 class InventoryWriter {
  public:
-  InventoryWriter(Archive archive, NodeId node_id, Incarnation incarnation)
-      : archive_(std::move(archive)), node_id_(node_id), incarnation_(incarnation) {}
+  // The sequence numbers in the names of its files follow `sequence`.
+  InventoryWriter(Archive archive, NodeId node_id, Incarnation incarnation, uint64_t sequence = 0)
+      : archive_(std::move(archive)),
+        node_id_(node_id),
+        incarnation_(incarnation),
+        sequence_(sequence) {}
 
   // Call it once the file at `path` is durable, and before any report relies on it.
   Status AddFile(BackupId backup_id, const std::string& path);
@@ -27,7 +31,7 @@ class InventoryWriter {
   const Incarnation incarnation_;
   std::mutex mutex_;
   BackupId backup_id_ = 0;
-  uint64_t file_count_ = 0;
+  uint64_t sequence_;
   std::optional<RecordWriter> writer_;
 };
 

@@ -149,6 +149,7 @@ class Planner {
     bool is_done = true;
     for (const auto& [shard_id, position] : scanner.positions()) {
       if (!open_shard_ids_.contains(shard_id)) continue;
+      if (cut_ != nullptr && position.loss_index() >= cut_->end_index()) continue;
       const uint64_t closed_index = scanner.GetClosedIndex(shard_id);
       const bool is_closed = cut_ != nullptr && closed_index >= cut_->end_index();
       if (!is_closed && !(is_segment_end && MayEndEarly(shard_id))) {

@@ -13,6 +13,8 @@ namespace {
 constexpr int64_t kRoundPauseUs = 450 * kMicrosecondsPerMillisecond;
 constexpr int64_t kClosureDelayUs = 50 * kMicrosecondsPerMillisecond;
 constexpr int64_t kRetryIntervalUs = 2 * kMicrosecondsPerSecond;
+// Leaves room for a billion files within the ten digits of a name's sequence number.
+constexpr uint64_t kMaxFirstSequence = 9'000'000'000;
 
 }  // namespace
 
@@ -79,8 +81,9 @@ void ShardArchiver::FillReport(rpc::BackupReport& report) {
       covered_index = std::min(covered_index, chain->preceding_index());
     } else {
       closed_index = std::min(closed_index, chain->closed_index());
-      base_index = std::max(base_index,
-                            chain->HasIntactImage(settings_) ? position.base_index() : UINT64_MAX);
+      base_index =
+          std::max({base_index, position.loss_index(),
+                    chain->HasIntactImage(settings_) ? position.base_index() : UINT64_MAX});
       imaged_backup_id = std::min(imaged_backup_id, position.backup_id());
     }
     if (position.backup_id() == settings_.backup_id()) continue;
@@ -125,8 +128,12 @@ void ShardArchiver::ApplySettings(const rpc::BackupSettings& settings) {
   ResetChains();
   if (!is_enabled()) return;
   const replication::ClusterView& cluster = host_.cluster();
-  inventory_ =
-      std::make_shared<InventoryWriter>(GetArchive(), cluster.own_node_id, cluster.own_incarnation);
+  // A cluster that starts with old disks repeats indexes and incarnations, and its files must not
+  // replace those of the lost history.
+  const uint64_t first_sequence = host_.loop().GetRandom() % kMaxFirstSequence;
+  if (segment_sequence_ == 0) segment_sequence_ = first_sequence;
+  inventory_ = std::make_shared<InventoryWriter>(GetArchive(), cluster.own_node_id,
+                                                 cluster.own_incarnation, first_sequence);
   tasks_.Spawn(ArchiveLog());
   tasks_.Spawn(ArchiveImages());
   clock_reporter_.emplace(host_);
@@ -152,8 +159,8 @@ ShardArchiver::ChainPointer ShardArchiver::CreateChain(const rpc::ShardConfig& c
   if (const shard::Placement* placement = find_placement_(config.shard_id())) {
     node_ids.push_back(placement->members().leader().node_id);
   }
-  return std::make_shared<ShardChain>(config, std::move(node_ids), has_predecessor,
-                                      preceding_index);
+  return std::make_shared<ShardChain>(config, std::move(node_ids), has_predecessor, preceding_index,
+                                      metadata_index_);
 }
 
 void ShardArchiver::EndChain(ShardId shard_id, uint64_t dropped_at_index) {
@@ -302,7 +309,7 @@ std::shared_ptr<LogSegmentWriter> ShardArchiver::CreateSegment() {
   const replication::ClusterView& cluster = host_.cluster();
   const Archive archive = GetArchive();
   const std::string name =
-      MakeSegmentName(metadata_index_, cluster.own_incarnation, ++segment_count_);
+      MakeSegmentName(metadata_index_, cluster.own_incarnation, ++segment_sequence_);
   return std::make_shared<LogSegmentWriter>(
       archive,
       archive.GetPath(settings_.backup_id(), Archive::Section::kLog, cluster.own_node_id, name));

@@ -85,7 +85,7 @@ class ShardArchiver {
   std::shared_ptr<LogSegmentWriter> segment_;
   std::optional<RecordWriter> written_file_;  // As of the last round of the current backup.
   bool needs_new_segment_ = true;
-  uint64_t segment_count_ = 0;
+  uint64_t segment_sequence_ = 0;
   Status log_status_;
   Status image_status_;
   uint64_t copied_bytes_ = 0;                    // Of the image that is being written.

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
+#include "consensus/generation.h"
 
 namespace kintsugi::backup {
 namespace {
@@ -38,13 +39,16 @@ bool IsStateSettled(shard::Placement& placement) {
 }  // namespace
 
 ShardChain::ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids,
-                       bool has_predecessor, uint64_t preceding_index)
+                       bool has_predecessor, uint64_t preceding_index, uint64_t metadata_index)
     : leader_epoch_(config.leader_epoch()),
       writer_node_ids_(std::move(writer_node_ids)),
       has_predecessor_(has_predecessor),
       preceding_index_(preceding_index),
       min_complete_index_(config.split_parent_shard_id() == 0 ? 0 : UINT64_MAX) {
   position_.set_shard_id(config.shard_id());
+  position_.set_loss_index(
+      std::max(config.loss_index(),
+               consensus::GetGenerationStart(consensus::GetGeneration(metadata_index))));
 }
 
 void ShardChain::StartEmpty(BackupId backup_id) {
@@ -62,7 +66,7 @@ void ShardChain::Resume(replication::Host& host, shard::Placement& placement,
       (archived->lsn() == 0 || store.state().GetEpochAt(archived->lsn()) == archived->epoch() ||
        host.log().GetEpoch(store.shard_id(), archived->lsn()) == archived->epoch())) {
     KINTSUGI_PROBE("backup.chain_resumed");
-    position_ = *archived;
+    ContinueFrom(*archived);
     has_position_ = true;
   } else if (store.last_lsn() <= kMaxImagelessEntryCount && HasEntriesAfter(host, store, 0)) {
     StartEmpty(backup_id);
@@ -87,7 +91,7 @@ std::optional<ShardIncrement> ShardChain::ResumeRetired(replication::Host& host,
   }
   if (!HasEntriesBetween(host, *archived, retired_epoch_, *retired_lsn_)) return std::nullopt;
   KINTSUGI_PROBE("backup.retired_chain_resumed");
-  position_ = *archived;
+  ContinueFrom(*archived);
   return SelectEntries(host, *retired_lsn_, kFinalIncrementSizeBytes);
 }
 
@@ -193,6 +197,12 @@ bool ShardChain::IsReadyForImage(shard::Placement& placement, BackupId backup_id
 void ShardChain::NoteImage(const rpc::BackupSettings& settings, uint64_t base_index) {
   if (!HasIntactImage(settings)) position_.set_base_index(base_index);
   position_.set_backup_id(settings.backup_id());
+}
+
+void ShardChain::ContinueFrom(const ShardPosition& archived) {
+  const uint64_t loss_index = std::max(position_.loss_index(), archived.loss_index());
+  position_ = archived;
+  position_.set_loss_index(loss_index);
 }
 
 void ShardChain::Restart(const replication::ShardStore& store) {

@@ -22,9 +22,9 @@ namespace kintsugi::backup {
 class ShardChain {
  public:
   // `writer_node_ids` may have archived the shard before. With `has_predecessor`, one of them has.
-  // This worker did not lead the shard at `preceding_index`.
+  // This worker did not lead the shard at `preceding_index`, and has applied `metadata_index`.
   ShardChain(const rpc::ShardConfig& config, std::vector<NodeId> writer_node_ids,
-             bool has_predecessor, uint64_t preceding_index);
+             bool has_predecessor, uint64_t preceding_index, uint64_t metadata_index);
 
   Epoch leader_epoch() const { return leader_epoch_; }
   uint64_t preceding_index() const { return preceding_index_; }
@@ -87,6 +87,7 @@ class ShardChain {
     bool awaits_import = false;
   };
 
+  void ContinueFrom(const ShardPosition& archived);
   void Restart(const replication::ShardStore& store);
   ShardIncrement SelectEntries(replication::Host& host, Lsn last_lsn, uint64_t max_bytes) const;
 

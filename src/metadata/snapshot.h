@@ -127,6 +127,7 @@ struct Shard {
   NodeId newest_copy_node_id = 0;
   Epoch last_kept_epoch = 0;
   Epoch disputed_until_epoch = 0;
+  LogIndex loss_index = 0;  // See rpc::ShardConfig.
   // Of a distrusted shard: the leader's ended process whose disk has all acknowledged writes, or 0.
   Incarnation intact_incarnation = 0;
 };

@@ -84,6 +84,7 @@ void Encode(const Shard& shard, image::Shard& output) {
   output.set_is_restoring(shard.IsRestoring());
   output.set_is_rebuildable(shard.is_rebuildable);
   output.set_disputed_until_epoch(shard.disputed_until_epoch);
+  output.set_loss_index(shard.loss_index);
   output.set_is_diverged(shard.state == ServiceState::kDiverged);
   output.set_is_unconfirmed(shard.is_unconfirmed);
   output.set_newest_copy_node_id(shard.newest_copy_node_id);
@@ -129,6 +130,7 @@ Shard Decode(const image::Shard& input, ShardId id, ColocationId colocation_id) 
               .newest_copy_node_id = input.newest_copy_node_id(),
               .last_kept_epoch = input.last_kept_epoch(),
               .disputed_until_epoch = input.disputed_until_epoch(),
+              .loss_index = input.loss_index(),
               .intact_incarnation = input.intact_incarnation()};
   std::copy_n(input.former_node_ids().begin(),
               std::min<size_t>(input.former_node_ids_size(), shard.former_node_ids.size()),

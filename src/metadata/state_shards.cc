@@ -411,6 +411,7 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
   EditShard(acceptance.shard_id()).state = ServiceState::kServing;
   EditShard(acceptance.shard_id()).is_unconfirmed = false;
   EditShard(acceptance.shard_id()).is_rebuildable = acceptance.is_rebuildable();
+  EditShard(acceptance.shard_id()).loss_index = state_.index;
   return {};
 }
 

@@ -32,6 +32,7 @@ std::string SerializeShardConfig(const Snapshot& snapshot, const Shard& shard) {
   if (shard.IsRestoring()) *config.mutable_restore() = snapshot.restore_order;
   config.set_is_rebuildable(shard.is_rebuildable);
   config.set_disputed_until_epoch(shard.disputed_until_epoch);
+  config.set_loss_index(shard.loss_index);
   for (NodeId id : ListCopyHolders(snapshot, &shard)) {
     if (!shard.IsActiveOn(id)) config.add_inactive_node_ids(id);
     if (shard.MayTakeOver(id)) config.add_takeover_node_ids(id);

@@ -1,0 +1,84 @@
+"""What a shard archives after a loss of writes does not stand for the time before that loss."""
+
+import shutil
+
+import pytest
+from psycopg import errors
+
+from harness import wait_until
+from metadata_loss import wait_for_workers
+from test_backup import (add_notes, create_notes, dump_tables, query_with_timeout, restore_cluster,
+                         start_backup, wait_for_backup)
+from test_backup_coverage import SMALL, get_current_time, verify_time, wait_for_recovered_backup
+
+WORKER_NAMES = ["worker-1", "worker-2"]
+
+
+def archive_notes_and_kill_workers(cluster, directory):
+    """Returns the tables' rows, and a time at which the metadata was archived but no shard was."""
+    add_notes(cluster, 5)
+    tables = dump_tables(cluster)
+    wait_for_backup(cluster)
+    cluster.kill(*WORKER_NAMES)
+    wait_until(lambda: not cluster.query_value(
+        "SELECT bool_or(is_up) FROM kintsugi.nodes WHERE role = 'worker'"))
+    target_time = get_current_time()
+    wait_until(lambda: "confirm_shards" in verify_time(directory, target_time).stderr)
+    return tables, target_time
+
+
+def check_restore_needs_confirmation(target, directory, target_time, expected_tables):
+    assert verify_time(directory, target_time).returncode == 1
+    with pytest.raises(errors.InvalidParameterValue, match="confirm_shards"):
+        restore_cluster(target, directory, target_time)
+    query_with_timeout(
+        target, "SELECT kintsugi.restore_cluster(%s, %s, confirm_shards => true, confirm => true)",
+        [str(directory), target_time])
+    assert dump_tables(target) == expected_tables
+
+
+def test_a_time_before_an_accepted_loss_has_the_archived_rows(start_cluster, tmp_path):
+    source = start_cluster(workers=2, racks=2)
+    create_notes(source)
+    start_backup(source, tmp_path)
+    tables, target_time = archive_notes_and_kill_workers(source, tmp_path)
+    for name in WORKER_NAMES:
+        shutil.rmtree(source.directory / name)
+    source.start_node(*WORKER_NAMES)
+    wait_for_workers(source)
+    for shard_id, in source.query("SELECT shard_id FROM kintsugi.shards WHERE NOT is_available"):
+        source.query("SELECT kintsugi.accept_data_loss(%s, 'worker-1', confirm => true)",
+                     [shard_id])
+    wait_for_recovered_backup(source)
+    add_notes(source, 1)
+    wait_for_backup(source)
+    check_restore_needs_confirmation(start_cluster(**SMALL), tmp_path, target_time, tables)
+    target = start_cluster(**SMALL)
+    restore_cluster(target, tmp_path)
+    assert dump_tables(target) == dump_tables(source)
+
+
+def test_a_cluster_with_old_disks_keeps_the_backup_of_the_lost_history(start_cluster, tmp_path):
+    source, directory = start_cluster(workers=2, racks=2), tmp_path / "backups"
+    create_notes(source)
+    start_backup(source, directory)
+    source.stop()
+    for name in source.get_node_names():
+        shutil.copytree(source.directory / name, tmp_path / name)
+    source.start()
+    tables, target_time = archive_notes_and_kill_workers(source, directory)
+    coordinator_names = source.get_node_names("coordinator")
+    source.kill(*coordinator_names)
+    files = {path: path.read_bytes() for section in ("log", "inventory")
+             for path in directory.glob(f"[0-9]*/{section}/*/*")}
+    for name in source.get_node_names():
+        shutil.rmtree(source.directory / name)
+        shutil.move(tmp_path / name, source.directory / name)
+    source.start_node(*coordinator_names, *WORKER_NAMES)
+    wait_until(lambda: "older than what the backup" in str(source.fetch_health("coordinator-1")))
+    source.kill("coordinator-1")
+    source.start_node("coordinator-1", lost_coordinator="coordinator-1")
+    wait_until(lambda: source.get_metrics("coordinator-1")["kintsugi_ready"])
+    wait_for_recovered_backup(source)
+    assert [path for path, content in files.items() if path.read_bytes() != content] == []
+    check_restore_needs_confirmation(start_cluster(**SMALL), directory, target_time, tables)
