@@ -22,10 +22,11 @@ constexpr uint64_t kMaxPinnedLogBytes = uint64_t{16} << 30;
 }  // namespace
 
 Source::Source(replication::Host& host, shard::Placement& placement, CopyService& copies,
-               const rpc::NodeState& target)
+               const rpc::NodeState& target, OutdatedPlacements& outdated_placements)
     : host_(host),
       placement_(placement),
       store_(placement.store()),
+      outdated_placements_(outdated_placements),
       order_(placement.config().repair()),
       epoch_(placement.config().epoch()),
       last_reply_time_us_(host.GetRunningTimeUs()) {
@@ -122,6 +123,10 @@ void Source::ChooseMethod(shard::Leader& leader) {
   if (store_.is_scanning_damage()) return;
   auto lost_page_numbers = store_.connection().ShareFile()->ListLostPages();
   if (!lost_page_numbers.empty() && MayFormerPlacementRejoin()) {
+    // A target that asks for a copy may only have a transient fault.
+    if (!target_position_.needs_copy()) {
+      outdated_placements_[order_.target_node_id()] = {epoch_, order_.target_incarnation()};
+    }
     return Abandon(fmt::format(
         "XX001: page {} is unreadable, and a former placement can still restore its rows: start "
         "its worker, or remove that worker to accept their loss",
@@ -129,6 +134,7 @@ void Source::ChooseMethod(shard::Leader& leader) {
   }
   std::shared_ptr<const storage::ShardSnapshot> image = leader.TakeImage(open_lsn_, start_lsn_);
   if (!image) return;
+  outdated_placements_.erase(order_.target_node_id());
   if (const auto commit = host_.snapshots().FindExportCommit(store_.shard_id());
       commit && CanCopyExportCommit(commit->file_lsn)) {
     KINTSUGI_PROBE("repair.copies_export_commit");
@@ -181,8 +187,12 @@ bool Source::IsLogWorthReplaying(Lsn lsn, uint64_t divisor) const {
 bool Source::MayFormerPlacementRejoin() const {
   const replication::EpochHistory history = store_.state().GetHistory();
   if (!history.empty() && store_.log().GetFirstLsn() > history[0].first_lsn()) return false;
-  return std::ranges::any_of(placement_.config().inactive_node_ids(),
-                             [this](NodeId node_id) { return node_id != order_.target_node_id(); });
+  return std::ranges::any_of(placement_.config().inactive_node_ids(), [this](NodeId node_id) {
+    if (node_id == order_.target_node_id()) return false;
+    const auto outdated = outdated_placements_.find(node_id);
+    return outdated == outdated_placements_.end() ||
+           outdated->second != std::pair(epoch_, host_.cluster().GetIncarnation(node_id));
+  });
 }
 
 void Source::UpdateProgress() {

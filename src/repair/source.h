@@ -1,14 +1,20 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "repair/copy_service.h"
 #include "repair/cutover.h"
 #include "shard/placement.h"
 
 namespace kintsugi::repair {
+
+// The former placements that earlier repairs of a shard found unable to catch up from the leader's
+// log. An entry is valid only for that epoch of the shard and that incarnation of the worker.
+using OutdatedPlacements = std::map<NodeId, std::pair<Epoch, Incarnation>>;
 
 // Carries out one repair order on the shard's leader, while the shard keeps serving.
 //
@@ -20,9 +26,9 @@ namespace kintsugi::repair {
 //    proposed. Writes wait only for the target's remaining lag, and not for the proposal.
 class Source {
  public:
-  // `placement` and `copies` outlive this object.
+  // `placement`, `copies` and `outdated_placements` outlive this object.
   Source(replication::Host& host, shard::Placement& placement, CopyService& copies,
-         const rpc::NodeState& target);
+         const rpc::NodeState& target, OutdatedPlacements& outdated_placements);
 
   RepairId repair_id() const { return report_.repair_id(); }
   const rpc::RepairReport& report() const { return report_; }
@@ -60,6 +66,7 @@ class Source {
   replication::Host& host_;
   shard::Placement& placement_;
   replication::ShardStore& store_;
+  OutdatedPlacements& outdated_placements_;
   const rpc::RepairOrder order_;
   Epoch epoch_;
   std::optional<LoopBound<ImageSender>> sender_;

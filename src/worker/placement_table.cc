@@ -452,7 +452,7 @@ void PlacementTable::CheckFailover(Slot& slot) {
 
 void PlacementTable::PollSource(ShardId shard_id, Slot& slot) {
   if (!slot.source && slot.placement.leader() != nullptr) {
-    slot.source = handlers_.create_source(slot.placement);
+    slot.source = handlers_.create_source(slot.placement, slot.outdated_placements);
     source_shard_ids_.insert(shard_id);
   }
   if (!slot.source) return;

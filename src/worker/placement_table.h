@@ -22,7 +22,8 @@ namespace kintsugi::worker {
 class PlacementTable {
  public:
   struct Handlers {
-    Function<std::unique_ptr<repair::Source>(shard::Placement&)> create_source;
+    Function<std::unique_ptr<repair::Source>(shard::Placement&, repair::OutdatedPlacements&)>
+        create_source;
     Function<void(const rpc::RepairReport&)> on_repair_report;
     // Delays the erasure of a removed placement.
     Function<bool(ShardId)> needs_log;
@@ -98,6 +99,7 @@ class PlacementTable {
     WorkingSet poll_working_set;
     WorkingSet statement_working_set;
     int polls_until_working_set_update = 0;
+    repair::OutdatedPlacements outdated_placements;
     std::unique_ptr<repair::Source> source;
     std::unique_ptr<ShardSplitter> splitter;
     uint32_t request_count = 0;  // Since the last AddRequestRates().

@@ -49,7 +49,7 @@ WorkerNode::WorkerNode(const NodeConfig& config, EventLoop& loop, EventLoop& cop
       copies_(*this, copy_loop, budget_, credentials_, directory_,
               [this](ShardId shard_id) { return placements_.Find(shard_id); }),
       placements_(*this, scheduler_, directory_,
-                  {.create_source = [this](auto& placement) { return CreateSource(placement); },
+                  {.create_source = std::bind_front(&WorkerNode::CreateSource, this),
                    .on_repair_report =
                        [this](const rpc::RepairReport& report) {
                          *control_.GetMessage().add_repair_reports() = report;
@@ -308,10 +308,11 @@ bool WorkerNode::RewindForExports() {
   return is_finished;
 }
 
-std::unique_ptr<repair::Source> WorkerNode::CreateSource(shard::Placement& placement) {
+std::unique_ptr<repair::Source> WorkerNode::CreateSource(
+    shard::Placement& placement, repair::OutdatedPlacements& outdated_placements) {
   const rpc::NodeState* target = cluster_.FindNode(placement.config().repair().target_node_id());
   KINTSUGI_CHECK(target != nullptr);
-  return std::make_unique<repair::Source>(*this, placement, copies_, *target);
+  return std::make_unique<repair::Source>(*this, placement, copies_, *target, outdated_placements);
 }
 
 void WorkerNode::Fail(const Status& status) {

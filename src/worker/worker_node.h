@@ -83,7 +83,8 @@ class WorkerNode : public replication::Host {
   void WaitForHandover(int64_t deadline_us);
   // Returns whether ShardStore::RewindForExports() has finished for all placements.
   bool RewindForExports();
-  std::unique_ptr<repair::Source> CreateSource(shard::Placement& placement);
+  std::unique_ptr<repair::Source> CreateSource(shard::Placement& placement,
+                                               repair::OutdatedPlacements& outdated_placements);
   void Fail(const Status& status);
 
   const NodeConfig& config_;

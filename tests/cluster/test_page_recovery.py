@@ -1,6 +1,8 @@
 """A sole placement replaces the damaged pages that hold no row, and is then repaired."""
 
 import contextlib
+import os
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -132,6 +134,73 @@ def test_a_damaged_table_is_copied_once_its_former_worker_is_removed(start_clust
     wait_until(lambda: cluster.query("SELECT shard_id FROM kintsugi.shards WHERE is_damaged")
                == [(shard_id,)], timeout=60)
     assert cluster.query_value("SELECT sum(amount) FROM items WHERE id <= 100") == 100
+
+
+def write_and_trim_entry(cluster, leader):
+    """Writes to `items`, and returns once the leader's log no longer has that entry."""
+    marker = os.urandom(16).hex()
+    log_directory = Path(cluster.get_node(leader)["data_directory"]) / "log"
+
+    def is_marker_logged():
+        try:
+            return any(marker.encode() in path.read_bytes() for path in log_directory.iterdir())
+        except FileNotFoundError:  # The entry may have been relocated to a new segment.
+            return True
+
+    def write_and_check():
+        # The entries of an idle shard would be relocated.
+        cluster.query("UPDATE items SET content = '' WHERE id = 3")
+        cluster.query("UPDATE other SET content = %s", [os.urandom(100_000).hex()])
+        return not is_marker_logged()
+
+    cluster.query("UPDATE items SET content = %s WHERE id = 2", [marker])
+    assert is_marker_logged()
+    wait_until(write_and_check, timeout=60, description="a trimmed entry")
+
+
+def damage_table_with_two_former_placements(start_cluster, keeps_log_for_last):
+    """Returns the cluster, the shard, and its two killed followers. The first one needs a copy."""
+    cluster = start_pair(start_cluster, workers=3, racks=3, default_placement_count=3,
+                         cache_size_bytes=1 << 20, log_retention_bytes=1 << 20)
+    cluster.wait_for_redundancy()
+    shard_id, leader, first, last = create_shard(cluster)
+    for name in (leader, first, last):
+        wait_for_checkpoint(cluster, name, shard_id)
+    create_shard(cluster, "other", 1)
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    for name in (first, last):
+        cluster.kill(name)
+        cluster.query("UPDATE items SET amount = amount + 1 WHERE id = 1")
+        if name == first or not keeps_log_for_last:
+            write_and_trim_entry(cluster, leader)
+    cluster.kill(leader)
+    flip_bit(get_shard_path(cluster, leader, shard_id))
+    # The restart begins an epoch, whose entries are all in the log.
+    cluster.start_node(leader)
+    cluster.query("UPDATE items SET amount = amount + 1 WHERE id = 1")
+    cluster.query("SELECT kintsugi.resume_repairs()")
+    return cluster, shard_id, first, last
+
+
+def test_former_placements_that_need_a_copy_do_not_block_each_other(start_cluster):
+    cluster, shard_id, first, last = damage_table_with_two_former_placements(
+        start_cluster, keeps_log_for_last=False)
+    cluster.start_node(first, last)
+    wait_until(lambda: len(list_active_nodes(cluster, shard_id)) > 1, timeout=60,
+               description="a second placement")
+    assert cluster.query_value("SELECT sum(amount) FROM items WHERE id <= 100") == 103
+
+
+def test_a_former_placement_that_needs_a_copy_waits_for_one_that_does_not(start_cluster):
+    cluster, shard_id, first, last = damage_table_with_two_former_placements(
+        start_cluster, keeps_log_for_last=True)
+    cluster.start_node(first)
+    wait_until(lambda: cluster.query_value(
+        "SELECT count(*) FROM kintsugi.repairs WHERE shard_id = %s AND "
+        "end_reason LIKE '%%a former placement can still restore%%'", [shard_id]) >= 3, timeout=60)
+    cluster.start_node(last)
+    wait_until(lambda: last in list_active_nodes(cluster, shard_id), timeout=60)
+    assert cluster.query_value(SUM_QUERY) == ROW_COUNT + 3
 
 
 def test_a_shard_with_a_lost_page_is_reported_and_can_be_restored(start_cluster, tmp_path):
