@@ -27,6 +27,13 @@ Status MakeLostLockError() {
                    kIdleLockTimeoutUs / kMicrosecondsPerSecond);
 }
 
+Status GetStatus(const Status& status) { return status; }
+
+template <typename Value>
+Status GetStatus(const Result<Value>& result) {
+  return result.status();
+}
+
 // Bypasses SequenceCache, from whose block other sessions could draw without moving the published
 // counter.
 Task<Status> ReservePublishedValues(metadata::Client* metadata, metadata::SequenceCounter* known,
@@ -72,9 +79,21 @@ class SchemaTransaction::Implementation {
         lock_timeout_ms_(owner.lock_timeout_ms_),
         idle_timer_(owner.service_.loop()) {}
 
-  // Runs one call of the session, during which the transaction is not idle.
+  // RunCall for a call that precedes the commit. Once another coordinator has rolled the job back,
+  // the shards lack its staged tables and columns, and a request that uses them gets XX000.
   template <typename Value>
   Task<Value> Run(Task<Value> task) {
+    Task<Value> call = RunCall(std::move(task));
+    Value result = co_await call;
+    if (GetStatus(result).HasCode(sqlstate::kInternalError)) {
+      const Status stage_status = context.stage.CheckIntact();
+      if (!stage_status.ok()) co_return stage_status;
+    }
+    co_return result;
+  }
+  // Runs one call of the session, during which the transaction is not idle.
+  template <typename Value>
+  Task<Value> RunCall(Task<Value> task) {
     context.interruption.Clear();
     context.locks.set_timeout_us(lock_timeout_ms_ * kMicrosecondsPerMillisecond);
     idle_timer_.Cancel();
@@ -321,7 +340,7 @@ bool SchemaTransaction::CommitsShards() const {
 
 Task<Status> SchemaTransaction::Commit() {
   Status status;
-  if (is_active()) status = co_await implementation_->Run(implementation_->Commit());
+  if (is_active()) status = co_await implementation_->RunCall(implementation_->Commit());
   Reset();
   co_return status;
 }
