@@ -48,6 +48,13 @@ void OutageTracker::RecordSilence(NodeId node_id, int64_t start_time_us) {
   ScheduleProbes();
 }
 
+void OutageTracker::RestartOutages() {
+  RestartSilences();
+  for (auto& [node_id, start_time_us] : stall_start_times_us_) {
+    start_time_us = loop_.GetMonotonicTimeUs();
+  }
+}
+
 void OutageTracker::RestartSilences() {
   for (auto& [node_id, start_time_us] : silence_start_times_us_) {
     start_time_us = loop_.GetMonotonicTimeUs();

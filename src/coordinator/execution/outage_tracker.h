@@ -39,8 +39,10 @@ class OutageTracker {
   void RecordAnswer(NodeId node_id) {
     if (!silence_start_times_us_.empty()) silence_start_times_us_.erase(node_id);
   }
-  // Times every silence from now on, because so far it may have been this coordinator's own fault.
-  void RestartSilences();
+  // Times every failure from now on. Call it after a time without a lease: a silence may have been
+  // this coordinator's own fault, and a worker that is down may have had no primary to register
+  // with.
+  void RestartOutages();
 
   bool HasFailedWorker() const {
     return !silence_start_times_us_.empty() || !stall_start_times_us_.empty();
@@ -60,6 +62,7 @@ class OutageTracker {
   // Returns nullopt unless the worker is silent or stalled.
   std::optional<int64_t> FindFailureTimeUs(NodeId node_id) const;
   bool HaveMostWorkersFailed() const;
+  void RestartSilences();
   void DiscountOwnPause();
   void ScheduleProbes();
   void SendProbes();

@@ -68,7 +68,7 @@ class ShardClient {
   uint64_t MakeSnapshotId() { return next_sequence_++; }
   // On the monotonic clock. No transaction can commit without a lease, so none is kept alive.
   void set_lease_expiry_us(int64_t time_us) {
-    if (!HasLease()) outages_.RestartSilences();
+    if (!HasLease()) outages_.RestartOutages();
     lease_expiry_us_ = time_us;
   }
   // See rpc::Request::sender_metadata_index and sender_announcement_index.

@@ -116,6 +116,19 @@ TEST_F(OutageTest, SilenceWithoutALeaseIsNoOutage) {
   EXPECT_EQ(worker1_.requests.size() + worker2_.requests.size(), kSessionCount);
 }
 
+TEST_F(OutageTest, TheOutageOfDownWorkersRestartsWithTheLease) {
+  stalled_ids_ = {1, 2};
+  client_.OnClusterChanged();
+  client_.set_lease_expiry_us(0);
+  RunForMs(6000);
+  client_.set_lease_expiry_us(INT64_MAX);
+  RunForMs(950);
+  EXPECT_FALSE(client_.outages().FindOutage(1).has_value());
+  client_.set_lease_expiry_us(INT64_MAX);
+  RunForMs(100);
+  EXPECT_TRUE(client_.outages().FindOutage(1).has_value());
+}
+
 TEST_F(OutageTest, APauseOfTheCoordinatorIsNoOutage) {
   for (const NodeId node_id : {1, 2}) {
     client_.outages().RecordSilence(node_id, process_.loop().GetMonotonicTimeUs());

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -142,6 +143,7 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
   std::map<ShardId, ShardLocation> shards_;
   size_t node_count_ = 3;
   std::vector<NodeId> worker_ids_ = {1, 2};
+  std::set<NodeId> stalled_ids_;
   uint64_t reported_position_ = 0;
   ShardClient client_{process_.loop(), *this, {"coordinator", "secret"}, kUnavailableTimeoutMs};
   Cancellation cancellation_;
@@ -158,7 +160,7 @@ class ScriptedClusterTest : public testing::Test, private ClusterView {
     return WorkerEndpoint{fmt::format("worker{}", node_id), fmt::format("worker{}:1", node_id), 1};
   }
   Incarnation GetIncarnation(NodeId /*node_id*/) const override { return 1; }
-  bool IsWorkerStalled(NodeId /*node_id*/) const override { return false; }
+  bool IsWorkerStalled(NodeId node_id) const override { return stalled_ids_.contains(node_id); }
   bool IsPlacementBlocked(ShardId /*shard_id*/, NodeId /*node_id*/) const override { return false; }
   std::string DescribeUnavailability(ShardId /*shard_id*/) const override { return ""; }
   std::vector<NodeId> ListWorkers() const override { return worker_ids_; }
