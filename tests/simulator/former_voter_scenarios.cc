@@ -16,6 +16,13 @@ std::vector<Machine*> SelectWorkers(std::vector<Machine*> machines) {
   return machines;
 }
 
+// Whether the cluster serves, and only coordinators vote.
+bool HaveVotesReturned(Session& session) {
+  const QueryResult result =
+      session.QueryBlocking("SELECT FROM kintsugi.nodes WHERE is_voter AND role = 'worker'");
+  return result.ok() && result.rows.empty();
+}
+
 }  // namespace
 
 std::vector<Machine*> Simulation::ReplaceVoters(const std::vector<Machine*>& coordinators) {
@@ -60,8 +67,9 @@ void Simulation::ReuniteFormerVoters(const Cast& cast, bool has_old_disks) {
   for (auto& [coordinator, disk] : disks) coordinator->ReplaceDisk(std::move(disk));
   Heal();
   RunFor(delay_us + 4 * kSecondUs);
-  if (has_old_disks) {
-    // Nothing shows that those disks are old, so the operator has to empty them.
+  // Nothing shows that those disks are old, so the operator has to empty them. But the workers'
+  // image may have replaced their logs, and the votes may have returned to the coordinators.
+  if (has_old_disks && !HaveVotesReturned(operator_session_)) {
     for (Machine* coordinator : cluster_.coordinators()) Impose("empty_disk", *coordinator);
     Heal();
   }
