@@ -10,6 +10,6 @@
 
 **Rejected by reasoning.** An automatic takeover: the lost leader may be the only node that has heard of the witness's removal, and may have gone on alone.
 
-**Cost.** The shard still needs the operator's call. That placement waits for a witness that is up; if it cannot reach it, stop the witness.
+**Cost.** The shard still needs the operator's call. That placement waits for a witness that is up; if it cannot reach it, stop the witness and repeat the call.
 
 **Test.** `test_the_witness_keeps_its_log_through_a_declared_loss`, also with a leader that returns with an empty disk.

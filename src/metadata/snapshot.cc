@@ -128,6 +128,10 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard, const Member& p
   }
   if (shard.IsRestoring()) return node.name + " is restoring it from a backup";
   if (shard.IsDistrusted()) return node.name + " came back with an old or empty disk";
+  if (const Node* witness = FindNode(shard.members.witness().node_id);
+      placement.incarnation == 0 && witness != nullptr && !witness->is_up) {
+    return fmt::format("{} waits for the witness {}, which is down", node.name, witness->name);
+  }
   if (const std::string_view fault = GetPlacementFault(shard.id, node.id); !fault.empty()) {
     return fmt::format("{} cannot recover its placement: {}", node.name, fault);
   }

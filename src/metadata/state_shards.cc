@@ -399,8 +399,11 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
   }
   // Incarnation 0 makes the worker load and confirm the placement as after a restart.
   Members members = {Member{node->id, 0}};
-  // A former placement first fetches the witness's entries.
-  if (shard->MayTakeOver(node->id) && shard->members.witness().node_id != node->id) {
+  // A former placement first fetches the witness's entries, and waits for that witness meanwhile.
+  const bool is_repeated = shard->leader() == members.leader() && !shard->IsBlocked();
+  const Node* witness = state_.FindNode(shard->members.witness().node_id);
+  if ((shard->MayTakeOver(node->id) || is_repeated) && witness != nullptr && witness != node &&
+      witness->is_up) {
     members.set_witness(shard->members.witness());
   }
   // A worker without a copy starts with an empty shard.

@@ -194,7 +194,12 @@ void Placement::FollowAsTarget(RepairId repair_id) {
 
 bool Placement::FetchWitnessLog() {
   Witness witness = members().witness();
-  if (!IsWitnessRunning()) return true;
+  // AcceptLoss() keeps only a witness that is up, so this one may return. If it does not, the
+  // operator accepts the loss again.
+  const bool awaits_witness =
+      protocol_.NeedsSalvage() && members().HasWitness() &&
+      host_.cluster().GetIncarnation(witness.node_id) == witness.incarnation;
+  if (!awaits_witness && !IsWitnessRunning()) return true;
   if (!store_.fault().ok()) return !store_.health().HasTransientFault();
   witness.min_position = {};  // The operator has accepted a loss.
   if (!takeover_) {

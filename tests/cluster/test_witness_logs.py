@@ -42,9 +42,8 @@ def test_the_witness_keeps_its_log_through_a_declared_loss(start_cluster, has_em
     assert cluster.query_value(SUM_QUERY) == 3 * ROW_COUNT
 
 
-@pytest.mark.parametrize("accepts_loss", [False, True])
-def test_a_former_placement_takes_over_after_its_disk_was_full(start_cluster, accepts_loss,
-                                                               restart_on_volume):  # noqa: F811
+def start_with_full_former_placement(start_cluster, restart_on_volume):  # noqa: F811
+    """Returns what start_degraded() does, and the file that fills the former placement's disk."""
     cluster = start_cluster(workers=3, racks=3, balance_leaders=False, failure_timeout_ms=3000)
     restart_on_volume(cluster, cluster.get_node_names("worker"), VOLUME_BYTES)
     shard_id, sole, former = create_shard(cluster, row_count=ROW_COUNT)
@@ -59,6 +58,14 @@ def test_a_former_placement_takes_over_after_its_disk_was_full(start_cluster, ac
     wait_until(is_deactivated_by_write)
     wait_for_witness(cluster, shard_id)
     cluster.query("UPDATE items SET amount = 2")
+    return cluster, shard_id, sole, former, filler
+
+
+@pytest.mark.parametrize("accepts_loss", [False, True])
+def test_a_former_placement_takes_over_after_its_disk_was_full(start_cluster, accepts_loss,
+                                                               restart_on_volume):  # noqa: F811
+    cluster, shard_id, sole, former, filler = start_with_full_former_placement(
+        start_cluster, restart_on_volume)
     if accepts_loss:
         cluster.kill(sole)
         accept_data_loss(cluster, shard_id, former)
@@ -69,6 +76,27 @@ def test_a_former_placement_takes_over_after_its_disk_was_full(start_cluster, ac
         cluster.kill(sole)
     wait_for_takeover(cluster, shard_id, former)
     assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+
+
+@pytest.mark.parametrize("witness_returns", [True, False])
+def test_an_accepted_loss_waits_for_a_witness_that_goes_down(start_cluster, witness_returns,
+                                                             restart_on_volume):  # noqa: F811
+    cluster, shard_id, sole, former, filler = start_with_full_former_placement(
+        start_cluster, restart_on_volume)
+    witness, _ = wait_for_witness(cluster, shard_id)
+    cluster.kill(sole)
+    assert f"Its witness {witness} adds" in accept_data_loss(cluster, shard_id, former)
+    cluster.pause(witness)
+    wait_for_unavailability(cluster, shard_id, f"waits for the witness {witness}")
+    if witness_returns:
+        cluster.resume(witness)
+    else:
+        cluster.kill(witness)
+        assert "stops waiting for the witness" in accept_data_loss(cluster, shard_id, former)
+    filler.unlink()
+    wait_until(lambda: cluster.query_value(
+        "SELECT unavailable_reason IS NULL FROM kintsugi.shards WHERE shard_id = %s", [shard_id]))
+    assert cluster.query_value(SUM_QUERY) == (2 if witness_returns else 1) * ROW_COUNT
 
 
 @mark_open_bug("replaced-witness-discards-its-log", is_strict=True)

@@ -204,9 +204,13 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
   if (!node.is_up) {
     return MakeError(sqlstate::kObjectNotInPrerequisiteState, "{} is down", node.name);
   }
+  // An earlier call has chosen the leader, which still waits for the witness's entries.
+  const Node* witness = snapshot.FindNode(shard.members.witness().node_id);
+  const bool awaits_witness = shard.leader() == Member{node.id, 0} && !shard.IsBlocked() &&
+                              witness != nullptr && !witness->is_up;
   for (const Member& placement : shard.members.placements()) {
     const Node* holder = snapshot.FindNode(placement.node_id);
-    if (!holder->is_up || shard.IsBlocked() ||
+    if (!holder->is_up || shard.IsBlocked() || awaits_witness ||
         !snapshot.GetPlacementFault(shard.id, holder->id).empty()) {
       continue;
     }
@@ -231,7 +235,10 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
       "that worker has no copy of it, so the shard becomes empty and all its rows are lost";
   const bool has_inactive_copy = std::ranges::count(inactive_ids, node.id) > 0 &&
                                  (inactive == nullptr || !inactive->has_no_copy());
-  if (shard.state == ServiceState::kDiverged && (shard.IsActiveOn(node.id) || has_inactive_copy)) {
+  if (awaits_witness) {
+    loss = "it stops waiting for the witness, so every write that it has not fetched is lost";
+  } else if (shard.state == ServiceState::kDiverged &&
+             (shard.IsActiveOn(node.id) || has_inactive_copy)) {
     loss =
         "each write that it lacks or cannot repeat is lost, and so are the other copies' versions "
         "of the rows that differ; running workers keep those files as .quarantined";
