@@ -42,6 +42,40 @@ bool ChangesKey(const TargetTable& table, const Change& change) {
           EncodeKey(table, change.old_row) != EncodeKey(table, GetNewRow(change)));
 }
 
+// The source describes a partitioned table with its root's replica identity, but sends the old
+// values of each partition's.
+bool LacksFullOldRow(const TargetTable& table, const Change& change) {
+  return change.kind == Kind::kUpdate && table.source->has_full_identity && change.old_row.empty();
+}
+
+constexpr const char* kPartitionHint =
+    "each partition of the source needs the replica identity of its root";
+
+// Fails unless `change`, an UPDATE or DELETE, has the values that identify its row.
+Status CheckIdentity(const TargetTable& table, const Change& change) {
+  const SourceTable& source = *table.source;
+  if (!source.omitted_identity_name.empty() && !table.has_unique_key) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "table {}: the source's UPDATE or DELETE lacks the generated column \"{}\" of "
+                     "its replica identity",
+                     table.quoted_name, source.omitted_identity_name);
+  }
+  if (table.key_indexes.empty() && (!source.has_full_identity || (change.kind == Kind::kUpdate &&
+                                                                  table.has_unsubscribed_child))) {
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "table {} needs a primary key for the source's UPDATE or DELETE",
+                     table.quoted_name);
+  }
+  for (const size_t index : table.key_indexes) {
+    if (change.old_row.empty() || change.old_row[index].kind != Field::Kind::kNull) continue;
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "table {}: the source's UPDATE or DELETE has no old value of the key column "
+                     "\"{}\"; {}",
+                     table.quoted_name, source.column_names[index], kPartitionHint);
+  }
+  return {};
+}
+
 // The merged changes of one table, in the order of their first changes.
 class TableChanges {
  public:
@@ -58,8 +92,8 @@ class TableChanges {
     }
     MergedRow& row = rows_[entry->second];
     if (kind == Kind::kDelete) {
-      // The key is the target's own, so the source may have had an older row with it.
-      if (std::exchange(row.is_new, false) && table_->source->has_full_identity)
+      // Unless the key is unique in the source, that may have had an older row with it.
+      if (std::exchange(row.is_new, false) && !table_->source->has_unique_identity)
         transient_rows_.push_back(row.values);
       row.kind = kind;
     } else if ((kind == Kind::kInsert) != (row.kind == Kind::kDelete)) {
@@ -150,21 +184,16 @@ Status ChangeApplier::AddTable(const SourceTablePtr& source) {
 bool ChangeApplier::CanMerge(const Change& change) const {
   if (change.kind == Kind::kTruncate) return false;
   const TargetTable& table = GetTable(change);
+  if (change.kind == Kind::kInsert) return true;
+  if (table.has_ambiguous_key || LacksFullOldRow(table, change)) return false;
   return change.kind == Kind::kDelete ? table.has_canonical_key : !ChangesKey(table, change);
 }
 
 Status ChangeApplier::Apply(std::span<const Change> changes) {
   for (const Change& change : changes) {
     for (const SourceTablePtr& source : change.tables) RETURN_IF_ERROR(AddTable(source));
-    const TargetTable& table = GetTable(change);
-    if ((change.kind == Kind::kUpdate || change.kind == Kind::kDelete) &&
-        table.key_indexes.empty() &&
-        (!table.source->has_full_identity ||
-         (change.kind == Kind::kUpdate && table.has_unsubscribed_child))) {
-      return MakeError(sqlstate::kObjectNotInPrerequisiteState,
-                       "table {} needs a primary key for the source's UPDATE or DELETE",
-                       table.quoted_name);
-    }
+    if (change.kind == Kind::kUpdate || change.kind == Kind::kDelete)
+      RETURN_IF_ERROR(CheckIdentity(GetTable(change), change));
   }
   while (!changes.empty()) {
     // A table's columns may differ between its descriptions, so a run has one for each table.
@@ -185,7 +214,13 @@ Status ChangeApplier::Apply(std::span<const Change> changes) {
 Status ChangeApplier::ApplyAlone(const Change& change) {
   const TargetTable& table = GetTable(change);
   if (change.kind == Kind::kUpdate) {
-    return table.AddNameToError(UpdateRow(client_, table, change.old_row, GetNewRow(change)));
+    const Tuple new_row = GetNewRow(change);
+    const Status status = table.AddNameToError(
+        UpdateRow(client_, table, change.old_row.empty() ? new_row : change.old_row, new_row));
+    if (!status.HasCode(sqlstate::kNoDataFound) || !LacksFullOldRow(table, change)) return status;
+    Error error = status.error();
+    error.message += fmt::format(", and has no old values; {}", kPartitionHint);
+    return error;
   }
   if (change.kind == Kind::kDelete) {
     return table.AddNameToError(DeleteRows(client_, table, std::array{&change.old_row}));

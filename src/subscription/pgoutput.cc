@@ -17,6 +17,19 @@ void AppendUint64(uint64_t value, std::string* output) {
   for (int shift = 56; shift >= 0; shift -= 8) output->push_back(static_cast<char>(value >> shift));
 }
 
+void MatchIdentity(const SourceKeyMap& keys, SourceTable* table) {
+  const auto entry = keys.find({table->schema_name, table->name});
+  if (entry == keys.end() || table->has_full_identity) return;
+  std::vector<std::string> names;
+  names.reserve(table->identity_indexes.size());
+  for (const size_t index : table->identity_indexes) names.push_back(table->column_names[index]);
+  for (const SourceKey& key : entry->second) {
+    if (key.sent_column_names != names || table->has_unique_identity) continue;
+    table->omitted_identity_name = key.generated_column_name;
+    table->has_unique_identity = key.generated_column_name.empty();
+  }
+}
+
 }  // namespace
 
 // A read past the end returns zeros, and clears is_valid().
@@ -162,8 +175,11 @@ void StreamDecoder::DecodeRelation(Reader& reader) {
   for (size_t index = 0; index < column_count && reader.is_valid(); ++index) {
     if ((reader.ReadInteger(1) & 1) != 0) table->identity_indexes.push_back(index);
     table->column_names.push_back(reader.ReadString());
-    reader.ReadBytes(4 + 4);  // The type and its modifier.
+    types::Type& type = table->column_types.emplace_back();
+    type.oid = reader.ReadInteger(4);
+    type.typmod = static_cast<int32_t>(reader.ReadInteger(4));
   }
+  MatchIdentity(keys_, table.get());
   tables_[id] = std::move(table);
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "types/type.h"
 
 // PostgreSQL's streaming replication protocol, with version 1 of pgoutput's messages in text.
 namespace kintsugi::subscription {
@@ -18,12 +19,25 @@ using Lsn = uint64_t;
 std::string FormatLsn(Lsn lsn);
 Result<Lsn> ParseLsn(std::string_view text);
 
+// A primary key or replica identity in the source's catalog.
+struct SourceKey {
+  std::vector<std::string> sent_column_names;  // In the table's order.
+  std::string generated_column_name;           // pgoutput omits it. Empty if the key has none.
+};
+// By the names of the schema and the table.
+using SourceKeyMap = std::map<std::pair<std::string, std::string>, std::vector<SourceKey>>;
+
 struct SourceTable {
   std::string schema_name;
   std::string name;
   std::vector<std::string> column_names;
+  std::vector<types::Type> column_types;  // Only a stream has them.
   std::vector<size_t> identity_indexes;
   bool has_full_identity = false;
+  // Whether `identity_indexes` were a whole key of the source's catalog when the stream began.
+  bool has_unique_identity = false;
+  // Not empty if they were a key only together with this generated column.
+  std::string omitted_identity_name;
 };
 using SourceTablePtr = std::shared_ptr<const SourceTable>;
 
@@ -49,6 +63,8 @@ struct Change {
 // The state that a stream's messages have built.
 class StreamDecoder {
  public:
+  explicit StreamDecoder(SourceKeyMap keys = {}) : keys_(std::move(keys)) {}
+
   // Appends the change of `message`, a CopyData payload, if it has one.
   Status Decode(std::string_view message, std::vector<Change>* changes);
 
@@ -68,6 +84,7 @@ class StreamDecoder {
   void DecodeRelation(Reader& reader);
   Result<SourceTablePtr> FindTable(Reader& reader) const;
 
+  SourceKeyMap keys_;
   std::map<uint32_t, SourceTablePtr> tables_;
   bool is_in_transaction_ = false;
   Lsn complete_lsn_ = 0;

@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 #include <numeric>
+#include <set>
 #include <tuple>
 #include <unordered_map>
 
@@ -31,15 +32,25 @@ class ParameterList {
     return fmt::format("${}", values_.size());
   }
 
-  // "($1,$2),($3,$4)".
-  std::string AddRows(TupleList rows, std::span<const size_t> indexes) {
+  // "($1,$2),($3,$4)". `casts` is empty, or has a suffix for each field of a row.
+  std::string AddRows(TupleList rows, std::span<const size_t> indexes,
+                      std::span<const std::string> casts = {}) {
     std::string list;
     for (const Tuple* row : rows) {
       list += list.empty() ? "(" : ",(";
-      for (const size_t index : indexes) list += Add((*row)[index]) + ',';
+      for (const size_t index : indexes) {
+        list += Add((*row)[index]);
+        if (!casts.empty()) list += casts[index];
+        list += ',';
+      }
       list.back() = ')';
     }
     return list;
+  }
+
+  // The keys of `rows`, as the table stores them.
+  std::string AddKeys(const TargetTable& table, TupleList rows) {
+    return AddRows(rows, table.key_indexes, table.rounding_casts);
   }
 
   std::span<const char* const> values() const { return values_; }
@@ -90,7 +101,7 @@ Result<QueryResult> QueryByKeys(BlockingClient& client, const TargetTable& table
   const std::vector<size_t>& key = table.key_indexes;
   return QueryInParts(client, rows, key.size(), [&](TupleList part, ParameterList& values) {
     return fmt::format("{} FROM {} WHERE ({}) IN ({}){}", command, table.quoted_name,
-                       QuoteColumns(table, key), values.AddRows(part, key), suffix);
+                       QuoteColumns(table, key), values.AddKeys(table, part), suffix);
   });
 }
 
@@ -104,8 +115,7 @@ Status AssignColumns(BlockingClient& client, const TargetTable& table, TupleList
   const std::string key_names = QuoteColumns(table, table.key_indexes);
   const auto render = [&](TupleList part, ParameterList& values) {
     std::vector<std::string> keys, assignments;
-    for (const Tuple* row : part)
-      keys.push_back(values.AddRows(std::array{row}, table.key_indexes));
+    for (const Tuple* row : part) keys.push_back(values.AddKeys(table, std::array{row}));
     for (const size_t index : indexes) {
       std::string branches;
       for (size_t row_index = 0; row_index < part.size(); ++row_index) {
@@ -149,7 +159,7 @@ std::string RenderExactMatch(const TargetTable& table, const Tuple& row, size_t 
                              ParameterList& parameters) {
   const std::string name = QuoteName(table.source->column_names[index]);
   if (row[index].kind == Field::Kind::kNull) return name + " IS NULL";
-  const std::string value = parameters.Add(row[index]);
+  const std::string value = parameters.Add(row[index]) + table.rounding_casts[index];
   const std::string equality = name + " = " + value;
   if (table.is_canonical[index]) return equality;
   // The equality selects the shard, and coalesce() gives the parameter the column's type.
@@ -161,7 +171,7 @@ std::string RenderExactMatch(const TargetTable& table, const Tuple& row, size_t 
 std::string RenderKeyMatch(const TargetTable& table, const Tuple& row, ParameterList& parameters) {
   if (!table.key_indexes.empty()) {
     return fmt::format("({}) = {}", QuoteColumns(table, table.key_indexes),
-                       parameters.AddRows(std::array{&row}, table.key_indexes));
+                       parameters.AddKeys(table, std::array{&row}));
   }
   std::string condition = "true";
   for (size_t index = 0; index < row.size(); ++index) {
@@ -289,6 +299,22 @@ std::string DescribeRow(const TargetTable& table, const Tuple& row) {
   return fmt::format("Key ({})=({}).", QuoteColumns(table, indexes), fmt::join(values, ", "));
 }
 
+// The key is unique only in the source. A total count would let a missing key hide a duplicate one.
+Status DeleteRowsByNonUniqueKey(BlockingClient& client, const TargetTable& table, TupleList rows) {
+  ASSIGN_OR_RETURN(const QueryResult deleted,
+                   QueryByKeys(client, table, rows, "DELETE",
+                               " RETURNING " + QuoteColumns(table, table.key_indexes)));
+  const std::set<std::vector<std::string>> keys(deleted.rows.begin(), deleted.rows.end());
+  if (keys.size() == deleted.rows.size() && keys.size() <= rows.size()) return {};
+  if (rows.size() > 1) {
+    return MakeError(sqlstate::kNoDataFound, "a DELETE matches several rows with one key");
+  }
+  return Error{
+      .sqlstate = std::string(sqlstate::kNoDataFound),
+      .message = fmt::format("a DELETE matches {} rows instead of one", deleted.rows.size()),
+      .detail = DescribeRow(table, *rows[0])};
+}
+
 // No condition selects only some of several equal rows, so the others are inserted again.
 Status DeleteRowsWithoutKey(BlockingClient& client, const TargetTable& table, TupleList rows) {
   const auto is_less = [](const Tuple& left, const Tuple& right) {
@@ -395,7 +421,13 @@ Status ReplaceRows(BlockingClient& client, const TargetTable& table, TupleList r
 Status UpdateRow(BlockingClient& client, const TargetTable& table, const Tuple& old_row,
                  const Tuple& new_row) {
   uint64_t count = 0;
-  if (!table.key_indexes.empty()) {
+  if (table.has_ambiguous_key) {
+    // AssignValues also matches the new fixed values, which may be those of another row.
+    ASSIGN_OR_RETURN(const QueryResult found,
+                     QueryByKeys(client, table, std::array{&old_row}, "SELECT count(*)"));
+    count = std::stoull(found.rows.at(0).at(0));
+  }
+  if (!table.key_indexes.empty() && count <= 1) {
     ASSIGN_OR_RETURN(count, AssignValues(client, table, old_row, new_row));
   }
   // A deletion would run the wrong action of a foreign key.
@@ -423,6 +455,7 @@ Status CheckKeysAreAbsent(BlockingClient& client, const TargetTable& table, Tupl
 Status DeleteRows(BlockingClient& client, const TargetTable& table, TupleList rows) {
   if (rows.empty()) return {};
   if (table.key_indexes.empty()) return DeleteRowsWithoutKey(client, table, rows);
+  if (!table.has_unique_key) return DeleteRowsByNonUniqueKey(client, table, rows);
   return QueryByKeys(client, table, rows, "DELETE").status();
 }
 

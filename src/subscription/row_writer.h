@@ -25,8 +25,8 @@ Status UpdateRow(BlockingClient& client, const TargetTable& table, const Tuple& 
 // Fails with P0002 if the table has the key of one of `rows`.
 Status CheckKeysAreAbsent(BlockingClient& client, const TargetTable& table, TupleList rows);
 
-// A key may be missing, since its insert may have been merged. Without a key, it deletes one equal
-// row for each of `rows`, or fails with P0002.
+// A key may be missing, since its insert may have been merged. Fails with P0002 if several rows
+// have one key. Without a key, it deletes one equal row for each of `rows`, or fails with P0002.
 Status DeleteRows(BlockingClient& client, const TargetTable& table, TupleList rows);
 
 bool HasAllValues(const Tuple& row);

@@ -30,6 +30,14 @@ constexpr const char* kColumnQuery = R"(
     WHERE coalesce(j -> 'attnames' ? attname, true)
     GROUP BY 1, 2, 3, 4, attnum ORDER BY 1, 2, attnum)";
 
+// One row for each column of a primary key or replica identity.
+constexpr const char* kKeyQuery = R"(
+    SELECT nspname, relname, indexrelid, attname, attgenerated
+    FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_namespace n ON n.oid = relnamespace
+    JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+    WHERE (indisprimary OR indisreplident) AND nspname NOT IN ('pg_catalog', 'pg_toast')
+    ORDER BY indexrelid, attnum)";
+
 // Returns a row unless the table's name and the files of its partitions are as in the snapshot.
 // Queries of pg_class use the snapshot, whereas regclass and the two functions use the latest
 // catalog.
@@ -100,6 +108,23 @@ Result<std::vector<PublishedTable>> Source::ListTables() {
     tables.push_back({std::make_shared<SourceTable>(std::move(table)), std::move(query)});
   }
   return tables;
+}
+
+Result<SourceKeyMap> Source::ListKeys() {
+  ASSIGN_OR_RETURN(const QueryResult columns, client_.Execute(kKeyQuery));
+  SourceKeyMap keys;
+  for (auto row = columns.rows.begin(); row != columns.rows.end();) {
+    const std::vector<std::string>& first = *row;
+    SourceKey& key = keys[{first.at(0), first.at(1)}].emplace_back();
+    for (; row != columns.rows.end() && row->at(2) == first.at(2); ++row) {
+      if (row->at(4).empty()) {
+        key.sent_column_names.push_back(row->at(3));
+      } else {
+        key.generated_column_name = row->at(3);
+      }
+    }
+  }
+  return keys;
 }
 
 Status Source::CreateSlot() {

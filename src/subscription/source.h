@@ -24,6 +24,7 @@ class Source {
 
   // Fails with 42704 if a publication does not exist.
   Result<std::vector<PublishedTable>> ListTables();
+  Result<SourceKeyMap> ListKeys();
   Status CreateSlot();
   // Succeeds if the slot does not exist. Fails with 55006 if it keeps a stream, or may belong to
   // the cluster from which this one was restored.

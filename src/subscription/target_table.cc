@@ -32,6 +32,26 @@ bool HasCanonicalText(types::Oid type) {
              type) > 0;
 }
 
+// The casts to other types with a modifier would truncate a value that an assignment refuses.
+bool MayRound(types::Type source_type, types::Type type) {
+  namespace oid = types::oid;
+  if (type.typmod < 0 || type == source_type) return false;
+  const types::Oid element_oid = types::GetElementType(type.oid);
+  return std::ranges::count(std::array{oid::kNumeric, oid::kTimestamp, oid::kTimestamptz,
+                                       oid::kTime, oid::kInterval},
+                            element_oid == oid::kInvalid ? type.oid : element_oid) > 0;
+}
+
+// Whether different values of the source may be equal here, such as two timestamps of one date.
+bool MayLosePrecision(types::Type source_type, types::Type type) {
+  namespace oid = types::oid;
+  constexpr types::Oid kFirstUserOid = 16384;
+  if (MayRound(source_type, type)) return true;
+  return source_type.oid != type.oid && source_type.oid < kFirstUserOid && type.oid != oid::kText &&
+         type.oid != oid::kVarchar &&
+         std::ranges::count(std::array{oid::kInt2, oid::kInt4, oid::kInt8}, source_type.oid) == 0;
+}
+
 // Returns the sorted source columns of a unique index, or none unless they identify every row.
 std::vector<size_t> ListKeyIndexes(const catalog::Table& table, const catalog::Index& index,
                                    const SourceTable& source) {
@@ -72,6 +92,7 @@ Result<TargetTable> TargetTable::Resolve(const catalog::Catalog& catalog, uint32
   for (const catalog::Constraint& key : table->constraints()) {
     if (key.referenced_table_id() != 0) target.parent_ids.push_back(key.referenced_table_id());
   }
+  std::vector<bool> loses_precision;
   for (size_t index = 0; index < source->column_names.size(); ++index) {
     const catalog::Column* column = catalog::FindColumn(*table, source->column_names[index]);
     if (column == nullptr) {
@@ -79,6 +100,12 @@ Result<TargetTable> TargetTable::Resolve(const catalog::Catalog& catalog, uint32
                        source->name, source->column_names[index]);
     }
     target.is_canonical.push_back(HasCanonicalText(column->type_oid()));
+    const types::Type type{column->type_oid(), column->type_modifier()};
+    const types::Type source_type =
+        source->column_types.empty() ? type : source->column_types[index];
+    target.rounding_casts.emplace_back();
+    if (MayRound(source_type, type)) target.rounding_casts.back() = "::" + types::FormatType(type);
+    loses_precision.push_back(MayLosePrecision(source_type, type));
     if (column->identity() == catalog::IDENTITY_ALWAYS ||
         (table->kind() == catalog::TABLE_DISTRIBUTED &&
          column->id() == table->distribution_column_id())) {
@@ -95,11 +122,14 @@ Result<TargetTable> TargetTable::Resolve(const catalog::Catalog& catalog, uint32
     }
     target.has_unique_key |= !key.empty() && key == target.key_indexes;
   }
+  target.has_ambiguous_key =
+      !target.key_indexes.empty() && !target.has_unique_key && !source->has_unique_identity;
   target.can_replace_rows =
       target.has_unique_key && !target.has_unsubscribed_child &&
       std::ranges::none_of(table->constraints(), &catalog::Constraint::is_not_valid);
-  target.has_canonical_key = std::ranges::all_of(
-      target.key_indexes, [&](size_t index) -> bool { return target.is_canonical[index]; });
+  target.has_canonical_key = std::ranges::all_of(target.key_indexes, [&](size_t index) {
+    return target.is_canonical[index] && !loses_precision[index];
+  });
   for (const catalog::Column& column : table->columns()) {
     if (!column.has_generation()) target.stored_column_names.push_back(column.name());
   }

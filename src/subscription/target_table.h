@@ -24,9 +24,13 @@ struct TargetTable {
   std::vector<size_t> key_indexes;
   // Whether the subscriber has a unique index of exactly the key.
   bool has_unique_key = false;
-  // Whether equal keys have equal text, unlike 1.0 and 1.00.
+  // Whether neither side is known to keep the key unique. Each change then counts its rows.
+  bool has_ambiguous_key = false;
+  // Whether keys that are equal here have equal text in the source, unlike 1.0 and 1.00.
   bool has_canonical_key = false;
-  std::vector<bool> is_canonical;                // Likewise for the values of each column.
+  std::vector<bool> is_canonical;  // Likewise for the values of each column.
+  // For each column "::type" if it may round the source's values, and otherwise "".
+  std::vector<std::string> rounding_casts;
   std::vector<std::string> stored_column_names;  // The subscriber's, except generated ones.
   // No UPDATE may assign these: the distribution column, and GENERATED ALWAYS identities.
   std::vector<size_t> fixed_indexes;

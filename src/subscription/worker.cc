@@ -147,8 +147,9 @@ class Worker::Thread {
                        subscription_.slot_name(), FormatLsn(*slot_lsn),
                        FormatLsn(target.progress().lsn));
     }
+    ASSIGN_OR_RETURN(SourceKeyMap keys, source.ListKeys());
     RETURN_IF_ERROR(source.StartStream(target.progress().lsn));
-    return FollowStream(source.client(), target);
+    return FollowStream(source.client(), std::move(keys), target);
   }
 
   Status WriteBatch(Batch& batch, Target& target) {
@@ -160,8 +161,8 @@ class Worker::Thread {
   }
 
   // A commit has all the source's transactions that have arrived during the previous one.
-  Status FollowStream(BlockingClient& stream, Target& target) {
-    StreamDecoder decoder;
+  Status FollowStream(BlockingClient& stream, SourceKeyMap keys, Target& target) {
+    StreamDecoder decoder(std::move(keys));
     Batch batch;
     size_t batch_limit_bytes = kMinBatchSizeBytes;
     absl::Time receipt_time = absl::Now();
