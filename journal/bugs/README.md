@@ -467,7 +467,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A GIN build over large arrays aborted a worker](gin-build-aborts-worker.md)
 - [An interrupted restore of incomplete shards left their global indexes valid](interrupted-restore-keeps-global-index.md)
 - [With five voters, a primary that lost its links to the other coordinators stopped both of them](isolated-primary-keeps-majority.md)
-- [A restore whose coordinator is killed delays retention by an hour (open)](killed-restore-leaves-pin.md)
+- [A restore whose coordinator was killed delayed retention by an hour](killed-restore-leaves-pin.md)
 - [A new column with a default of 20 MB aborted both workers, also after a restart](large-default-aborts-workers.md)
 - [One large row of a publisher aborted each primary in turn](large-source-row-aborts-primaries.md)
 - [After a declared loss of metadata, a new enum label took over the rows of a lost one](lost-enum-value-is-reused.md)
@@ -479,8 +479,17 @@ The testers were models. The ids are labels by which these files refer to each o
 - [Beside a voter with a slow disk, a dead primary's locks last over 10 s (open)](slow-voter-delays-lock-release.md)
 - [A subscription lost a row that the source inserted before it deleted the old one](subscription-merges-duplicate-with-delete.md)
 - [An update accepted an unchanged, partly NULL key of a `MATCH FULL` foreign key](match-full-unchecked-on-update.md)
-- [A `SKIP LOCKED` claim returns no row while thousands are free (open)](restarted-claim-locks-shard.md)
+- [A `SKIP LOCKED` claim returns no row while thousands are free (partly open)](restarted-claim-locks-shard.md)
 - [A starved primary marks running workers down (open)](starved-primary-marks-workers-down.md)
 - [A slow primary's handover split the votes, and the election took over a second](transfer-splits-the-votes.md)
 - [A long check of a deferred key failed with `no such table` beside many tables](deferred-check-lacks-its-tables.md)
-- [A damaged last placement waits for former ones that do not restore it (open)](repair-waits-for-useless-placement.md)
+- [A damaged last placement waited for former ones that could not restore it](repair-waits-for-useless-placement.md)
+- [`accept_data_loss` lost a witness's writes if that witness was down for a moment](accepted-loss-skips-witness-that-is-down.md)
+- [A cutover test failed when the primary's successor had stopped too](cutover-test-finds-successor.md)
+- [Workers that started with old disks overwrote log segments of the backup](old-disks-overwrite-backup.md)
+- [Statements got `55000` just after an election, for workers that had long restarted](outage-counts-time-without-primary.md)
+- [The remedy for former voters' old disks emptied a cluster that had recovered](remedy-empties-current-voters.md)
+- [A restore to a time before an accepted loss returned the shard as it was after it](restore-uses-chain-after-loss.md)
+- [A test of a request's timeout raced with the primary's handover](schema-wait-test-races-handover.md)
+- [A migration whose coordinator was paused got `XX000` instead of `40001`](table-copy-outlives-its-job.md)
+- [An interrupted compilation destroyed temporaries after the end of their lifetime](temporary-destroyed-after-its-lifetime.md)
