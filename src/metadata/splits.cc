@@ -62,6 +62,30 @@ bool HoldsPlainTables(const Snapshot& snapshot, const Shard& shard) {
                             &catalog::Database::plain_colocation_id) != 0;
 }
 
+Status CheckShardIsUndisputed(const Shard& shard) {
+  if (shard.disputed_until_epoch != UINT64_MAX) return {};
+  return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                   "cannot copy the rows of shard {}, because its placements differ: choose the "
+                   "right one, and call kintsugi.verify_placements()",
+                   shard.id);
+}
+
+Status CheckShardIsVerified(const Snapshot& snapshot, const Shard& shard) {
+  if (!shard.members.HasFollower()) return {};
+  for (const Member& placement : shard.members.placements()) {
+    const rpc::WorkerFaults* faults = snapshot.observations.faults.Find(placement.node_id);
+    if (faults == nullptr ||
+        std::ranges::count(faults->unverified_shard_ids(), uint32_t{shard.id}) == 0) {
+      continue;
+    }
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "cannot copy the rows of shard {}, because its placements have not been "
+                     "compared since the upgrade: wait, or call kintsugi.verify_placements()",
+                     shard.id);
+  }
+  return {};
+}
+
 Status CheckShardMaySplit(const Snapshot& snapshot, const Shard& shard) {
   const auto make_error = [&](std::string_view code, std::string_view reason) {
     return MakeError(code, "cannot split shard {}: {}", shard.id, reason);
@@ -78,6 +102,7 @@ Status CheckShardMaySplit(const Snapshot& snapshot, const Shard& shard) {
   if (shard.IsBlocked()) {
     return make_error(sqlstate::kObjectNotInPrerequisiteState, "it is unavailable");
   }
+  RETURN_IF_ERROR(CheckShardIsUndisputed(shard));
   if (!shard.HasAllPlacements() && (shard.members.HasWitness() || shard.former_node_ids[0] != 0)) {
     return make_error(sqlstate::kObjectNotInPrerequisiteState, "one of its placements is inactive");
   }
@@ -114,7 +139,7 @@ Status CheckSplitIsIntact(const Snapshot& snapshot, const Split& split) {
                           [&](ShardId id) { return has_changed(id, 1); })) {
     return make_error("its placements changed");
   }
-  return {};
+  return CheckShardIsUndisputed(*snapshot.FindShard(split.shard_id));
 }
 
 void AddSplitFields(const Snapshot& snapshot, const Shard& shard, rpc::ShardConfig& config) {

@@ -5,6 +5,7 @@ import pytest
 
 from harness import wait_until
 from test_backup import query_with_timeout, start_backup
+from test_replaced_files import revert_page
 from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, accept_data_loss,
                               convert_to_version_0_4, create_shard, get_shard_path,
                               list_active_nodes, list_copy_targets, start_pair, trim_log,
@@ -77,3 +78,34 @@ def test_a_diverged_shard_can_be_restored_from_a_backup(start_cluster, tmp_path)
     assert cluster.query_value(SUM_QUERY) in (2 * ROW_COUNT, 12 * ROW_COUNT)
     cluster.wait_for_redundancy()
     assert cluster.query_value("SELECT bool_and(is_consistent) FROM kintsugi.verify_placements()")
+
+
+VERIFY_QUERY = "SELECT bool_and(is_consistent) FROM kintsugi.verify_placements()"
+
+
+def test_a_disputed_shard_is_not_split(start_cluster):
+    cluster, shard_id, _, _ = start_with_reverted_page(start_cluster, "leader")
+    assert not cluster.query_value(VERIFY_QUERY)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="placements differ"):
+        cluster.query("SELECT kintsugi.split_shard(%s)", [shard_id])
+    assert not cluster.query_value(VERIFY_QUERY)
+
+
+def test_a_table_of_a_disputed_shard_is_not_distributed(start_cluster):
+    cluster = start_pair(start_cluster, log_retention_bytes=1 << 20, failure_timeout_ms=20000)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, amount int, content text);"
+                  "CREATE TABLE kinds (id int PRIMARY KEY); INSERT INTO kinds VALUES (1)")
+    cluster.query("INSERT INTO items SELECT n, 1, repeat(md5(n::text), 25) "
+                  f"FROM generate_series(1, {ROW_COUNT}) n")
+    cluster.wait_for_redundancy()
+    shard_id = cluster.query_value("SELECT shard_id FROM kintsugi.shards")
+    names = list_active_nodes(cluster, shard_id)
+    revert_page(cluster, shard_id, names[0])
+    cluster.start_node(*names)
+    assert not cluster.query_value(VERIFY_QUERY)
+    for sql in ("SELECT create_distributed_table('items', 'id')",
+                "SELECT create_reference_table('kinds')",
+                "SELECT create_distributed_table('kinds', 'id'); INSERT INTO kinds VALUES (2)"):
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="placements differ"):
+            cluster.query(sql)
+    assert not cluster.query_value(VERIFY_QUERY)

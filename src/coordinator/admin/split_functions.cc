@@ -50,7 +50,9 @@ Result<metadata::SplitRequest> ChooseRound(const Snapshot& snapshot, const Shard
     if (round.split_count == kMaxWorkerRoundSplitCount ||
         (round.split_count != 0 && size_bytes > kMaxWorkerRoundBytes))
       continue;
-    if (const Status status = metadata::CheckShardMaySplit(snapshot, shard); !status.ok()) {
+    Status status = metadata::CheckShardMaySplit(snapshot, shard);
+    if (status.ok()) status = metadata::CheckShardIsVerified(snapshot, shard);
+    if (!status.ok()) {
       if (obstacle.ok()) obstacle = status;
       continue;
     }
@@ -128,6 +130,10 @@ Task<Result<ShardMap>> RunSplits(AdminCall& call, ColocationId group_id, SplitPl
     if (splits.empty()) {
       CO_RETURN_IF_ERROR(co_await WaitUntilVisibleEverywhere(call));
       co_return map;
+    }
+    // Only an operator ends a dispute, so it is not retried.
+    for (const PlannedSplit& split : splits) {
+      CO_RETURN_IF_ERROR(metadata::CheckShardIsUndisputed(*snapshot->FindShard(split.shard_id)));
     }
     Result<metadata::SplitRequest> request = ChooseRound(*snapshot, map, splits);
     Status status = request.status();

@@ -7,6 +7,7 @@
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
 #include "io/long_work.h"
+#include "metadata/splits.h"
 #include "sql/ddl/shard_schema.h"
 #include "sql/ddl/sqlite_text.h"
 #include "sql/ddl/staged_tables.h"
@@ -341,6 +342,8 @@ Task<Status> TableCopier::CopyShardRows(ColocationId source_group_id, catalog::T
     // Only a plain table moves, and its group has one shard.
     const ShardId shard_id = context_.service.ListShards(source_group_id).at(0);
     CO_ASSIGN_OR_RETURN(rows, co_await context_.shards.Read(shard_id, std::move(read)));
+    const metadata::Shard* shard = context_.service.metadata().snapshot()->FindShard(shard_id);
+    if (shard != nullptr) CO_RETURN_IF_ERROR(metadata::CheckShardIsUndisputed(*shard));
   }
   if (target.kind() == catalog::TABLE_REFERENCE)
     co_return references_.AddReferenceRows(target, rows);

@@ -7,6 +7,7 @@
 
 #include "common/probe.h"
 #include "coordinator/reference/rows.h"
+#include "metadata/splits.h"
 #include "types/hash.h"
 #include "types/row.h"
 
@@ -28,12 +29,21 @@ class TableCopy {
 
   Task<Status> Run() {
     for (const ShardId shard_id : service_.ListShards(move_.source_colocation_id)) {
+      CO_RETURN_IF_ERROR(CheckSource(shard_id));
       CO_RETURN_IF_ERROR(co_await CopyShard(shard_id));
+      CO_RETURN_IF_ERROR(CheckSource(shard_id));
     }
     co_return co_await Flush();
   }
 
  private:
+  // A table that leaves its group is dropped on all placements of the source shard.
+  Status CheckSource(ShardId shard_id) const {
+    const metadata::Shard* shard = service_.metadata().snapshot()->FindShard(shard_id);
+    if (shard == nullptr || move_.source_colocation_id == move_.colocation_id) return {};
+    return metadata::CheckShardIsUndisputed(*shard);
+  }
+
   Task<Status> CopyShard(ShardId shard_id) {
     rpc::Statement read;
     size_t row_limit = kFirstReadRowCount;

@@ -79,6 +79,32 @@ TEST_F(SplitTest, PendingCommitGetsTheNewShardCount) {
   EXPECT_EQ(catalog::Catalog(data).FindGroup(kGroupId)->shard_count(), 2U);
 }
 
+TEST_F(SplitTest, DisputeAbandonsItAndPreventsAnother) {
+  const Command completion = MakeProposal(kParentId, /*completes_split=*/true);
+  Command command;
+  command.mutable_placement_verdict()->set_shard_id(kParentId);
+  Apply(command);
+  Apply(completion);
+  EXPECT_THAT(ListShards(), ElementsAre(kParentId));
+  EXPECT_EQ(state().splits.Find(kParentId)->sqlstate, sqlstate::kObjectNotInPrerequisiteState);
+  EXPECT_TRUE(CheckShardMaySplit(state(), GetShard(kParentId))
+                  .HasCode(sqlstate::kObjectNotInPrerequisiteState));
+  command.mutable_placement_verdict()->set_epoch(GetShard(kParentId).epoch);
+  command.mutable_placement_verdict()->set_is_consistent(true);
+  Apply(command);
+  EXPECT_TRUE(CheckShardMaySplit(state(), GetShard(kParentId)).ok());
+}
+
+TEST_F(SplitTest, ShardIsUnverifiedWhileAnyPlacementReportsIt) {
+  State reported = state();
+  const Shard& shard = GetShard(kParentId);
+  EXPECT_TRUE(CheckShardIsVerified(reported, shard).ok());
+  reported.observations.faults.Edit(shard.members.successor().node_id)
+      .add_unverified_shard_ids(kParentId);
+  EXPECT_TRUE(
+      CheckShardIsVerified(reported, shard).HasCode(sqlstate::kObjectNotInPrerequisiteState));
+}
+
 TEST_F(SplitTest, NewEpochOfChildVoidsCompletionAndResumesParent) {
   const Command completion = MakeProposal(kParentId, /*completes_split=*/true);
   const Epoch epoch = GetShard(kParentId).epoch;
