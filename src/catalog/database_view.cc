@@ -5,6 +5,19 @@
 #include <utility>
 
 namespace kintsugi::catalog {
+namespace {
+
+// A domain's check is validated only if `rule`, and each other hidden check that applies it, is.
+void MarkDomainCheckNotValid(const Table& table, const Constraint& rule, Definitions& view) {
+  const auto column = std::ranges::find(table.columns(), rule.column_ids(0), &Column::id);
+  if (column == table.columns().end() || view.types.Find(column->domain_id()) == nullptr) return;
+  for (Constraint& check :
+       *view.types.Edit(column->domain_id())->mutable_domain()->mutable_checks()) {
+    if (check.name() == rule.domain_rule().check_name()) check.set_is_not_valid(true);
+  }
+}
+
+}  // namespace
 
 std::optional<Definitions> MakeDatabaseView(const Definitions& definitions,
                                             DatabaseId database_id) {
@@ -42,7 +55,11 @@ std::optional<Definitions> MakeDatabaseView(const Definitions& definitions,
       if (!index.is_null_guard()) *table->add_indexes() = index;
     }
     for (const Constraint& constraint : std::exchange(*table->mutable_constraints(), {})) {
-      if (!constraint.has_domain_rule()) *table->add_constraints() = constraint;
+      if (!constraint.has_domain_rule()) {
+        *table->add_constraints() = constraint;
+      } else if (constraint.is_not_valid()) {
+        MarkDomainCheckNotValid(*table, constraint, view);
+      }
     }
     for (Column& column : *table->mutable_columns()) {
       if (column.has_domain_default()) column.clear_default_value();

@@ -105,13 +105,48 @@ void MarkConstraintsNotValid(catalog::CatalogData& data) {
   }
 }
 
+// Lost entries may have dropped or rebuilt an index, so that later writes have not maintained it.
+void MarkGlobalIndexesInvalid(catalog::CatalogData& data) {
+  for (catalog::Table& table : *data.mutable_tables()) {
+    for (catalog::Index& index : *table.mutable_indexes()) {
+      if (index.has_global()) index.mutable_global()->set_state(catalog::GlobalIndex::INVALID);
+    }
+  }
+}
+
+// Lost entries may have disabled one, after which the source's changes must not replace rows.
+void DisableSubscriptions(catalog::CatalogData& data) {
+  for (catalog::Subscription& subscription : *data.mutable_subscriptions()) {
+    subscription.set_is_enabled(false);
+  }
+}
+
+void ApplyLossToCatalog(catalog::CatalogData& data) {
+  MarkConstraintsNotValid(data);
+  // The catalogs of releases before 0.7 have neither, so their commands replay as before.
+  MarkGlobalIndexesInvalid(data);
+  DisableSubscriptions(data);
+}
+
 }  // namespace
+
+bool HasExpiryRule(const catalog::CatalogData& data) {
+  const auto has_rule = [](const catalog::Table& table) {
+    return table.has_expiry() || table.has_pending_expiry();
+  };
+  const auto publishes_rule = [](const catalog::SchemaJob& job) {
+    catalog::CatalogData pending;
+    return pending.ParseFromString(job.commit().catalog()) && HasExpiryRule(pending);
+  };
+  return std::ranges::any_of(data.tables(), has_rule) ||
+         std::ranges::any_of(data.schema_jobs(), publishes_rule);
+}
 
 void MarkEntriesLost(State& state, bool edits_pending_catalogs) {
   catalog::CatalogData data = state.catalog->data();
   data.set_version(data.version() + 1);
-  MarkConstraintsNotValid(data);
-  if (edits_pending_catalogs) catalog::EditPendingCatalogs(data, MarkConstraintsNotValid);
+  ApplyLossToCatalog(data);
+  if (edits_pending_catalogs) catalog::EditPendingCatalogs(data, ApplyLossToCatalog);
   state.catalog = std::make_shared<const catalog::Catalog>(std::move(data));
   state.loss_recovery.set_has_lost_entries(true);
 }
@@ -147,6 +182,9 @@ State MakeNextGeneration(const State& previous, LogIndex index) {
   state.index = index;
   if (previous.catalog->version() == 0) return state;
   AdvanceCatalog(previous, state);
+  // A lost entry may have withdrawn a rule or paused expiry. The evidence of that can arrive after
+  // the first delete, so the pause does not wait for it.
+  state.is_expiry_paused |= HasExpiryRule(state.catalog->data());
   state.reference_version = index;
   state.last_shard_id = state.last_shard_id + kSkippedIdCount;
   state.last_repair_id = state.last_repair_id + kSkippedIdCount;

@@ -13,6 +13,10 @@ inline constexpr int64_t kSkippedSequenceValueCount = 1 << 22;
 // and assumes nothing that they could have changed. Deterministic.
 State MakeNextGeneration(const State& previous, LogIndex index);
 
+// Whether expiry can start without another statement that names it. That includes a suspended rule,
+// and one that a pending commit will publish.
+bool HasExpiryRule(const catalog::CatalogData& data);
+
 // Call it once it is known that the current generation lacks committed entries.
 void MarkEntriesLost(State& state, bool edits_pending_catalogs);
 // Likewise if those may have advanced a sequence by more than kSkippedSequenceValueCount.

@@ -276,6 +276,9 @@ void ReplicatedLog::StartGenerationIfDue() {
     next = MakeNextGeneration(
         next, consensus::GetGenerationStart(consensus::GetGeneration(next.index) + 1));
   }
+  if (next.is_expiry_paused) {
+    LOG_WARNING("expiry is paused: check the rules, and call kintsugi.resume_expiry()");
+  }
   raft_.StartGeneration(std::make_shared<const std::string>(StateMachine::Serialize(next)));
   ScheduleWork();
 }

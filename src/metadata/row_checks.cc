@@ -38,6 +38,10 @@ rpc::RowCheck MakeRowCheck(const catalog::Table& table) {
   for (const catalog::Column& column : table.columns()) {
     const std::string name = catalog::GetPhysicalColumnName(column.id());
     if (column.is_not_null()) branches += fmt::format("WHEN {} IS NULL THEN 1 ", name);
+    if (column.has_generation()) {
+      branches += fmt::format("WHEN ({}) IS NOT {} COLLATE BINARY THEN 1 ",
+                              column.generation().sql(), name);
+    }
     const std::string narrowed = types::RenderCast(name, GetWidestType(column.type_oid()),
                                                    {column.type_oid(), column.type_modifier()},
                                                    types::CoercionContext::kExplicit);

@@ -7,6 +7,7 @@
 #include "common/probe.h"
 #include "common/shrinkable_limit.h"
 #include "replication/replay.h"
+#include "storage/execution/schema_reversal.h"
 #include "storage/execution/sqlite_connection.h"
 #include "types/hash.h"
 #include "types/row.h"
@@ -15,6 +16,13 @@ namespace kintsugi::shard {
 namespace {
 
 const ShrinkableLimit<uint64_t> kCopyBatchBytes("split.copy_batch_bytes", 192 << 10, 256);
+
+storage::RowImage ProjectRow(const storage::RowImage& row, std::span<const size_t> column_indexes) {
+  storage::RowImage projected{.row_id = row.row_id};
+  if (!row.exists()) return projected;
+  for (const size_t index : column_indexes) projected.values.push_back(row.values[index]);
+  return projected;
+}
 
 }  // namespace
 
@@ -102,7 +110,32 @@ Status RowRouter::AddChange(const storage::RowChange& change) {
   if (!child.resolver)
     child.resolver = std::make_unique<storage::ChangeResolver>(database_->connection());
   ++child.change_count;
-  return child.resolver->AddChange(change);
+  ASSIGN_OR_RETURN(const storage::TableLayout* layout, change.GetLayout());
+  const Projection& projection = GetProjection(*layout);
+  if (projection.source_indexes.size() == layout->column_names.size()) {
+    return child.resolver->AddChange(*layout, change);
+  }
+  storage::RowChange projected = change;
+  projected.old_row = ProjectRow(change.old_row, projection.source_indexes);
+  projected.new_row = ProjectRow(change.new_row, projection.source_indexes);
+  return child.resolver->AddChange(projection.layout, projected);
+}
+
+const RowRouter::Projection& RowRouter::GetProjection(const storage::TableLayout& source) {
+  const auto [entry, is_new] = projections_.try_emplace(source.name);
+  Projection& projection = entry->second;
+  if (!is_new) return projection;
+  projection.layout.name = source.name;
+  for (size_t index = 0; index < source.column_names.size(); ++index) {
+    if (storage::IsLostColumnName(source.column_names[index])) continue;
+    projection.layout.column_names.push_back(source.column_names[index]);
+    projection.source_indexes.push_back(index);
+  }
+  for (const int index : source.key_indexes) {
+    projection.layout.key_indexes.push_back(
+        static_cast<int>(projection.layout.FindColumnIndex(source.column_names[index])));
+  }
+  return projection;
 }
 
 Result<size_t> RowRouter::FindChildIndex(const storage::RowChange& change,

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "common/status.h"
@@ -50,10 +51,17 @@ class RowRouter final : private storage::RowChangeConsumer {
     int64_t change_count = 0;
   };
 
+  // The columns of a table that the children have too: all but those of lost schema changes.
+  struct Projection {
+    storage::TableLayout layout;
+    std::vector<size_t> source_indexes;  // For each column of `layout`, its index in the parent.
+  };
+
   Status Open();
   // Returns the size of the rows.
   Result<size_t> CopyTableRows();
   Status AddChange(const storage::RowChange& change) override;
+  const Projection& GetProjection(const storage::TableLayout& source);
   Result<size_t> FindChildIndex(const storage::RowChange& change,
                                 const storage::RowImage& row) const;
   Result<Imports> TakeImports();
@@ -63,6 +71,7 @@ class RowRouter final : private storage::RowChangeConsumer {
   const std::shared_ptr<const storage::ShardSnapshot> image_;
   std::atomic<bool> is_cancelled_ = false;
   absl::flat_hash_map<std::string_view, const rpc::SplitOrder::Table*> tables_;
+  absl::flat_hash_map<std::string, Projection> projections_;  // By table name.
   std::unique_ptr<storage::Database> database_;
   replication::ShardState state_;
   int table_index_ = 0;

@@ -18,7 +18,8 @@ using rpc::SchemaStep;
 constexpr std::string_view kSuspendedPrefix = "suspended_";
 // A lost TRUNCATE may have emptied only some of its shards. Ends by RowCheck.accepts_data_loss.
 constexpr std::string_view kTruncatedReason = "truncated";
-// Its rows violate the catalog's types or NOT NULL. Ends when an rpc::RowCheck passes.
+// Its rows violate the catalog's types, NOT NULL or generation expressions. Ends when an
+// rpc::RowCheck passes.
 constexpr std::string_view kInvalidReason = "invalid";
 // An index has failed on its rows. Ends when that index's placeholder is dropped.
 constexpr std::string_view kUnindexedReason = "unindexed";

@@ -134,7 +134,7 @@ Status AddIndex(const Relation& write, const catalog::Catalog& catalog, const ca
   if (state == GlobalIndex::INVALID && index.is_unique() && action.command != Command::kDelete) {
     return Error{.sqlstate = std::string(sqlstate::kObjectNotInPrerequisiteState),
                  .message = fmt::format("the unique global index \"{}\" is invalid, because a "
-                                        "shard has lost writes",
+                                        "shard or the metadata has lost writes",
                                         index.name()),
                  .hint = "Rebuild it with REINDEX INDEX."};
   }

@@ -138,3 +138,14 @@ def test_restored_cluster_expires_no_row_until_it_is_resumed(start_cluster, tmp_
     assert target.query_value("SELECT count(*) FROM events") == 1
     target.query("SELECT kintsugi.resume_expiry()")
     wait_until(lambda: not target.query("TABLE events"))
+
+
+def test_restored_cluster_pauses_a_suspended_expiry_rule(start_cluster, tmp_path):
+    source = start_cluster(**SMALL)
+    source.query("CREATE TABLE events (at timestamptz); CREATE INDEX events_at ON events (at);"
+                 "ALTER TABLE events SET (expire_column = at, expire_after = '1 second')")
+    source.query("DROP INDEX events_at")
+    start_backup(source, tmp_path)
+    target = start_cluster(**SMALL)
+    target.query("SELECT kintsugi.restore_cluster(%s)", [str(tmp_path)])
+    assert target.query_value("SELECT kintsugi.is_expiry_paused()")

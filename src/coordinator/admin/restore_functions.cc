@@ -15,6 +15,7 @@
 #include "coordinator/execution/shard_requests.h"
 #include "coordinator/schema/schema_service.h"
 #include "metadata/cluster_content.h"
+#include "metadata/generation.h"
 #include "metadata/placement.h"
 #include "metadata/shard_map_codec.h"
 #include "metadata/state_machine.h"
@@ -199,15 +200,6 @@ Task<Status> CheckConfirmations(backup::ArchiveHold& hold, std::string clock_war
   co_return Status();
 }
 
-// A pending commit publishes its catalog after the restore.
-bool HasExpiryRule(const catalog::CatalogData& data) {
-  return std::ranges::any_of(data.tables(), &catalog::Table::has_expiry) ||
-         std::ranges::any_of(data.schema_jobs(), [](const auto& job) {
-           catalog::CatalogData pending;
-           return pending.ParseFromString(job.commit().catalog()) && HasExpiryRule(pending);
-         });
-}
-
 Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   CO_ASSIGN_OR_RETURN(const std::string directory, ParseDirectory(call.arguments[0]));
   CO_RETURN_IF_ERROR(metadata::CheckClusterIsNew(*call.context.snapshot()));
@@ -239,7 +231,7 @@ Task<Result<RowBatch>> RestoreCluster(AdminCall call) {
   CO_RETURN_IF_ERROR(co_await CheckConfirmations(*hold, prepared.clock_warning,
                                                  call.arguments[2].integer() != 0,
                                                  call.arguments[4].integer() != 0));
-  restore.set_pauses_expiry(HasExpiryRule(prepared.content.catalog()));
+  restore.set_pauses_expiry(metadata::HasExpiryRule(prepared.content.catalog()));
   const metadata::SnapshotPtr snapshot = call.context.snapshot();
   const metadata::PlacementPolicy policy(*snapshot, call.context.config());
   for (const metadata::ClusterContent::Group& group : prepared.content.groups()) {

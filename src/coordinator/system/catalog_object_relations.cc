@@ -217,8 +217,8 @@ void ReadConstraints(const SystemContext& context, RowBuilder& rows) {
   for (const catalog::UserType& type : context.catalog.data().types()) {
     for (const catalog::Constraint& check : type.domain().checks()) {
       rows.Add({check.id(), check.name(), catalog::GetSchemaOid(type.schema_id()), "c", false,
-                false, true, 0, sql::GetTypeOid(type), 0, 0, " ", " ", " ", false, nullptr, nullptr,
-                check.check().source()});
+                false, !check.is_not_valid(), 0, sql::GetTypeOid(type), 0, 0, " ", " ", " ", false,
+                nullptr, nullptr, check.check().source()});
     }
   }
 }

@@ -103,6 +103,28 @@ Status ApplyDomainRules(Editor& editor, const catalog::UserType& type, catalog::
   return {};
 }
 
+// Makes the commit check the rows of each column whose rule `name` is not valid, as after lost
+// metadata. `name` is empty for NOT NULL.
+void ValidateDomainRule(Editor& editor, const catalog::UserType& type, const std::string& name) {
+  const auto needs_validation = [&](const catalog::Table& table, const catalog::Constraint& check) {
+    return check.is_not_valid() && check.has_domain_rule() &&
+           check.domain_rule().check_name() == name &&
+           catalog::FindColumn(table, check.column_ids(0))->domain_id() == type.id();
+  };
+  const auto has_such_check = [&](const catalog::Table& table) {
+    return std::ranges::any_of(table.constraints(),
+                               [&](const auto& check) { return needs_validation(table, check); });
+  };
+  for (catalog::Table* table : editor.data().tables.EditIf(has_such_check)) {
+    for (catalog::Constraint& check : *table->mutable_constraints()) {
+      if (!needs_validation(*table, check)) continue;
+      check.set_is_not_valid(false);
+      editor.SetCheckContext(check);
+      editor.RequireExecution(check.check().function_ids());
+    }
+  }
+}
+
 }  // namespace
 
 Status ApplyDomain(Editor& editor, catalog::Table* table, catalog::Column* column) {
@@ -164,6 +186,7 @@ Status AlterDomain(Editor& editor, const pg_query::AlterDomainStmt& statement) {
     if (statement.has_def()) RETURN_IF_ERROR(SetDomainDefault(editor, type, statement.def()));
   } else if (action == 'O' || action == 'N') {  // SET or DROP NOT NULL.
     domain.mutable_value()->set_is_not_null(action == 'O');
+    if (action == 'O') ValidateDomainRule(editor, *type, "");
   } else if (action == 'C') {  // ADD CONSTRAINT.
     RETURN_IF_ERROR(AddDomainCheck(editor, type, statement.def().constraint()));
   } else if (!HasCheck(*type, statement.name())) {
@@ -171,9 +194,11 @@ Status AlterDomain(Editor& editor, const pg_query::AlterDomainStmt& statement) {
         MakeError(sqlstate::kUndefinedObject, "constraint \"{}\" of domain \"{}\" does not exist",
                   statement.name(), type->name()),
         statement.missing_ok());
-  } else if (action == 'X') {  // DROP CONSTRAINT. VALIDATE has nothing to do.
+  } else if (action == 'X') {  // DROP CONSTRAINT.
     RemoveIf(domain.mutable_checks(),
              [&](const auto& check) { return check.name() == statement.name(); });
+  } else {  // VALIDATE CONSTRAINT.
+    ValidateDomainRule(editor, *type, statement.name());
   }
   return PropagateType(editor, *type);
 }

@@ -251,13 +251,23 @@ bool HasNewType(const catalog::Table& old_table, const catalog::Table& new_table
   });
 }
 
-// Serializes `table` without the nullable columns that `other` lacks.
+// Later writes leave the column's stored values stale, which matters if the change is lost.
+bool RemovesGeneration(const catalog::Table& old_table, const catalog::Table& new_table) {
+  return std::ranges::any_of(old_table.columns(), [&](const catalog::Column& column) {
+    if (!column.has_generation()) return false;
+    const catalog::Column* new_column = catalog::FindColumn(new_table, column.id());
+    return new_column == nullptr || !new_column->has_generation();
+  });
+}
+
+// Serializes `table` without the nullable, ungenerated columns that `other` lacks.
 std::string SerializeCommonDefinition(const catalog::Table& table, const catalog::Table& other) {
   catalog::Table common = table;
   common.clear_last_column_id();
   common.clear_columns();
   for (const catalog::Column& column : table.columns()) {
-    if (column.is_not_null() || catalog::FindColumn(other, column.id()) != nullptr) {
+    if (column.is_not_null() || column.has_generation() ||
+        catalog::FindColumn(other, column.id()) != nullptr) {
       *common.add_columns() = column;
     }
   }
@@ -444,7 +454,8 @@ std::map<ColocationId, rpc::SchemaSteps> GenerateMigrations(const catalog::Catal
   for (TableId id : table_ids) {
     const catalog::Table* old_table = old_catalog.FindTable(id);
     const catalog::Table* new_table = new_catalog.FindTable(id);
-    if (old_table != nullptr && new_table != nullptr && HasNewType(*old_table, *new_table) &&
+    if (old_table != nullptr && new_table != nullptr &&
+        (HasNewType(*old_table, *new_table) || RemovesGeneration(*old_table, *new_table)) &&
         new_catalog.FindGroup(new_table->colocation_id()) != nullptr) {
       migrations.try_emplace(new_table->colocation_id());
     }

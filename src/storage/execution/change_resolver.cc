@@ -27,26 +27,30 @@ void AppendInteger(int64_t value, std::string* output) {
 
 Status ChangeResolver::AddChange(const RowChange& change) {
   ASSIGN_OR_RETURN(const TableLayout* table, change.GetLayout());
-  TableStatements& statements = tables_[table->name];
+  return AddChange(*table, change);
+}
+
+Status ChangeResolver::AddChange(const TableLayout& table, const RowChange& change) {
+  TableStatements& statements = tables_[table.name];
   if (change.operation == SQLITE_UPDATE) ExtendAssignedColumns(change, statements);
 
   rpc::ResolvedStatements& resolved = *part_.mutable_resolved();
-  const Shape shape = GetShape(*table, change);
+  const Shape shape = GetShape(table, change);
   if (statements.sql_numbers[shape] == 0) {
-    resolved.add_sql(RenderStatement(*table, statements, shape));
+    resolved.add_sql(RenderStatement(table, statements, shape));
     statements.sql_numbers[shape] = resolved.sql_size();
   }
   std::string* output = resolved.mutable_executions();
   AppendInteger(statements.sql_numbers[shape] - 1, output);
-  if (table->key_indexes.empty()) {
+  if (table.key_indexes.empty()) {
     KINTSUGI_CHECK(change.old_row.row_id == change.new_row.row_id);
     AppendInteger(change.old_row.row_id, output);
   } else if (shape != kInsert) {
-    for (const int index : table->key_indexes)
+    for (const int index : table.key_indexes)
       types::AppendValue(change.old_row.values[index], output);
   }
   if (shape >= kUpdateByContent) {
-    ASSIGN_OR_RETURN(const int64_t hash, ReadRowHash(*table, change.old_row.row_id));
+    ASSIGN_OR_RETURN(const int64_t hash, ReadRowHash(table, change.old_row.row_id));
     AppendInteger(hash, output);
   }
   for (size_t index = 0; index < change.new_row.values.size(); ++index) {

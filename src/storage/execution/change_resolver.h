@@ -20,6 +20,9 @@ class ChangeResolver final : public RowChangeConsumer {
   explicit ChangeResolver(SqliteConnection& connection) : connection_(connection) {}
 
   Status AddChange(const RowChange& change) override;
+  // Uses only the columns of `table`, to which the values of `change` correspond. All changes of
+  // one table need the same layout.
+  Status AddChange(const TableLayout& table, const RowChange& change);
   Result<LoggedWrite> Finish();
   bool has_changes() const { return !tables_.empty(); }
   uint64_t GetTailBytes() const { return write_.tail ? write_.tail->bytes.size_bytes() : 0; }

@@ -153,7 +153,7 @@ Result<bool> ViolatesKey(Database& database, const std::string& name,
 void AddColumnRenames(const std::string& name, const TableDefinition& actual,
                       const TableDefinition& expected, rpc::SchemaSteps& steps) {
   for (const auto& [column_name, type] : actual.column_types) {
-    if (expected.column_types.contains(column_name) || column_name.starts_with(kLostColumnPrefix)) {
+    if (expected.column_types.contains(column_name) || IsLostColumnName(column_name)) {
       continue;
     }
     // If this id is lost again, the table has more columns.
@@ -205,6 +205,8 @@ Result<std::set<std::string>> QueryNames(Database& database, const std::string& 
 }
 
 }  // namespace
+
+bool IsLostColumnName(std::string_view name) { return name.starts_with(kLostColumnPrefix); }
 
 Result<bool> HasTable(Database& database, const std::string& name) {
   int code = SQLITE_OK;

@@ -35,6 +35,9 @@ Result<std::set<std::string>> ListTablesWithPlaceholderIndex(Database& database)
 // Whether PlanSchemaReversal has replaced the table `name`, and no step has dropped it since.
 Result<bool> IsTableLost(Database& database, const std::string& name);
 
+// Whether PlanSchemaReversal has given `name` to a column that the catalog lacks.
+bool IsLostColumnName(std::string_view name);
+
 inline std::string GetLostTableName(const std::string& name) { return "lost_" + name; }
 
 }  // namespace kintsugi::storage

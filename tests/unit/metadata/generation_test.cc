@@ -159,6 +159,39 @@ TEST_F(GenerationTest, PendingCommitSkipsIdsAndDistrustsItsTables) {
   EXPECT_TRUE(pending.tables(0).constraints(0).is_not_valid());
 }
 
+TEST_F(GenerationTest, OnlyRuleOfAnyCatalogPausesExpiry) {
+  State previous = state();
+  const LogIndex index = consensus::GetGenerationStart(1);
+  EXPECT_FALSE(MakeNextGeneration(previous, index).is_expiry_paused);
+  catalog::CatalogData pending;
+  pending.add_tables()->mutable_pending_expiry();
+  catalog::CatalogData data = previous.catalog->data();
+  data.add_schema_jobs()->mutable_commit()->set_catalog(pending.SerializeAsString());
+  previous.catalog = std::make_shared<const catalog::Catalog>(data);
+  EXPECT_TRUE(MakeNextGeneration(previous, index).is_expiry_paused);
+}
+
+TEST_F(GenerationTest, GlobalIndexIsInvalidOnlyAfterProvenLoss) {
+  State previous = state();
+  catalog::CatalogData data = previous.catalog->data();
+  catalog::Index& index = *data.mutable_tables(0)->add_indexes();
+  index.set_id(data.last_object_id() + 1);
+  index.mutable_global();
+  data.set_last_object_id(index.id());
+  const std::string stored_catalog = data.SerializeAsString();
+  data.add_schema_jobs()->mutable_commit()->set_catalog(stored_catalog);
+  previous.catalog = std::make_shared<const catalog::Catalog>(data);
+  const auto get_index_state = [](const catalog::CatalogData& source) {
+    return source.tables(0).indexes().rbegin()->global().state();
+  };
+  State next = MakeNextGeneration(previous, consensus::GetGenerationStart(1));
+  EXPECT_EQ(get_index_state(next.catalog->data()), catalog::GlobalIndex::VALID);
+  MarkEntriesLost(next, /*edits_pending_catalogs=*/true);
+  EXPECT_EQ(get_index_state(next.catalog->data()), catalog::GlobalIndex::INVALID);
+  ASSERT_TRUE(data.ParseFromString(next.catalog->data().schema_jobs(0).commit().catalog()));
+  EXPECT_EQ(get_index_state(data), catalog::GlobalIndex::INVALID);
+}
+
 TEST_F(GenerationTest, PositionOfForgottenSegmentIsNotLost) {
   const rpc::HistoryPosition position = state().history_position;
   for (uint64_t segment_id = 2; segment_id < 2000; ++segment_id) ApplyInSegment(segment_id);
