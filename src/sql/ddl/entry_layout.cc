@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/global_indexes.h"
+#include "catalog/names.h"
 #include "sql/ddl/index_plan.h"
 #include "sql/ddl/sqlite_text.h"
 
@@ -83,7 +84,7 @@ std::string RenderEntryLoad(const catalog::Table& table, const catalog::Index& i
   const std::string raise =
       RenderRaise({.sqlstate = std::string(sqlstate::kUniqueViolation),
                    .message = fmt::format("could not create unique index \"{}\"", index.name()),
-                   .table_name = table.name(),
+                   .table_name = catalog::GetFullName(table),
                    .constraint_name = index.name()},
                   RenderKeyDetail(entry_table, key_ids, RenderColumns(key_ids, "excluded."),
                                   " is duplicated."));

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "catalog/functions.h"
+#include "catalog/names.h"
 #include "coordinator/session/routines/interpreter.h"
 #include "sql/plpgsql/conditions.h"
 #include "types/row.h"
@@ -168,6 +169,7 @@ Task<Status> Interpreter::RunDiagnostics(const Statement& statement) {
     Datum item = Datum::MakeScalar(oid::kInt8, Value::Integer(static_cast<int64_t>(row_count_)));
     if (statement.is_stacked) {
       Error error = handled_error_.error();
+      error.table_name = catalog::SplitFullName(error.table_name).name;
       item = Datum::MakeScalar(oid::kText, Value::Text(GetErrorField(error, statement.names[i])));
     }
     const auto target = std::span(statement.targets).subspan(i, 1);
