@@ -50,3 +50,8 @@ So do functions other than `nextval` in a query without a `LIMIT`, which thus ru
 **Still open.** A reviewer, a model, compared 5,567 random queries with PostgreSQL: 487 had become right, and 6 seemed to have become wrong. They call a `STABLE` or `IMMUTABLE` PL/pgSQL function that is inlined, and so precedes the sort like any expression.
 PostgreSQL postpones it because of its cost of 100. We examined one: its plan had not changed, and the earlier version failed on it in another run. The outcome depends on the order in which the shards' rows arrive.
 No fix was tried. `test_inlined_function_is_not_evaluated_beyond_a_sorted_limit` is expected to fail.
+
+## Open: a loop's query
+
+A model that tested the clients left a `FOR ... IN query` loop at its second row, and got `22012` from the 60th. PostgreSQL fetches only a few rows ahead. `Interpreter::RunQueryLoop` runs the whole query first.
+No fix was tried: the query would have to stay open while the loop's statements write. `test_loop_does_not_evaluate_rows_far_beyond_its_exit` is expected to fail.

@@ -119,7 +119,8 @@ std::string RenderColumnDefault(ValueView value) {
                                  : std::to_string(value.integer());
     case StorageClass::kReal:
       if (std::isinf(value.real())) return value.real() < 0 ? "(-9e999)" : "9e999";
-      if (value == ValueView::Real(-0.0)) return "(-CAST('0' AS REAL))";
+      // The bytes of "-0". A text loses its sign in old rows, and a negation in new ones.
+      if (value == ValueView::Real(-0.0)) return "(CAST(x'2d30' AS REAL))";
       // Without the cast SQLite would read a whole number as an integer.
       return fmt::format("(CAST('{:.17e}' AS REAL))", value.real());
     case StorageClass::kText: {
