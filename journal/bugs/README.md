@@ -479,7 +479,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [Beside a voter with a slow disk, a dead primary's locks last over 10 s (open)](slow-voter-delays-lock-release.md)
 - [A subscription lost a row that the source inserted before it deleted the old one](subscription-merges-duplicate-with-delete.md)
 - [An update accepted an unchanged, partly NULL key of a `MATCH FULL` foreign key](match-full-unchecked-on-update.md)
-- [A `SKIP LOCKED` claim returns no row while thousands are free (partly open)](restarted-claim-locks-shard.md)
+- [A `SKIP LOCKED` claim returns no row while thousands are free (open)](restarted-claim-locks-shard.md)
 - [A starved primary marks running workers down (open)](starved-primary-marks-workers-down.md)
 - [A slow primary's handover split the votes, and the election took over a second](transfer-splits-the-votes.md)
 - [A long check of a deferred key failed with `no such table` beside many tables](deferred-check-lacks-its-tables.md)
@@ -493,3 +493,9 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A test of a request's timeout raced with the primary's handover](schema-wait-test-races-handover.md)
 - [A migration whose coordinator was paused got `XX000` instead of `40001`](table-copy-outlives-its-job.md)
 - [An interrupted compilation destroyed temporaries after the end of their lifetime](temporary-destroyed-after-its-lifetime.md)
+- [Lost changes of columns left stale generated values, and prevented splits](lost-column-changes.md)
+- [A global index and a domain's check stayed valid after lost metadata](lost-metadata-keeps-global-index-valid.md)
+- [Lost metadata brought back an expiry rule, which deleted rows](lost-metadata-revives-expiry.md)
+- [A split of a shard whose placements differ kept the leader's rows](split-hides-dispute.md)
+- [`kintsugi status` omits tables that are not served](status-omits-unserved-tables.md)
+- [A subscription's DELETE removed other rows than the source's, or none](subscription-deletes-other-rows.md)

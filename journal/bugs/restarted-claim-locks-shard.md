@@ -1,4 +1,4 @@
-# A `SKIP LOCKED` claim returns no row while thousands are free (partly open)
+# A `SKIP LOCKED` claim returns no row while thousands are free (open)
 
 **Found by** a tester, a model.
 
@@ -18,21 +18,12 @@ After two restarts the step locks the whole shard, and the other claims skip eve
 
 The first guessed wrongly that the claim's own step causes the restarts: two thirds came from the write's lock step. The second stops a queue beside any steady writer, which is worse.
 
-**Fix, for `clock_timestamp()`.** A shard already has a clock for checks and upserts: the time at which the coordinator sent the step, plus the step's lock waits. A claim's conditions now use it, so the claim is one write, without a snapshot or a lock step.
-No rule for locks or restarts has changed. The plan is that of a condition with `random()`. Unlike a [parameter](write-locks-unchanged-rows.md), this clock is current after a wait for a row.
-A plan of one step sends the statement's start instead, which is old in a procedure. So the coordinator also reads the clock once, and the later time counts.
+**A third attempt, which was undone.** Commit 27ad6960 let the shard evaluate `clock_timestamp()` in the claim of a plain table or of one key, so that no second lock step was needed. The shard's clock is the time at which the coordinator sent the step, plus its lock waits.
+Eight consumers of 40,000 rows then completed 1,610 claims in 3 s with none empty, against 25 with 2 empty, in one run each. Beside four writers, 7,707 claims had no double claim or lost update.
 
-It applies to an `UPDATE` or `DELETE` of a plain table or of one distribution key. A first version covered all tables, but a write without keys then locked whole shards, as any volatile condition makes it do.
+A tester of that fix, a model, showed that the clock could be seconds old. After all workers had been killed or paused for 3 s, a claim took a job that had expired 2.1 to 3.5 s earlier, in 4 of 4 runs. A request that was sent again also lost its lock wait.
+A fresh time for each dispatch would not help a request that is queued at a paused worker. A write under a false condition is worse than an empty claim, so we reverted it.
 
-**Cost.** All rows of such a claim are tested against one time, which lacks the request's time in transit and in the shard's queue. The locking query's own conditions already had one time.
+**Rejected**, by reasoning. The lock step could compare its outcome with the snapshot's. The claim's own lost races would still lead to the shard's lock, and without that lock a slow claim would starve beside fast ones.
 
-Eight closed-loop consumers of a plain table with 40,000 rows completed 25 claims in 3 s before, of which 2 were empty, and 1,610 after, with none empty. Each is one run on a busy machine. The former plan also sent the whole table to the coordinator.
-
-**Tests.** `test_concurrent_claims_with_a_clock_condition_get_rows` fails without the fix. `test_claim_condition_sees_the_clock_after_earlier_statements_and_waits` guards the clock.
-Beside four sessions that updated the next and other rows, 7,707 claims in six forms had no empty claim, double claim or lost update.
-
-## Still open
-
-Other conditions that need the coordinator, such as a catalog function of the row, keep the lock step. `test_concurrent_claims_with_a_coordinator_condition_get_rows` is expected to fail.
-
-The lock step could compare its outcome with the snapshot's, so that other rows' changes do not restart it. That was rejected by reasoning: the claim's own lost races would still lead to the shard's lock, and without that lock a slow claim would starve beside fast ones.
+**Test.** `test_concurrent_claims_with_a_coordinator_condition_get_rows` is expected to fail.

@@ -205,8 +205,7 @@ Result<Plan> PlanStatement(const BoundStatement& statement, StatementContext* co
   }
   std::vector<RelationPtr> early_reads;
   LockingQueryPlanner locking_queries(context, &distributor);
-  RETURN_IF_ERROR(locking_queries.DistributeQueries(
-      roots, /*is_merge=*/statement.merged_rows != nullptr, &early_reads));
+  RETURN_IF_ERROR(locking_queries.DistributeQueries(roots, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.GatherEarlyReads(root, &early_reads));
   for (Relation* root : roots) RETURN_IF_ERROR(distributor.Distribute(root));
   if (statement.merged_rows != nullptr) {

@@ -7,8 +7,6 @@ from contextlib import ExitStack
 import psycopg
 import pytest
 
-from background_session import open_sessions
-from harness import wait_until
 from open_bugs import expect_fixed, mark_open_bug
 from sql_outcomes import distribute_table, get_outcome
 
@@ -127,7 +125,7 @@ def test_claim_that_calls_a_function_does_not_wait(module_cluster):
     expect_fixed(outcome == 2, f"the claim got {outcome}")
 
 
-def list_failed_claims(cluster, kind, claim, claims_per_session=300):
+def list_failed_claims(cluster, kind, claim):
     """Runs `claim` in 8 sessions, and returns the outcomes that do not have 2 rows."""
     with cluster.connect() as session:
         session.execute("DROP TABLE IF EXISTS jobs, results")
@@ -140,7 +138,7 @@ def list_failed_claims(cluster, kind, claim, claims_per_session=300):
 
     def claim_jobs(consumer):
         with cluster.connect(consumer % 3) as session:
-            for _ in range(claims_per_session):
+            for _ in range(300):
                 if failures or time.monotonic() > deadline:
                     return
                 try:
@@ -156,52 +154,12 @@ def list_failed_claims(cluster, kind, claim, claims_per_session=300):
     return failures
 
 
-CLOCK_CONDITION = "clock_timestamp() > now() - (delay_s + 60) * interval '1 s'"
-
-
-@pytest.mark.parametrize("kind, claim_filter, join", [
-    ("p", "", "jobs.id = next.id"),
-    ("c", "AND queue_id = 1", "jobs.id = next.id AND jobs.queue_id = 1"),
-    ("c", "AND queue_id = 1", "jobs.id = next.id AND jobs.queue_id = next.queue_id")],
-    ids=["plain", "fixed-key", "joined-key"])
-def test_concurrent_claims_with_a_clock_condition_get_rows(module_cluster, kind, claim_filter,
-                                                           join):
-    claim = (f"WITH next AS (SELECT id, queue_id FROM jobs WHERE state = 0 {claim_filter} "
-             "ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) UPDATE jobs SET state = state + 1 "
-             f"FROM next WHERE {join} AND {CLOCK_CONDITION}")
-    assert list_failed_claims(module_cluster, kind, claim, claims_per_session=50) == []
-    assert module_cluster.query_value("SELECT max(state) FROM jobs") == 1
-    assert sum("Locks:" in line for (line,) in module_cluster.query(f"EXPLAIN {claim}")) == 1
-    module_cluster.assert_placements_match()
-
-
-def test_claim_condition_sees_the_clock_after_earlier_statements_and_waits(module_cluster):
-    claim = (f"WITH next AS ({CLAIM('AND id = 1')}) UPDATE jobs SET state = state + 1 FROM next "
-             "WHERE jobs.id = next.id + 1 AND clock_timestamp() > due_time")
-    with module_cluster.connect() as session:
-        create_queue(session, "p")
-        session.execute("ALTER TABLE jobs ADD due_time timestamptz DEFAULT '2000-01-01'")
-    with open_sessions(module_cluster, 2) as [holder, consumer]:
-        holder.execute("BEGIN; SELECT FROM jobs WHERE id = 2 FOR UPDATE")
-        outcome = consumer.start_statement(claim)
-        wait_until(lambda: module_cluster.query("SELECT 1 FROM pg_locks WHERE NOT granted"),
-                   description="the wait")
-        # now() precedes the claim, whose wait then lasts longer than the interval.
-        holder.execute("UPDATE jobs SET due_time = now() + interval '1 s' WHERE id = 2")
-        assert holder.execute("SELECT pg_sleep(1.2); COMMIT") == "COMMIT"
-        assert outcome.result(20) == "UPDATE 1"
-        assert consumer.execute(
-            "DO $$ BEGIN UPDATE jobs SET due_time = clock_timestamp() WHERE id = 2;"
-            f"PERFORM pg_sleep(0.1); {claim}; END $$") == "DO"
-    assert module_cluster.query_value("SELECT state FROM jobs WHERE id = 2") == 2
-
-
 @mark_open_bug("restarted-claim-locks-shard")
 def test_concurrent_claims_with_a_coordinator_condition_get_rows(module_cluster):
     failures = list_failed_claims(
         module_cluster, "p",
         f"WITH next AS ({CLAIM('ORDER BY id LIMIT 2')}) UPDATE jobs SET state = 1 FROM next "
-        "WHERE jobs.id = next.id AND format_type(23, delay_s) = 'integer'")
+        "WHERE jobs.id = next.id AND clock_timestamp() > now() - delay_s * interval '1 s'")
     expect_fixed(not failures, f"claims got {failures} instead of 2 rows")
 
 

@@ -4,7 +4,6 @@
 
 #include "sql/generator/access_paths.h"
 #include "sql/parser.h"
-#include "sql/planner/key_search.h"
 #include "sql/planner/lock_points.h"
 #include "sql/planner/locking_query_steps.h"
 #include "sql/planner/normalize.h"
@@ -100,12 +99,9 @@ bool FiltersByWideColumn(const Relation& step, const VariableSet& scan_ids,
   });
 }
 
-bool IsClockCall(const Expression& expression) {
-  return expression.kind == Expression::Kind::kHostCall && expression.text == "clock_timestamp";
-}
-
 ExpressionPtr ReadClockOnce(const ExpressionPtr& expression, StatementContext* context) {
-  if (IsClockCall(*expression)) return MakeSingleEvaluation(expression, context);
+  if (expression->kind == Expression::Kind::kHostCall && expression->text == "clock_timestamp")
+    return MakeSingleEvaluation(expression, context);
   if (expression->kind == Expression::Kind::kOnce) return expression;
   return MapArguments(
       expression, [&](const ExpressionPtr& argument) { return ReadClockOnce(argument, context); });
@@ -121,94 +117,16 @@ void ReadClockOnce(Relation* query, StatementContext* context) {
   }
 }
 
-// The built-in function returns the time at which the coordinator sent the step, plus the step's
-// lock waits. Only a plan of several steps sends that time, which the single evaluation ensures.
-ExpressionPtr UseStepClock(const ExpressionPtr& expression, StatementContext* context) {
-  if (expression->kind == Expression::Kind::kOnce) return expression;
-  if (!IsClockCall(*expression)) {
-    return MapArguments(
-        expression, [&](const ExpressionPtr& argument) { return UseStepClock(argument, context); });
-  }
-  const ExpressionPtr start_time = MakeSingleEvaluation(expression, context);
-  const ExpressionPtr step_time = MakeFunctionCall("clock_timestamp", {});
-  return MakeExpression(Expression::Kind::kCase, expression->type,
-                        {MakeOperatorCall("<", step_time, start_time), start_time, step_time});
-}
-
-// Whether a condition of `node` equates `variable` with an expression that satisfies `predicate`.
-bool HasEquality(const Relation& node, VariableId variable,
-                 const std::function<bool(const ExpressionPtr&)>& predicate) {
-  return std::ranges::any_of(node.conditions, [&](const ExpressionPtr& condition) {
-    if (!IsNativeEquality(*condition)) return false;
-    const ExpressionList& operands = condition->arguments;
-    return (GetHashedVariable(operands[0]) == variable && predicate(operands[1])) ||
-           (GetHashedVariable(operands[1]) == variable && predicate(operands[0]));
-  });
-}
-
-// Returns the variable of the distribution column, if `node` filters a scan by one value of it, or
-// 0.
-VariableId FindFixedKey(const Relation& node) {
-  const VariableId key = node.kind == Kind::kFilter ? FindLockedKey(node) : 0;
-  const auto is_fixed = [](const ExpressionPtr& value) {
-    return GetFreeVariables(*value).empty() && !IsVolatile(*value) && !ContainsSubquery(*value);
-  };
-  return key != 0 && HasEquality(node, key, is_fixed) ? key : 0;
-}
-
-// Whether `write` updates or deletes rows of a plain table or of one distribution key, and reads a
-// query with SKIP LOCKED. With a volatile condition, a write without keys would lock whole shards.
-bool IsSingleShardClaim(const Relation& write) {
-  if (!write.write || write.write->target_variables.empty() ||
-      !ContainsInAnyStep(write, &Relation::skips_locked_rows) ||
-      ContainsInAnyStep(write, PreventsRestart)) {
-    return false;
-  }
-  if (write.table->kind() != catalog::TABLE_DISTRIBUTED) return true;
-  const VariableId key =
-      write.write
-          ->target_variables[GetColumnIndex(*write.table, write.table->distribution_column_id())];
-  const auto claims_fixed_key = [](const Relation& node) {
-    return FindFixedKey(node) != 0 && node.children[0]->skips_locked_rows;
-  };
-  return ContainsInAnyStep(write, [&](const Relation& node) {
-    if (node.kind != Kind::kInnerJoin) return FindFixedKey(node) == key;
-    return std::ranges::any_of(node.children, [&](const RelationPtr& child) {
-      return ContainsInAnyStep(*child, claims_fixed_key) &&
-             HasEquality(node, key, [&](const ExpressionPtr& value) {
-               return GetOutputVariables(*child).contains(GetHashedVariable(value));
-             });
-    });
-  });
-}
-
 RelationPtr MakeGather(RelationPtr child) {
   return MakeRelation({.kind = Kind::kGather, .children = {std::move(child)}});
 }
 
 }  // namespace
 
-void LockingQueryPlanner::UseStepClockInClaims(const std::vector<Relation*>& roots) {
-  for (Relation* root : roots) {
-    for (Relation* write : ListRelations(root)) {
-      if (!IsSingleShardClaim(*write)) continue;
-      const VariableSet scan_ids = {write->write->target_variables[0]};
-      const auto scans_target = [&](const Relation& node) { return IsScanOf(node, scan_ids); };
-      for (Relation* node : ListRelations(write)) {
-        if (node->conditions.empty() || !ContainsInAnyStep(*node, scans_target)) continue;
-        for (ExpressionPtr& condition : node->conditions)
-          condition = UseStepClock(condition, context_);
-      }
-    }
-  }
-}
-
-Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& roots, bool is_merge,
+Status LockingQueryPlanner::DistributeQueries(const std::vector<Relation*>& roots,
                                               std::vector<RelationPtr>* reads) {
   const std::vector<LockPoint> points = ListLockPoints(roots, /*passes_routines=*/true);
   if (points.empty()) return {};
-  if (!is_merge && std::ranges::any_of(points, &LockPoint::SkipsLockedRows))
-    UseStepClockInClaims(roots);
   VariableSet written_ids;
   bool is_restartable = true;
   bool has_writes = false;

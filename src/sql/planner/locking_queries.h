@@ -20,8 +20,7 @@ class LockingQueryPlanner {
       : context_(context), distributor_(distributor) {}
 
   // Call it before anything else is distributed. See Distributor::GatherEarlyReads() for `reads`.
-  Status DistributeQueries(const std::vector<Relation*>& roots, bool is_merge,
-                           std::vector<RelationPtr>* reads);
+  Status DistributeQueries(const std::vector<Relation*>& roots, std::vector<RelationPtr>* reads);
   // Call it once the statement's `writes` are distributed. All of them get their rows from
   // `source`. If a later step than its scan evaluates its conditions, it then locks only the rows
   // that pass.
@@ -46,10 +45,6 @@ class LockingQueryPlanner {
     bool is_for_write = false;
   };
 
-  // Lets one shard evaluate clock_timestamp() in the conditions of an UPDATE or DELETE that reads a
-  // query with SKIP LOCKED, so that it needs no lock step. See
-  // journal/bugs/restarted-claim-locks-shard.md.
-  void UseStepClockInClaims(const std::vector<Relation*>& roots);
   // Replaces `result`, which is distributed, by the steps that read and then lock its rows.
   Status LockAfterReading(Relation* result, const VariableSet& scan_ids, bool is_for_write);
   // Locks the rows of `scan` that the step `result` has. Returns whether some of them are missing.
