@@ -9,6 +9,16 @@ After the runbook's `lost_coordinator` it returned 88 to 126 rows without an err
 
 **Fix.** A worker's counters for segments and inventories start at a random number below nine billion. The format of the names is unchanged.
 
-**Not done.** Workers still archive in the moment before the coordinators stop the cluster. If clients wrote in that moment, a restore to a time just after the snapshot could mix the two histories. That follows from reading, and was not shown.
+**That was not enough.** We guessed that what workers archive before the coordinators stop the cluster could harm only times just after the snapshot. A tester of the fix, a model, mounted the backup directory 5 s late, and wrote meanwhile.
+Epochs and LSNs repeat too, so with the current disks back, a restore of the latest point had 179 rows of the wrong history instead of 179 acknowledged ones. Without the late mount, 1 of 14 starts acknowledged a write.
 
-**Test.** `test_a_cluster_with_old_disks_keeps_the_backup_of_the_lost_history` fails without the fix.
+**Second fix.** Before its first write, a worker's process reads its node's last segment in each backup from the current one on. An earlier process has a lower incarnation, and applied no index beyond the one at which this process began.
+If the segment contradicts that, the worker archives nothing, and reports why. A declared loss begins a new backup, which ends that. The tester's script then gave the right rows, in one run of each of its two modes.
+
+**Rejected**, by reasoning. Comparing each shard's archived position with its log fails once the second history has as many entries, in equal epochs. Waiting for a coordinator's check needs a new message, also from coordinators other than the primary.
+
+**Cost.** One more read of a segment's headers at each start of a worker.
+
+**Open**, by reading. A worker that led no shard in the lost history has no such segment, and still archives what it leads in the second one.
+
+**Tests.** `test_a_cluster_with_old_disks_keeps_the_backup_of_the_lost_history` and `test_writes_on_old_disks_stay_out_of_the_backup` fail without their fixes.

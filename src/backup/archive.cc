@@ -288,6 +288,11 @@ uint64_t ParseLeadingNumber(std::string_view path) {
   return number;
 }
 
+uint64_t ParseIncarnation(std::string_view path) {
+  const std::string_view name = GetFileName(path);
+  return ParseLeadingNumber(name.substr(name.find('-') + 1));
+}
+
 uint64_t HashLeadership(ShardId shard_id, Epoch leader_epoch) {
   return storage::ComputeChecksum({reinterpret_cast<const char*>(&shard_id), sizeof(shard_id)},
                                   leader_epoch);

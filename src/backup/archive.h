@@ -128,6 +128,8 @@ inline bool IsSameArchive(const rpc::BackupSettings& left, const rpc::BackupSett
 std::string MakeSegmentName(uint64_t metadata_index, Incarnation incarnation, uint64_t sequence);
 // Returns the index in a segment's name, the shard id in an image's, or zero.
 uint64_t ParseLeadingNumber(std::string_view path);
+// Returns the incarnation in a segment's name.
+uint64_t ParseIncarnation(std::string_view path);
 
 // Their sum over a worker's shards is rpc::BackupReport::leadership_digest.
 uint64_t HashLeadership(ShardId shard_id, Epoch leader_epoch);

@@ -12,9 +12,9 @@ namespace kintsugi::backup {
 
 inline constexpr int64_t kHungDirectoryTimeoutSeconds = 5;
 
-// Replaces `current`, and logs the first of a series of errors.
+// Replaces `current`, and logs the first of a series of errors with one code.
 inline void SetArchiveStatus(Status status, Status& current) {
-  if (!status.ok() && current.ok()) {
+  if (!status.ok() && !current.HasCode(status.error().sqlstate)) {
     LOG_ERROR("cannot write the backup", "error", status.ToString());
   }
   current = std::move(status);

@@ -50,6 +50,18 @@ Result<std::map<ShardId, ShardPosition>> ReadFinalPositions(const Archive& archi
   return scanner.positions();
 }
 
+// Returns the highest metadata index that the segment's writer is known to have applied.
+Result<uint64_t> ReadLastIndex(const Archive& archive, const std::string& path) {
+  ASSIGN_OR_RETURN(RecordReader reader, RecordReader::Open(archive.file_system(), path));
+  uint64_t index = ParseLeadingNumber(path);
+  for (LogBatch batch;; index = std::max(index, batch.closed_index())) {
+    const Result<bool> has_batch = reader.ReadNext(batch);
+    if (has_batch.status().HasCode(sqlstate::kDataCorrupted)) return index;
+    RETURN_IF_ERROR(has_batch.status());
+    if (!*has_batch) return index;
+  }
+}
+
 }  // namespace
 
 Status LogSegmentWriter::WriteRound(std::vector<ShardIncrement>& increments,
@@ -170,6 +182,24 @@ Result<std::map<ShardId, ShardPosition>> FindPositions(const Archive& archive,
     }
   }
   return positions;
+}
+
+Status CheckSegmentsPrecede(const Archive& archive, BackupId first_backup_id, NodeId node_id,
+                            Incarnation incarnation, uint64_t first_index) {
+  RETURN_IF_ERROR(archive.CheckIdentity());
+  ASSIGN_OR_RETURN(const std::vector<BackupId> backup_ids, archive.ListBackups());
+  for (const BackupId backup_id : backup_ids) {
+    if (backup_id < first_backup_id) continue;
+    ASSIGN_OR_RETURN(const std::vector<std::string> paths,
+                     archive.ListFiles(backup_id, Archive::Section::kLog, {node_id}));
+    if (paths.empty()) continue;
+    ASSIGN_OR_RETURN(const uint64_t last_index, ReadLastIndex(archive, paths.back()));
+    if (last_index <= first_index && ParseIncarnation(paths.back()) < incarnation) continue;
+    return MakeError(sqlstate::kObjectNotInPrerequisiteState,
+                     "{} is later than this worker's start, so the cluster runs on old disks",
+                     paths.back());
+  }
+  return {};
 }
 
 }  // namespace kintsugi::backup

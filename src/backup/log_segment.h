@@ -90,4 +90,10 @@ Result<std::map<ShardId, ShardPosition>> FindPositions(const Archive& archive,
                                                        std::set<ShardId> shard_ids,
                                                        const std::vector<NodeId>& node_ids);
 
+// Fails with 55000 if the node's segments, in the backups from `first_backup_id` on, cannot precede
+// its process `incarnation`, which has written none and began at `first_index` of the metadata.
+// The whole cluster has then started with old disks, and its epochs and LSNs repeat.
+Status CheckSegmentsPrecede(const Archive& archive, BackupId first_backup_id, NodeId node_id,
+                            Incarnation incarnation, uint64_t first_index);
+
 }  // namespace kintsugi::backup

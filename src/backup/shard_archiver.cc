@@ -29,6 +29,7 @@ ShardArchiver::ShardArchiver(replication::Host& host, FileSystem& file_system,
 void ShardArchiver::HandleUpdate(const rpc::PrimaryMessage& update) {
   if (update.is_complete()) cluster_id_ = update.cluster_id();
   const uint64_t previous_index = std::exchange(metadata_index_, update.metadata_index());
+  if (first_index_ == 0) first_index_ = metadata_index_;
   if (update.has_backup_settings()) ApplySettings(update.backup_settings());
   if (clock_reporter_) clock_reporter_->HandleUpdate(update);
   std::set<ShardId> unlisted_shard_ids;
@@ -198,7 +199,8 @@ std::set<ShardId> ShardArchiver::ListUnarchivedShardIds() const {
 Task<> ShardArchiver::ArchiveLog() {
   for (int64_t pause_us = 0;;) {
     co_await Sleep(host_.loop(), pause_us);
-    Status status = co_await WriteFinalIncrements();
+    Status status = co_await CheckHistory();
+    if (status.ok()) status = co_await WriteFinalIncrements();
     if (status.ok()) status = co_await ResumeChains();
     pause_us = kRetryIntervalUs;
     if (status.ok()) {
@@ -209,6 +211,18 @@ Task<> ShardArchiver::ArchiveLog() {
     if (status.HasCode(sqlstate::kDataCorrupted)) ResetChains();
     SetArchiveStatus(status, log_status_);
   }
+}
+
+Task<Status> ShardArchiver::CheckHistory() {
+  if (is_history_checked_) co_return Status();
+  auto check = [archive = GetArchive(), backup_id = settings_.backup_id(),
+                node_id = host_.cluster().own_node_id,
+                incarnation = host_.cluster().own_incarnation, first_index = first_index_] {
+    return CheckSegmentsPrecede(archive, backup_id, node_id, incarnation, first_index);
+  };
+  const Status status = co_await RunArchiveJob(host_.loop(), std::move(check), log_status_);
+  is_history_checked_ = status.ok();
+  co_return status;
 }
 
 Task<Status> ShardArchiver::WriteFinalIncrements() {

@@ -52,6 +52,8 @@ class ShardArchiver {
 
   // The log: shard_archiver.cc.
   Task<> ArchiveLog();
+  // Succeeds once this process may write to the archive.
+  Task<Status> CheckHistory();
   Task<Status> WriteFinalIncrements();
   Task<Status> ResumeChains();
   // Returns whether committed entries are left.
@@ -74,6 +76,8 @@ class ShardArchiver {
 
   uint64_t cluster_id_ = 0;
   uint64_t metadata_index_ = 0;
+  uint64_t first_index_ = 0;  // The first metadata_index_ of this process.
+  bool is_history_checked_ = false;
   rpc::BackupSettings settings_;
   // The shards that this worker leads as of metadata_index_.
   std::map<ShardId, ChainPointer> chains_;

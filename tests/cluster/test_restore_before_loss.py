@@ -1,6 +1,7 @@
 """What a shard archives after a loss of writes does not stand for the time before that loss."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from psycopg import errors
@@ -82,3 +83,47 @@ def test_a_cluster_with_old_disks_keeps_the_backup_of_the_lost_history(start_clu
     wait_for_recovered_backup(source)
     assert [path for path, content in files.items() if path.read_bytes() != content] == []
     check_restore_needs_confirmation(start_cluster(**SMALL), directory, target_time, tables)
+
+
+def test_writes_on_old_disks_stay_out_of_the_backup(start_cluster, tmp_path):
+    source, directory = start_cluster(workers=1), tmp_path / "backups"
+    names = source.get_node_names()
+
+    def swap_disks():
+        for name in names:
+            (source.directory / name).rename(tmp_path / "swapped")
+            (tmp_path / name).rename(source.directory / name)
+            (tmp_path / "swapped").rename(tmp_path / name)
+
+    def read_log_sizes():
+        return {path: path.stat().st_size for path in directory.glob("[0-9]*/log/*/*")}
+
+    create_notes(source)
+    start_backup(source, directory)
+    source.stop()
+    for name in names:
+        shutil.copytree(source.directory / name, tmp_path / name)
+    source.start()
+    add_notes(source, 5)
+    for _ in range(2):
+        source.query("COMMENT ON TABLE notes IS 'later'")
+        wait_for_backup(source)
+    source.kill(*names)
+    sizes = read_log_sizes()
+    swap_disks()
+    # The coordinators cannot see that their disks are old until the directory is mounted.
+    directory.rename(tmp_path / "unmounted")
+    source.start()
+    add_notes(source, 10)
+    (tmp_path / "unmounted").rename(directory)
+    log_path = Path(source.get_node("worker-1")["log_file"])
+    wait_until(lambda: read_log_sizes() != sizes or "runs on old disks" in log_path.read_text())
+    assert read_log_sizes() == sizes
+    source.kill(*names)
+    swap_disks()
+    source.start()
+    add_notes(source, 1)
+    wait_for_recovered_backup(source)
+    target = start_cluster(**SMALL)
+    restore_cluster(target, directory)
+    assert dump_tables(target) == dump_tables(source)
