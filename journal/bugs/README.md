@@ -499,3 +499,6 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A split of a shard whose placements differ kept the leader's rows](split-hides-dispute.md)
 - [`kintsugi status` omits tables that are not served](status-omits-unserved-tables.md)
 - [A subscription's DELETE removed other rows than the source's, or none](subscription-deletes-other-rows.md)
+- [An added column's default of -0 became 0](added-default-loses-negative-zero.md)
+- [GET STACKED DIAGNOSTICS returned a table name with a NUL byte](diagnostics-table-name-has-nul.md)
+- [Open: some statements fail on tables of over 800 columns](steps-exceed-column-limit.md)
