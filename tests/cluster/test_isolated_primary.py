@@ -7,7 +7,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import BINARY, wait_until
 from routed_cluster import run_routed_cluster
 from routed_network import PARTITION, can_create_network, list_links
 from test_voters import list_voters
@@ -52,4 +52,6 @@ def test_a_primary_stays_if_the_other_coordinators_lack_most_workers():
             time.sleep(5)
             # A stall of the machine can start an ordinary election, so the role alone may change.
             log = Path(cluster.get_node(primary)["log_file"]).read_text()
-            assert "the other coordinators do not reach it" not in log
+            message = "the other coordinators do not reach it"
+            assert message not in log
+    assert message.encode() in Path(BINARY).read_bytes(), "the handover's message has changed"
