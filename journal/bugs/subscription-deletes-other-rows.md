@@ -18,8 +18,19 @@ A model that fixed these found more of the kind:
 **Rejected by reasoning.** Counting rows alone: if the target has expired the source's row, a prefix matches exactly one other. Checking only the target's keys misses a target without any.
 Refusing every update without an old row would stop subscriptions whose keys never change.
 
-**Cost.** One catalog query for each stream. Deletes by a rounded key, and those updates of a partition, are one statement each. Not measured.
+**Cost.** One catalog query for each stream. Deletes by a rounded key, and those updates of a partition, are one statement each. A tester of the fix, a model, measured 3,000 such deletes at 0.8 to 1.0 s instead of 0.13 to 0.25 s, also from `timestamp` to `timestamptz` and from `varchar` to `uuid`.
+
+That tester found three more faults, now fixed:
+
+- With `FULL` only on a root and equal primary keys, the fix had made an update of a missing row stop the subscription. Such updates are merged and upserted again.
+- If the source's key gained a generated column during a stream, an insert and a delete in one batch removed another row. The key of every such pair is now looked up, at one statement for 512 of them.
+- A domain over `timestamp` counted as lossless in a `date` key.
+
+**Open.** It also found these, and no fix was tried. Both have a test that is expected to fail.
+
+- If a partition's replica identity is another index than the root's key, an update of that key sends no old row, and the old row stays.
+- A `varchar(n)` key that has lost trailing spaces does not match the source's delete.
 
 **Limit.** A key with a generated column that the source adds during a stream is only checked by counting, until the next stream. So is one that the source has dropped before its changes are read.
 
-**Tests.** `tests/cluster/test_subscription_keys.py`. 28 of its 30 cases fail without the fix.
+**Tests.** `tests/cluster/test_subscription_keys.py`. 28 of its first 30 cases fail without the first fix.

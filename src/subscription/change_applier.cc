@@ -43,9 +43,12 @@ bool ChangesKey(const TargetTable& table, const Change& change) {
 }
 
 // The source describes a partitioned table with its root's replica identity, but sends the old
-// values of each partition's.
+// values of each partition's. That is the root's primary key by default, which has then not
+// changed.
 bool LacksFullOldRow(const TargetTable& table, const Change& change) {
-  return change.kind == Kind::kUpdate && table.source->has_full_identity && change.old_row.empty();
+  return change.kind == Kind::kUpdate && table.source->has_full_identity &&
+         change.old_row.empty() &&
+         (table.key_indexes.empty() || table.key_indexes != table.source->primary_key_indexes);
 }
 
 constexpr const char* kPartitionHint =
@@ -92,9 +95,8 @@ class TableChanges {
     }
     MergedRow& row = rows_[entry->second];
     if (kind == Kind::kDelete) {
-      // Unless the key is unique in the source, that may have had an older row with it.
-      if (std::exchange(row.is_new, false) && !table_->source->has_unique_identity)
-        transient_rows_.push_back(row.values);
+      // The source may have had an older row with this key: it may not be the source's whole key.
+      if (std::exchange(row.is_new, false)) transient_rows_.push_back(row.values);
       row.kind = kind;
     } else if ((kind == Kind::kInsert) != (row.kind == Kind::kDelete)) {
       return false;

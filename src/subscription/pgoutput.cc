@@ -17,9 +17,25 @@ void AppendUint64(uint64_t value, std::string* output) {
   for (int shift = 56; shift >= 0; shift -= 8) output->push_back(static_cast<char>(value >> shift));
 }
 
+// Returns none unless `table` has all columns of `key`.
+std::vector<size_t> ListKeyIndexes(const SourceKey& key, const SourceTable& table) {
+  if (!key.generated_column_name.empty()) return {};
+  std::vector<size_t> indexes;
+  for (const std::string& name : key.sent_column_names) {
+    const auto column = std::ranges::find(table.column_names, name);
+    if (column == table.column_names.end()) return {};
+    indexes.push_back(column - table.column_names.begin());
+  }
+  return indexes;
+}
+
 void MatchIdentity(const SourceKeyMap& keys, SourceTable* table) {
   const auto entry = keys.find({table->schema_name, table->name});
-  if (entry == keys.end() || table->has_full_identity) return;
+  if (entry == keys.end()) return;
+  if (table->has_full_identity) {
+    table->primary_key_indexes = ListKeyIndexes(entry->second.front(), *table);
+    return;
+  }
   std::vector<std::string> names;
   names.reserve(table->identity_indexes.size());
   for (const size_t index : table->identity_indexes) names.push_back(table->column_names[index]);

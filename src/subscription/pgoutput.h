@@ -34,6 +34,8 @@ struct SourceTable {
   std::vector<types::Type> column_types;  // Only a stream has them.
   std::vector<size_t> identity_indexes;
   bool has_full_identity = false;
+  // With `has_full_identity`: the whole primary key when the stream began, or none.
+  std::vector<size_t> primary_key_indexes;
   // Whether `identity_indexes` were a whole key of the source's catalog when the stream began.
   bool has_unique_identity = false;
   // Not empty if they were a key only together with this generated column.

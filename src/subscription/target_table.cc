@@ -46,9 +46,13 @@ bool MayRound(types::Type source_type, types::Type type) {
 bool MayLosePrecision(types::Type source_type, types::Type type) {
   namespace oid = types::oid;
   constexpr types::Oid kFirstUserOid = 16384;
-  if (MayRound(source_type, type)) return true;
-  return source_type.oid != type.oid && source_type.oid < kFirstUserOid && type.oid != oid::kText &&
-         type.oid != oid::kVarchar &&
+  constexpr int32_t kMaxTimePrecision = 6;
+  const bool is_timestamp = type.oid == oid::kTimestamp || type.oid == oid::kTimestamptz;
+  if (MayRound(source_type, type) && !(is_timestamp && type.typmod >= kMaxTimePrecision))
+    return true;
+  // The stream does not give the base type of a domain.
+  if (source_type.oid >= kFirstUserOid) return is_timestamp || type.oid == oid::kDate;
+  return source_type.oid != type.oid && type.oid != oid::kText && type.oid != oid::kVarchar &&
          std::ranges::count(std::array{oid::kInt2, oid::kInt4, oid::kInt8}, source_type.oid) == 0;
 }
 

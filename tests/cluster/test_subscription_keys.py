@@ -3,6 +3,7 @@
 import pytest
 
 from harness import wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from test_subscription_changes import distribute, link  # noqa: F401
 
 USERS = """CREATE TABLE users (tenant int, email text, region int NOT NULL DEFAULT 1,
@@ -26,13 +27,17 @@ def start_streaming(link, first_rows):  # noqa: F811
     wait_until(lambda: link.get_status("phase") == "streaming")
 
 
+def wait_for_changes_or_error(link):  # noqa: F811
+    end_lsn = link.query_source("SELECT pg_current_wal_lsn()")
+    wait_until(lambda: link.get_status("last_error") or link.query_source(
+        "SELECT %s::pg_lsn >= %s", link.get_status("latest_end_lsn"), end_lsn))
+
+
 def get_error_of_changes(link, table, changes):  # noqa: F811
     """Returns the subscription's error, after checking that `table` has kept its rows."""
     expected_rows = sorted(link.target.execute(f"TABLE {table}"))
     link.source.execute(changes)
-    end_lsn = link.query_source("SELECT pg_current_wal_lsn()")
-    wait_until(lambda: link.get_status("last_error") or link.query_source(
-        "SELECT %s::pg_lsn >= %s", link.get_status("latest_end_lsn"), end_lsn))
+    wait_for_changes_or_error(link)
     assert sorted(link.target.execute(f"TABLE {table}")) == expected_rows
     return wait_until(lambda: link.get_status("last_error"))
 
@@ -134,3 +139,61 @@ def test_a_partition_must_send_the_old_key(link, change):  # noqa: F811
     link.source.execute("UPDATE orders SET n = 1")
     link.assert_tables_match()
     assert "replica identity of its root" in get_error_of_changes(link, "orders", change)
+
+
+def test_a_key_that_gains_a_generated_column_deletes_no_other_row(link):  # noqa: F811
+    link.create_tables(USERS.format(", PRIMARY KEY (tenant)"))
+    start_streaming(link, "INSERT INTO users VALUES (1, 'Ann')")
+    link.source.execute("ALTER TABLE users DROP CONSTRAINT users_pkey, "
+                        "ADD PRIMARY KEY (tenant, login)")
+    assert get_error_of_changes(link, "users", """INSERT INTO users VALUES (1, 'Cy');
+        DELETE FROM users WHERE email = 'Cy'""")
+
+
+def test_a_domain_key_may_be_rounded(link):  # noqa: F811
+    link.source.execute("CREATE DOMAIN moment AS timestamp;"
+                        "CREATE TABLE days (day moment PRIMARY KEY)")
+    link.target.execute("CREATE TABLE days (day date PRIMARY KEY)")
+    link.subscribe()
+    wait_until(lambda: link.get_status("phase") == "streaming")
+    link.source.execute("INSERT INTO days VALUES ('2027-01-01 10:00'); DELETE FROM days;"
+                        "INSERT INTO days VALUES ('2027-01-01 11:00')")
+    link.wait_for_changes()
+    assert link.target.execute("SELECT day::text FROM days").fetchall() == [("2027-01-01",)]
+
+
+def create_partitioned_orders(link, identity):  # noqa: F811
+    link.source.execute(f"""
+        CREATE TABLE orders (id int PRIMARY KEY, n int NOT NULL) PARTITION BY RANGE (id);
+        CREATE TABLE all_orders PARTITION OF orders DEFAULT; {identity}""")
+    link.target.execute("CREATE TABLE orders (id int PRIMARY KEY, n int NOT NULL)")
+    start_streaming(link, "INSERT INTO orders VALUES (1, 1), (2, 2)")
+
+
+def test_a_partition_with_the_same_key_restores_a_missing_row(link):  # noqa: F811
+    create_partitioned_orders(link, "ALTER TABLE orders REPLICA IDENTITY FULL")
+    link.target.execute("DELETE FROM orders WHERE id = 1")
+    link.source.execute("UPDATE orders SET n = 3")
+    link.assert_tables_match()
+
+
+@mark_open_bug("subscription-deletes-other-rows", is_strict=True)
+def test_a_partition_with_another_identity_leaves_no_old_row(link):  # noqa: F811
+    create_partitioned_orders(link, "CREATE UNIQUE INDEX by_n ON all_orders (n);"
+                                    "ALTER TABLE all_orders REPLICA IDENTITY USING INDEX by_n")
+    link.source.execute("UPDATE orders SET id = 3 WHERE id = 1")
+    wait_for_changes_or_error(link)
+    expect_fixed(len(link.target.execute("TABLE orders").fetchall()) == 2, "the old row stays")
+
+
+@mark_open_bug("subscription-deletes-other-rows", is_strict=True)
+def test_a_key_that_lost_trailing_spaces_is_deleted(link):  # noqa: F811
+    link.source.execute("CREATE TABLE codes (code text PRIMARY KEY)")
+    link.target.execute("CREATE TABLE codes (code varchar(3) PRIMARY KEY)")
+    link.subscribe()
+    wait_until(lambda: link.get_status("phase") == "streaming")
+    link.source.execute("INSERT INTO codes VALUES ('ab    ')")
+    wait_until(lambda: link.target.execute("TABLE codes").fetchall())
+    link.source.execute("DELETE FROM codes")
+    wait_for_changes_or_error(link)
+    expect_fixed(not link.target.execute("TABLE codes").fetchall(), "the row stays")
