@@ -138,7 +138,8 @@ Task<Status> ShardRestorer::RestoreShard(ShardBuild build, Epoch epoch) {
   if (build.plan.closed_index < ordered->config().restore().min_closed_index()) {
     co_return MakeError(sqlstate::kDataCorrupted, "the backup has lost files since the request");
   }
-  build.will_be_continued = ordered->members().HasWitness();
+  build.will_be_continued =
+      ordered->members().HasWitness() || ordered->members().previous_witness().node_id != 0;
   const auto future = RunInBackground(
       host_.loop(), Lane::kArchive,
       [build = std::move(build), directory = directory_] { return BuildShard(build, directory); });

@@ -78,6 +78,12 @@ class Members {
   const Witness& witness() const { return witness_; }
   void set_witness(const Witness& witness) { witness_ = witness; }
 
+  // The last witness that was replaced or removed with entries that its successor may lack. It only
+  // keeps them: no commit waits for it, and its `min_position` is zero. Its node_id is 0 if there
+  // is none, and may be that of witness().
+  const Witness& previous_witness() const { return previous_witness_; }
+  void set_previous_witness(const Witness& witness) { previous_witness_ = witness; }
+
   bool HasWitness() const { return witness_.node_id != 0; }
   bool HasFollower() const { return placement_count_ > 1; }
   // Returns null unless the worker has an active placement.
@@ -102,6 +108,7 @@ class Members {
   std::array<Member, kMaxMemberCount> members_{};
   uint8_t placement_count_ = 0;
   Witness witness_;
+  Witness previous_witness_;
 };
 
 }  // namespace kintsugi

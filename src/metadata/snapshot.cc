@@ -128,8 +128,7 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard, const Member& p
   }
   if (shard.IsRestoring()) return node.name + " is restoring it from a backup";
   if (shard.IsDistrusted()) return node.name + " came back with an old or empty disk";
-  if (const Node* witness = FindNode(shard.members.witness().node_id);
-      placement.incarnation == 0 && witness != nullptr && !witness->is_up) {
+  if (const Node* witness = FindAwaitedWitness(shard)) {
     return fmt::format("{} waits for the witness {}, which is down", node.name, witness->name);
   }
   if (const std::string_view fault = GetPlacementFault(shard.id, node.id); !fault.empty()) {
@@ -161,6 +160,15 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard) const {
     if (std::ranges::count(reasons, reason) == 0) reasons.push_back(std::move(reason));
   }
   return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+const Node* Snapshot::FindAwaitedWitness(const Shard& shard) const {
+  if (shard.leader().incarnation != 0 || shard.IsBlocked()) return nullptr;
+  for (const Witness& witness : {shard.members.witness(), shard.members.previous_witness()}) {
+    const Node* node = FindNode(witness.node_id);
+    if (node != nullptr && !node->is_up) return node;
+  }
+  return nullptr;
 }
 
 bool Snapshot::NeedsRestore(const Shard& shard) const {

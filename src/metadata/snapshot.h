@@ -328,6 +328,9 @@ struct Snapshot {
 
   // Whether a restore has yet to rebuild `shard`, or to do so again because its worker has failed.
   bool NeedsRestore(const Shard& shard) const;
+  // Returns a witness that has gone down since an operator chose the leader, which has not resumed
+  // yet. Null if there is none.
+  const Node* FindAwaitedWitness(const Shard& shard) const;
 
   // The placements that `shard` will have once its repair or move, if any, is done.
   Members GetPlannedMembers(const Shard& shard) const;

@@ -133,6 +133,9 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
   const Shard* restored = state_.FindShard(restore.target().shard_id());
   Witness witness =
       restored != nullptr && restore.keeps_witness() ? restored->members.witness() : Witness();
+  const Witness previous_witness = restored != nullptr && restore.keeps_witness()
+                                       ? restored->members.previous_witness()
+                                       : Witness();
   // The damaged leader may be running, and no existing log reaches this position for a takeover.
   if (witness.node_id != 0 && restored->is_damaged) witness.min_position = {restored->epoch + 1, 0};
   if (restore.requires_rebuildable() && (restored == nullptr || !restored->is_rebuildable)) {
@@ -142,7 +145,8 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
   if (restore.is_redirection()) {
     // The end of an order raises the epoch, so this fails then.
     RETURN_IF_ERROR(AcceptLoss(restore.target()));
-    OrderRestore(restore.target().shard_id(), restore.target().node_id(), witness);
+    OrderRestore(restore.target().shard_id(), restore.target().node_id(), witness,
+                 previous_witness);
     return {};
   }
   rpc::RestoreOrder order = restore.order();
@@ -160,7 +164,7 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
   }
   RETURN_IF_ERROR(AcceptLoss(restore.target()));
   state_.restore_order = std::move(order);
-  OrderRestore(restore.target().shard_id(), restore.target().node_id(), witness);
+  OrderRestore(restore.target().shard_id(), restore.target().node_id(), witness, previous_witness);
   return {};
 }
 
@@ -181,9 +185,11 @@ void StateMachine::CompleteRestore(const RestoreCompletion& completion) {
 }
 
 // The worker's report ends the order, through AcceptLoss().
-void StateMachine::OrderRestore(ShardId shard_id, NodeId node_id, const Witness& witness) {
+void StateMachine::OrderRestore(ShardId shard_id, NodeId node_id, const Witness& witness,
+                                const Witness& previous_witness) {
   Members members = {Member{node_id, 0}};
   members.set_witness(witness);
+  members.set_previous_witness(previous_witness);
   SetPlacements(shard_id, members, "it is being restored from a backup");
   EditShard(shard_id).state = ServiceState::kRestoring;
   EditShard(shard_id).is_damaged = false;

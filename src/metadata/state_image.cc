@@ -72,6 +72,9 @@ void Encode(const Shard& shard, image::Shard& output) {
   if (shard.members.HasWitness()) {
     rpc::EncodeWitness(shard.members.witness(), *output.mutable_witness());
   }
+  if (shard.members.previous_witness().node_id != 0) {
+    rpc::EncodeWitness(shard.members.previous_witness(), *output.mutable_previous_witness());
+  }
   output.set_is_damaged(shard.is_damaged);
   output.set_intact_incarnation(shard.intact_incarnation);
   output.set_displaced_node_id(shard.displaced_node_id);
@@ -102,6 +105,7 @@ Members DecodeMembers(const image::Shard& input) {
         {input.follower_node_ids(index), has_incarnation ? input.follower_incarnations(index) : 0});
   }
   members.set_witness(rpc::DecodeWitness(input.witness()));
+  members.set_previous_witness(rpc::DecodeWitness(input.previous_witness()));
   return members;
 }
 

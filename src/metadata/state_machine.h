@@ -172,7 +172,8 @@ class StateMachine {
   void RestoreGroup(const ClusterContent::Group& group, const GroupPlacement& placement);
   Status RestoreShard(const ShardRestore& restore);
   void CompleteRestore(const RestoreCompletion& completion);
-  void OrderRestore(ShardId shard_id, NodeId node_id, const Witness& witness = {});
+  void OrderRestore(ShardId shard_id, NodeId node_id, const Witness& witness = {},
+                    const Witness& previous_witness = {});
 
   // state_splits.cc
   Status StartSplits(const SplitRequest& request);

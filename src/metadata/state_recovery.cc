@@ -72,6 +72,7 @@ void StateMachine::ConfirmShard(const ShardConfirmation& confirmation) {
   const ShardId id = confirmation.shard_id();
   Members members = state_.FindShard(id)->members;
   members.set_witness({});
+  members.set_previous_witness({});
   if (confirmation.outcome() == ShardConfirmation::COMPARE) {
     for (Member& placement : members.placements()) placement.incarnation = 0;
   } else if (confirmation.outcome() == ShardConfirmation::ADOPT) {

@@ -49,6 +49,36 @@ void SetMembers(Shard& shard, Members members) {
   shard.members = members;
 }
 
+// Returns the members that follow `proposal`. The previous witness stays only while the same sole
+// placement continues its log.
+Members GetNextMembers(const Snapshot& state, const Shard& shard,
+                       const rpc::ShardProposal& proposal) {
+  Members members = rpc::GetProposedMembers(proposal);
+  members.set_previous_witness({});
+  if (members.HasFollower() || members.leader().node_id != shard.leader().node_id ||
+      shard.leader().incarnation == 0) {
+    return members;
+  }
+  const auto has_log = [&](const Witness& witness) {
+    const Node* node = state.FindNode(witness.node_id);
+    return node != nullptr && node->incarnation == witness.incarnation &&
+           node->membership != REMOVED;
+  };
+  const Witness& current = shard.members.witness();
+  if (has_log(shard.members.previous_witness())) {
+    members.set_previous_witness(shard.members.previous_witness());
+    if (proposal.is_witness_behind() && KINTSUGI_SAFETY_RULE("previous_witness_outlasts_empty_one"))
+      return members;
+  }
+  if (current.appointment_epoch != members.witness().appointment_epoch && has_log(current) &&
+      KINTSUGI_SAFETY_RULE("replaced_witness_keeps_log")) {
+    Witness previous = current;
+    previous.min_position = {};
+    members.set_previous_witness(previous);
+  }
+  return members;
+}
+
 // A copy may take minutes, so it outlives such a change. A cutover does not: the source stops
 // waiting for its target when the epoch ends.
 bool ChangesOnlyWitness(const Snapshot& state, const Shard& shard,
@@ -329,12 +359,13 @@ Status StateMachine::ApplyWorkerEvent(const WorkerEvent& event) {
 
 void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& proposal) {
   const Shard& shard = *state_.FindShard(proposal.shard_id());
+  const Members members = GetNextMembers(state_, shard, proposal);
   RecordResumption(shard, proposer_id);
   // Each branch may invalidate `shard`, since an edit copies its chunk of the table.
   if (ChangesOnlyWitness(state_, shard, proposal)) {
     Shard& edited = EditShard(shard.id);
     ++edited.epoch;
-    return SetMembers(edited, rpc::GetProposedMembers(proposal));
+    return SetMembers(edited, members);
   }
   if (proposal.is_diverged()) {
     changes_.placement_events.push_back(
@@ -351,7 +382,7 @@ void StateMachine::ApplyProposal(NodeId proposer_id, const rpc::ShardProposal& p
       EditShard(proposal.shard_id()).is_damaged = proposal.is_damaged();
     }
   }
-  SetPlacements(proposal.shard_id(), rpc::GetProposedMembers(proposal),
+  SetPlacements(proposal.shard_id(), members,
                 fmt::format("{}: {}", state_.GetNodeName(proposer_id), proposal.reason()));
 }
 
@@ -401,10 +432,15 @@ Status StateMachine::AcceptLoss(const LossAcceptance& acceptance) {
   Members members = {Member{node->id, 0}};
   // A former placement first fetches the witness's entries, and waits for that witness meanwhile.
   const bool is_repeated = shard->leader() == members.leader() && !shard->IsBlocked();
-  const Node* witness = state_.FindNode(shard->members.witness().node_id);
-  if ((shard->MayTakeOver(node->id) || is_repeated) && witness != nullptr && witness != node &&
-      witness->is_up) {
-    members.set_witness(shard->members.witness());
+  const bool is_former = shard->state != ServiceState::kDiverged &&
+                         std::ranges::count(shard->former_node_ids, node->id) != 0;
+  const auto is_kept = [&](const Witness& witness) {
+    const Node* holder = state_.FindNode(witness.node_id);
+    return (is_former || is_repeated) && holder != nullptr && holder != node && holder->is_up;
+  };
+  if (is_kept(shard->members.witness())) members.set_witness(shard->members.witness());
+  if (is_kept(shard->members.previous_witness())) {
+    members.set_previous_witness(shard->members.previous_witness());
   }
   // A worker without a copy starts with an empty shard.
   if (!shard->IsActiveOn(node->id) && !HasFormerPlacement(*shard, node->id)) {

@@ -85,6 +85,7 @@ void StateMachine::StartSplit(const SplitRequest::Split& request, LockId lock_id
                      .placement_count = parent.placement_count,
                      .split_role = SplitRole::kChild,
                      .split_parent_id = parent.id};
+    state_.shards.Edit(id).members.set_previous_witness({});
   }
 }
 

@@ -10,12 +10,19 @@ namespace {
 
 const ShrinkableLimit<uint64_t> kMaxAnswerBytes("witness.max_answer_bytes", 4 << 20, 512);
 
+ShardId ChooseLogId(ShardId shard_id, const WitnessLog* other_log) {
+  const ShardId log_id = kFirstWitnessLogId + shard_id;
+  if (other_log == nullptr || other_log->GetLogId() != log_id) return log_id;
+  return log_id + kSecondWitnessLogOffset;
+}
+
 }  // namespace
 
 WitnessLog::WitnessLog(Host& host, storage::DiskBudget& disk_budget, ShardId shard_id,
-                       const Witness& appointment)
+                       const Witness& appointment, const WitnessLog* other_log)
     : host_(host),
       shard_id_(shard_id),
+      log_id_(ChooseLogId(shard_id, other_log)),
       appointment_epoch_(appointment.appointment_epoch),
       has_restarted_(appointment.incarnation != host.cluster().own_incarnation &&
                      KINTSUGI_SAFETY_RULE("restarted_witness_refuses")),
@@ -24,8 +31,12 @@ WitnessLog::WitnessLog(Host& host, storage::DiskBudget& disk_budget, ShardId sha
                          host_.log().GetRange(GetLogId()).value_or(storage::LogRange()).last_lsn);
 }
 
-void WitnessLog::Configure(Epoch epoch) {
+void WitnessLog::Configure(Epoch epoch, bool is_previous) {
   if (std::exchange(epoch_, epoch) != epoch) is_sealed_ = false;
+  is_previous_ = is_previous;
+  if (!is_previous) return;
+  is_sealed_ = true;
+  EndStream();
 }
 
 void WitnessLog::HandleAppend(ConnectionId connection_id, const rpc::Append& append) {
@@ -119,6 +130,7 @@ rpc::TakeoverMessage WitnessLog::MakeAnswer() const {
   rpc::TakeoverMessage message;
   message.set_shard_id(shard_id_);
   message.set_epoch(epoch_);
+  message.set_is_for_previous_witness(is_previous_);
   rpc::TakeoverMessage::Answer& answer = *message.mutable_answer();
   answer.set_is_sealed(is_sealed_);
   answer.set_commit_lsn(commit_lsn_);

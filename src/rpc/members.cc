@@ -25,6 +25,9 @@ void EncodeMembers(const Members& members, MemberList& output) {
     entry.set_incarnation(placement.incarnation);
   }
   if (members.HasWitness()) EncodeWitness(members.witness(), *output.mutable_witness());
+  if (members.previous_witness().node_id != 0) {
+    EncodeWitness(members.previous_witness(), *output.mutable_previous_witness());
+  }
 }
 
 Members DecodeMembers(const MemberList& input) {
@@ -34,6 +37,7 @@ Members DecodeMembers(const MemberList& input) {
     members.AddPlacement({entry.node_id(), entry.incarnation()});
   }
   members.set_witness(DecodeWitness(input.witness()));
+  members.set_previous_witness(DecodeWitness(input.previous_witness()));
   return members;
 }
 

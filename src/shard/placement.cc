@@ -110,7 +110,8 @@ void Placement::HandleReport(NodeId sender_node_id, const rpc::PlacementReport& 
 }
 
 void Placement::HandleTakeoverMessage(NodeId sender_node_id, const rpc::TakeoverMessage& message) {
-  if (message.has_query() && witness_log_) witness_log_->HandleQuery(sender_node_id, message);
+  const auto& log = message.is_for_previous_witness() ? previous_witness_log_ : witness_log_;
+  if (message.has_query() && log) log->HandleQuery(sender_node_id, message);
   if (message.has_answer() && takeover_) takeover_->HandleAnswer(sender_node_id, message);
 }
 
@@ -148,6 +149,7 @@ void Placement::HandlePeerFailure(NodeId node_id, const std::string& reason, Evi
 
 NextPoll Placement::Poll() {
   if (witness_log_) witness_log_->Poll();
+  if (previous_witness_log_) previous_witness_log_->Poll();
   if (!store_.is_loaded()) return early_requests_.empty() ? NextPoll::kNever : NextPoll::kOnTick;
   store_.ContinueErasure();
   if (!store_.fault().ok() && !store_.is_salvaging()) RecoverFromFault();
@@ -193,24 +195,31 @@ void Placement::FollowAsTarget(RepairId repair_id) {
 }
 
 bool Placement::FetchWitnessLog() {
-  Witness witness = members().witness();
-  // AcceptLoss() keeps only a witness that is up, so this one may return. If it does not, the
-  // operator accepts the loss again.
-  const bool awaits_witness =
-      protocol_.NeedsSalvage() && members().HasWitness() &&
-      host_.cluster().GetIncarnation(witness.node_id) == witness.incarnation;
-  if (!awaits_witness && !IsWitnessRunning()) return true;
+  // AcceptLoss() keeps only a witness that is up, so one that is down may return. If it does not,
+  // the operator accepts the loss again.
+  const auto has_log = [this](const Witness& witness) {
+    return witness.node_id != 0 &&
+           host_.cluster().GetIncarnation(witness.node_id) == witness.incarnation &&
+           (protocol_.NeedsSalvage() || !host_.cluster().IsNodeDown(witness.node_id));
+  };
+  const bool uses_witness = has_log(members().witness());
+  const bool uses_previous_witness = has_log(members().previous_witness());
+  if (!uses_witness && !uses_previous_witness) return true;
   if (!store_.fault().ok()) return !store_.health().HasTransientFault();
-  witness.min_position = {};  // The operator has accepted a loss.
   if (!takeover_) {
-    takeover_ = std::make_unique<WitnessTakeover>(host_, store_, config().epoch(), witness);
+    takeover_ = std::make_unique<WitnessTakeover>(host_, store_, config().epoch(), members());
   }
-  if (takeover_->Poll()) return true;
+  if (!takeover_->PollAfterLoss(uses_witness, uses_previous_witness)) return false;
   if (takeover_->has_gap()) {
     LOG_WARNING("the witness's log does not continue this placement's", "shard_id",
                 store_.shard_id());
   }
-  return takeover_->has_gap();
+  return true;
+}
+
+bool Placement::HasWitnessLog(ShardId log_id) const {
+  return (witness_log_ && witness_log_->GetLogId() == log_id) ||
+         (previous_witness_log_ && previous_witness_log_->GetLogId() == log_id);
 }
 
 void Placement::Propose(rpc::ShardProposal proposal) {
@@ -252,14 +261,34 @@ void Placement::UpdateRole() {
 
 void Placement::UpdateWitnessLog() {
   const Witness& witness = members().witness();
-  if (witness_log_ && witness_log_->appointment_epoch() != witness.appointment_epoch) {
-    std::exchange(witness_log_, nullptr)->Discard();
+  const Witness& previous = members().previous_witness();
+  std::array logs = {std::exchange(witness_log_, nullptr),
+                     std::exchange(previous_witness_log_, nullptr)};
+  for (std::unique_ptr<replication::WitnessLog>& log : logs) {
+    if (!log) continue;
+    if (log->appointment_epoch() == witness.appointment_epoch) {
+      witness_log_ = std::move(log);
+    } else if (log->appointment_epoch() == previous.appointment_epoch) {
+      previous_witness_log_ = std::move(log);
+    } else {
+      log->Discard();
+    }
   }
+  const auto create_log = [this](const Witness& appointment, const replication::WitnessLog* other) {
+    return std::make_unique<replication::WitnessLog>(host_, store_.pool()->disk_budget(),
+                                                     store_.shard_id(), appointment, other);
+  };
   if (!witness_log_ && witness.node_id == host_.cluster().own_node_id) {
-    witness_log_ = std::make_unique<replication::WitnessLog>(host_, store_.pool()->disk_budget(),
-                                                             store_.shard_id(), witness);
+    witness_log_ = create_log(witness, previous_witness_log_.get());
   }
-  if (witness_log_) witness_log_->Configure(config().epoch());
+  // A worker that has missed its appointment answers that it has no entries.
+  if (!previous_witness_log_ && previous.node_id == host_.cluster().own_node_id) {
+    previous_witness_log_ = create_log(previous, witness_log_.get());
+  }
+  if (witness_log_) witness_log_->Configure(config().epoch(), /*is_previous=*/false);
+  if (previous_witness_log_) {
+    previous_witness_log_->Configure(config().epoch(), /*is_previous=*/true);
+  }
 }
 
 // A faulty placement leaves the shard to a healthy peer. Without one it is still the best copy, so
@@ -432,6 +461,10 @@ bool Placement::SuperviseWitness() {
   using WitnessState = WitnessSupervisor::WitnessState;
   if (!leader_ || members().HasFollower() || protocol_.has_proposed()) return false;
   const Replica* witness = leader_->replicator().FindWitness();
+  const Witness& appointment = members().witness();
+  if (witness != nullptr && witness->durable_lsn >= appointment.min_position.lsn) {
+    caught_up_appointment_epoch_ = appointment.appointment_epoch;
+  }
   WitnessState state = WitnessState::kBehind;
   if (witness == nullptr) {
     state = WitnessState::kAbsent;
@@ -451,6 +484,9 @@ bool Placement::SuperviseWitness() {
   rpc::ShardProposal proposal = protocol_.MakeProposal(
       {members().leader()},
       witness == nullptr ? "it has no witness" : "its witness failed: " + witness->failure);
+  // A witness that precedes this leader's restart may have caught up before that.
+  proposal.set_is_witness_behind(appointment.appointment_epoch >= config().leader_epoch() &&
+                                 appointment.appointment_epoch != caught_up_appointment_epoch_);
   if (action == WitnessSupervisor::Action::kRequest) RequestWitness(proposal);
   Propose(std::move(proposal));
   return false;
@@ -507,8 +543,7 @@ NextPoll Placement::StepTakeover() {
     return NextPoll::kOnHeartbeat;
   }
   if (!takeover_) {
-    takeover_ =
-        std::make_unique<WitnessTakeover>(host_, store_, config().epoch(), members().witness());
+    takeover_ = std::make_unique<WitnessTakeover>(host_, store_, config().epoch(), members());
   }
   const bool is_complete = takeover_->Poll();
   if (takeover_->has_begun()) StopFollowing();

@@ -42,7 +42,9 @@ class Placement {
     if (witness_log_) return witness_log_->IsFollowing(epoch);
     return follower_ && is_active() && config().epoch() == epoch;
   }
-  bool is_witness() const { return witness_log_ != nullptr; }
+  // Also true for the previous witness.
+  bool is_witness() const { return witness_log_ || previous_witness_log_; }
+  bool HasWitnessLog(ShardId log_id) const;
   // Whether the configuration lists this worker as a former placement or the repair target.
   bool IsListedAsInactive() const;
   // False while it replaces a lost leader through the witness, or its file may be the right one.
@@ -124,6 +126,7 @@ class Placement {
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<replication::Follower> follower_;
   std::unique_ptr<replication::WitnessLog> witness_log_;
+  std::unique_ptr<replication::WitnessLog> previous_witness_log_;
   std::unique_ptr<WitnessTakeover> takeover_;
   std::unique_ptr<DivergenceVote> divergence_vote_;
   WitnessSupervisor witness_supervisor_;
@@ -141,7 +144,8 @@ class Placement {
   int64_t next_fault_report_time_us_ = 0;
   // Until then, and in this epoch, the leader counts as lost although its worker is up.
   int64_t leader_fault_expiry_time_us_ = 0;
-  int witness_replacement_count_ = 0;  // In close succession, under one leader.
+  Epoch caught_up_appointment_epoch_ = 0;  // Of the last witness that reached its `min_position`.
+  int witness_replacement_count_ = 0;      // In close succession, under one leader.
   int64_t witness_replacement_time_us_ = 0;
 };
 

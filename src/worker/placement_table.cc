@@ -133,8 +133,8 @@ void PlacementTable::UnlistAllExcept(const std::set<ShardId>& shard_ids) {
       GetSlot(shard_id % kFirstRetirementMarkId);
       continue;
     }
-    const shard::Placement* placement = Find(shard_id - replication::kFirstWitnessLogId);
-    if (placement == nullptr || !placement->is_witness()) host_.log().Remove(shard_id);
+    const shard::Placement* placement = Find(shard_id % replication::kSecondWitnessLogOffset);
+    if (placement == nullptr || !placement->HasWitnessLog(shard_id)) host_.log().Remove(shard_id);
   }
   for (const auto& [shard_id, slot] : slots_) {
     if (shard_ids.contains(shard_id) || slot->is_removed) continue;

@@ -10,7 +10,6 @@ import pytest
 from background_session import open_sessions
 from harness import wait_until
 from node_proxy import NodeProxy
-from open_bugs import expect_fixed, mark_open_bug
 from test_disk_limits import restart_on_volume  # noqa: F401
 from test_filled_disks import VOLUME_BYTES, fill_volume
 from test_shard_files import (SUM_QUERY, accept_data_loss, create_shard, list_active_nodes,
@@ -99,27 +98,77 @@ def test_an_accepted_loss_waits_for_a_witness_that_goes_down(start_cluster, witn
     assert cluster.query_value(SUM_QUERY) == (2 if witness_returns else 1) * ROW_COUNT
 
 
-@mark_open_bug("replaced-witness-discards-its-log", is_strict=True)
-def test_a_replaced_witness_keeps_its_log_until_its_successor_has_it(start_cluster):
-    cluster = start_cluster(workers=4, racks=4, balance_leaders=False, failure_timeout_ms=1000)
+@contextlib.contextmanager
+def start_degraded_with_proxies(start_cluster, failure_timeout_ms):
+    """Yields what start_degraded() returns, and each worker's proxy by name."""
+    cluster = start_cluster(workers=4, racks=4, balance_leaders=False,
+                            failure_timeout_ms=failure_timeout_ms)
     with contextlib.ExitStack() as stack:
-        proxies = [stack.enter_context(contextlib.closing(NodeProxy(cluster, name)))
-                   for name in cluster.get_node_names("worker")]
+        proxies = {name: stack.enter_context(contextlib.closing(NodeProxy(cluster, name)))
+                   for name in cluster.get_node_names("worker")}
         cluster.wait_for_redundancy()
         shard_id, sole, former = create_shard(cluster, row_count=ROW_COUNT)
         cluster.query("SELECT kintsugi.pause_repairs()")
         cluster.kill(former)
         cluster.query("UPDATE items SET amount = 2")
+        yield cluster, shard_id, sole, former, proxies
+
+
+def replace_witness(cluster, shard_id, proxies):
+    """Resets the witness's connections, and returns the name of its successor."""
+    name, epoch = wait_for_witness(cluster, shard_id)
+
+    def try_replacing():
+        proxies[name].close_open_connections()
+        return cluster.query("SELECT 1 FROM kintsugi.witnesses WHERE shard_id = %s "
+                             "AND appointment_epoch > %s", [shard_id, epoch])
+
+    wait_until(try_replacing)
+    return wait_for_witness(cluster, shard_id)[0]
+
+
+def test_a_replaced_witness_keeps_its_log_until_its_successor_has_it(start_cluster):
+    with start_degraded_with_proxies(start_cluster, failure_timeout_ms=1000) as started:
+        cluster, shard_id, sole, former, proxies = started
         _, epoch = wait_for_witness(cluster, shard_id)
-        [writer] = stack.enter_context(open_sessions(cluster, 1))
-        for proxy in proxies:
+        with open_sessions(cluster, 1) as [writer]:
+            for proxy in proxies.values():
+                proxy.blocked_names.add(sole)
+            writer.start_statement("UPDATE items SET amount = 2 WHERE id = 1")
+            wait_for_witness(cluster, shard_id, epoch + 1)
+            cluster.kill(sole)
+            cluster.start_node(former)
+
+            def has_taken_over():
+                # The leader may have removed its last witness, and then no takeover is automatic.
+                with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState,
+                                         psycopg.errors.SerializationFailure):
+                    cluster.query("SELECT kintsugi.accept_data_loss(%s, %s, confirm => true)",
+                                  [shard_id, former])
+                return list_active_nodes(cluster, shard_id) == [former]
+
+            wait_until(has_taken_over)
+            assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT
+
+
+@pytest.mark.parametrize("replacement_count, loses_successor", [(1, False), (2, False), (1, True)])
+def test_a_takeover_fetches_from_the_previous_witness(start_cluster, replacement_count,
+                                                      loses_successor):
+    with start_degraded_with_proxies(start_cluster, failure_timeout_ms=30000) as started:
+        cluster, shard_id, sole, former, proxies = started
+        first_witness, _ = wait_for_witness(cluster, shard_id)
+        for proxy in proxies.values():
             proxy.blocked_names.add(sole)
-        writer.start_statement("UPDATE items SET amount = 2 WHERE id = 1")
-        wait_for_witness(cluster, shard_id, epoch + 1)
+        for _ in range(replacement_count):
+            successor = replace_witness(cluster, shard_id, proxies)
         cluster.kill(sole)
+        if loses_successor:
+            cluster.kill(successor)
+            wait_until(lambda: not cluster.query_value(
+                "SELECT is_up FROM kintsugi.nodes WHERE node_name = %s", [successor]))
         cluster.start_node(former)
-        wait_until(lambda: cluster.query_value(
-            "SELECT is_up FROM kintsugi.nodes WHERE node_name = %s", [former]))
-        if list_active_nodes(cluster, shard_id) != [former]:
-            accept_data_loss(cluster, shard_id, former)
-        expect_fixed(cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT, "the update is lost")
+        if loses_successor:
+            report = accept_data_loss(cluster, shard_id, former)
+            assert f"Its previous witness {first_witness} adds" in report
+        wait_for_takeover(cluster, shard_id, former)
+        assert cluster.query_value(SUM_QUERY) == 2 * ROW_COUNT

@@ -153,6 +153,8 @@ const std::map<std::string, std::string>& GetRuleScenarios() {
       {"witness_confirms", "hide_witness_takeover"},
       {"witness_request_pauses", "hide_witness_replacement"},
       {"witness_min_position", "replace_witness_with_empty_one"},
+      {"replaced_witness_keeps_log", "isolate_leader_from_witnesses"},
+      {"previous_witness_outlasts_empty_one", "isolate_leader_from_witnesses"},
       {"restarted_witness_refuses", "restart_witness"},
       {"witness_checks_appointment", "reappoint_lagging_witness"},
       {"mark_before_answers", "delay_epoch_mark"},

@@ -34,6 +34,7 @@ const std::vector<Simulation::Scenario>& Simulation::GetScenarios() {
       {"hide_witness_takeover", &Simulation::HideWitnessTakeover},
       {"hide_witness_replacement", &Simulation::HideWitnessReplacement},
       {"replace_witness_with_empty_one", &Simulation::ReplaceWitnessWithEmptyOne},
+      {"isolate_leader_from_witnesses", &Simulation::IsolateLeaderFromWitnesses},
       {"restart_behind_witness", &Simulation::RestartBehindWitness},
       {"restart_witness", &Simulation::RestartWitness},
       {"reappoint_lagging_witness", &Simulation::ReappointLaggingWitness},

@@ -135,6 +135,7 @@ class Simulation {
   void HideWitnessTakeover(const Cast& cast);
   void HideWitnessReplacement(const Cast& cast);
   void ReplaceWitnessWithEmptyOne(const Cast& cast);
+  void IsolateLeaderFromWitnesses(const Cast& cast);
   void RestartBehindWitness(const Cast& cast);
   void RestartWitness(const Cast& cast);
   void ReappointLaggingWitness(const Cast& cast);

@@ -136,6 +136,38 @@ void Simulation::ReplaceWitnessWithEmptyOne(const Cast& cast) {
   });
 }
 
+// The sole placement replaces its healthy witness once or twice, reaches no successor, and is lost.
+void Simulation::IsolateLeaderFromWitnesses(const Cast& cast) {
+  RunWithWitness(
+      cast,
+      [&](const WitnessCast& workers) {
+        const auto heal_former = CutLinks(workers.former, cluster_.machines());
+        const bool has_written = WriteThrough(cast.primary, kSecondUs);
+        const bool has_same_witness = FindWitness(cast) == &workers.witness;
+        for (const Machine* worker : cluster_.workers()) Cut(workers.sole, *worker);
+        Machine* witness = &workers.witness;
+        for (int64_t count = random_.DrawBetween(1, 2); count > 0 && witness != nullptr; --count) {
+          cluster_.network().ResetConnections(workers.sole.name(), 100, witness->name());
+          RunFor(100 * kMillisecondUs);
+          witness = FindWitness(cast);
+        }
+        Impose("power_loss", workers.sole);
+        heal_former();
+        bool has_read = false;
+        for (int count = 0; count < 15 && !has_read; ++count) {
+          RunFor(kSecondUs / 2);
+          has_read = ReadThrough(cast.primary, kSecondUs / 2);
+        }
+        // Without a witness the leader may have gone on alone, so only an operator can replace it.
+        if (has_written && has_same_witness && FindWitness(cast) != nullptr &&
+            workers.witness.config().log_retention_bytes >= 1 << 30 &&
+            ListActiveMachines(cast.shard_id, cast.primary) != std::vector{&workers.former}) {
+          verdict_.ReportViolation("no progress: no takeover of shard " + cast.shard_id);
+        }
+      },
+      /*keeps_logs_equal=*/true);
+}
+
 // The witness restarts just after the sole placement is lost.
 void Simulation::RestartWitness(const Cast& cast) {
   RunWithWitness(cast, [&](const WitnessCast& workers) {

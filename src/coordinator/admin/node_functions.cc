@@ -63,9 +63,11 @@ Status CheckWitnessLogs(const metadata::Snapshot& snapshot, NodeId id) {
   const Node& node = *snapshot.FindNode(id);
   Status status;
   snapshot.shards.Visit([&](const metadata::Shard& shard) {
-    const Witness& witness = shard.members.witness();
-    if (!status.ok() || !node.is_up || witness.node_id != id ||
-        witness.incarnation != node.incarnation) {
+    const auto is_on_node = [&](const Member& witness) {
+      return witness == Member{id, node.incarnation};
+    };
+    if (!status.ok() || !node.is_up ||
+        !(is_on_node(shard.members.witness()) || is_on_node(shard.members.previous_witness()))) {
       return;
     }
     const std::string reason = snapshot.DescribeUnavailability(shard, shard.leader());

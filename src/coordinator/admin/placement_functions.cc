@@ -205,9 +205,8 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
     return MakeError(sqlstate::kObjectNotInPrerequisiteState, "{} is down", node.name);
   }
   // An earlier call has chosen the leader, which still waits for the witness's entries.
-  const Node* witness = snapshot.FindNode(shard.members.witness().node_id);
-  const bool awaits_witness = shard.leader() == Member{node.id, 0} && !shard.IsBlocked() &&
-                              witness != nullptr && !witness->is_up;
+  const bool awaits_witness =
+      shard.leader().node_id == node.id && snapshot.FindAwaitedWitness(shard) != nullptr;
   for (const Member& placement : shard.members.placements()) {
     const Node* holder = snapshot.FindNode(placement.node_id);
     if (!holder->is_up || shard.IsBlocked() || awaits_witness ||
@@ -257,9 +256,10 @@ Result<std::string> DescribeLoss(const Snapshot& snapshot, const Shard& shard, c
   } else if (has_inactive_copy) {
     loss = "every write acknowledged since that placement became inactive is lost";
   }
-  return fmt::format(
-      "{} becomes the only active placement of shard {}: {}.{}", node.name, shard.id, loss,
-      has_inactive_copy && shard.MayTakeOver(node.id) ? DescribeWitness(snapshot, shard) : "");
+  const bool fetches_entries = has_inactive_copy && shard.state != ServiceState::kDiverged &&
+                               std::ranges::count(shard.former_node_ids, node.id) != 0;
+  return fmt::format("{} becomes the only active placement of shard {}: {}.{}", node.name, shard.id,
+                     loss, fetches_entries ? DescribeWitness(snapshot, shard) : "");
 }
 
 // Whether Shard::newest_copy_node_id covers every worker that is up.

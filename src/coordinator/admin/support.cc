@@ -59,12 +59,15 @@ Result<metadata::Node> FindNode(const AdminCall& call, const types::Value& name,
 }
 
 std::string DescribeWitness(const metadata::Snapshot& snapshot, const metadata::Shard& shard) {
-  if (!shard.members.HasWitness()) return "";
-  const metadata::Node& node = *snapshot.FindNode(shard.members.witness().node_id);
-  if (node.incarnation != shard.members.witness().incarnation) return "";
-  return fmt::format(" Its witness {} {}.", node.name,
-                     node.is_up ? "adds the later writes, if its log continues that copy's"
-                                : "has later writes, but is down");
+  const auto describe = [&](const Witness& witness, std::string_view role) -> std::string {
+    const metadata::Node* node = snapshot.FindNode(witness.node_id);
+    if (node == nullptr || node->incarnation != witness.incarnation) return "";
+    return fmt::format(" Its {} {} {}.", role, node->name,
+                       node->is_up ? "adds the later writes, if its log continues that copy's"
+                                   : "has later writes, but is down");
+  };
+  return describe(shard.members.previous_witness(), "previous witness") +
+         describe(shard.members.witness(), "witness");
 }
 
 Task<std::string> DescribeUndecidedTransactions(AdminCall& call, ShardId shard_id) {

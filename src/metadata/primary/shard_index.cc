@@ -17,9 +17,10 @@ InvolvedNodes ListCopyHolders(const Snapshot& snapshot, const Shard* shard) {
 
 InvolvedNodes ListInvolvedNodes(const Snapshot& snapshot, const Shard* shard) {
   InvolvedNodes ids = ListCopyHolders(snapshot, shard);
-  if (shard != nullptr && shard->members.HasWitness() &&
-      !absl::c_linear_search(ids, shard->members.witness().node_id)) {
-    ids.push_back(shard->members.witness().node_id);
+  if (shard == nullptr) return ids;
+  for (const NodeId id :
+       {shard->members.witness().node_id, shard->members.previous_witness().node_id}) {
+    if (id != 0 && !absl::c_linear_search(ids, id)) ids.push_back(id);
   }
   return ids;
 }
