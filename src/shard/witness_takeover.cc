@@ -50,7 +50,8 @@ bool WitnessTakeover::PollAfterLoss(bool uses_witness, bool uses_previous_witnes
     SendQueryIfDue(witness_);
     return false;
   }
-  if (uses_previous_witness && (!uses_witness || HasGap(min_position_))) {
+  // After the seal, the fetch from `witness_` may truncate entries that only `previous_` has.
+  if (uses_previous_witness && (!uses_witness || (!has_begun_ && HasGap(min_position_)))) {
     if (!previous_.answer) {
       SendQueryIfDue(previous_);
       return false;
