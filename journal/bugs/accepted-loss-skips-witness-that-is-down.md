@@ -11,6 +11,6 @@ The witness was then paused until the primary marked it down, and resumed. Once 
 
 **Cost.** If the witness is lost for good between the call and the fetch, the operator must call again.
 
-**Still open.** `restore_shard` goes on without a witness that is down when the file has been built.
+`restore_shard` had [the same mistake](restore-skips-witness-that-is-down.md).
 
 **Test.** `test_an_accepted_loss_waits_for_a_witness_that_goes_down`.

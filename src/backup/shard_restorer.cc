@@ -156,10 +156,16 @@ Task<Status> ShardRestorer::RestoreShard(ShardBuild build, Epoch epoch) {
   }
   const Future<Status> installed = installation.GetFuture();
   CO_RETURN_IF_ERROR(co_await installed);
+  bool has_logged_wait = false;
   while (true) {
     shard::Placement* placement = FindOrderedPlacement(shard_id, epoch);
     if (placement == nullptr) co_return Status();
     if (placement->FetchWitnessLog()) break;
+    const Members& members = placement->members();
+    if (members.HasWitness() && host_.cluster().IsNodeDown(members.witness().node_id) &&
+        !std::exchange(has_logged_wait, true)) {
+      LOG_WARNING("the restore is unfinished, and its witness is down", "shard_id", shard_id);
+    }
     co_await Sleep(host_.loop(), kPollIntervalUs);
   }
   KINTSUGI_PROBE("restore.shard_installed");

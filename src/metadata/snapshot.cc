@@ -126,7 +126,18 @@ std::string Snapshot::DescribeUnavailability(const Shard& shard, const Member& p
   if (shard.state == ServiceState::kDiverged) {
     return "its copies differ, and an operator must choose one";
   }
-  if (shard.IsRestoring()) return node.name + " is restoring it from a backup";
+  if (shard.IsRestoring()) {
+    for (const Witness& witness : {shard.members.witness(), shard.members.previous_witness()}) {
+      const Node* holder = FindNode(witness.node_id);
+      if (holder != nullptr && !holder->is_up && holder->incarnation == witness.incarnation &&
+          !restore_order.has_cut()) {
+        return fmt::format(
+            "{} is restoring it from a backup, and waits for the witness {}, which is down",
+            node.name, holder->name);
+      }
+    }
+    return node.name + " is restoring it from a backup";
+  }
   if (shard.IsDistrusted()) return node.name + " came back with an old or empty disk";
   if (const Node* witness = FindAwaitedWitness(shard)) {
     return fmt::format("{} waits for the witness {}, which is down", node.name, witness->name);

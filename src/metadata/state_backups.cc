@@ -164,7 +164,14 @@ Status StateMachine::RestoreShard(const ShardRestore& restore) {
   }
   RETURN_IF_ERROR(AcceptLoss(restore.target()));
   state_.restore_order = std::move(order);
-  OrderRestore(restore.target().shard_id(), restore.target().node_id(), witness, previous_witness);
+  // Without a cut the worker waits for the order's witnesses. A repeated call ends that wait.
+  const auto omit_if_down = [this](const Witness& candidate) {
+    const Node* holder = state_.FindNode(candidate.node_id);
+    const bool is_up = holder != nullptr && holder->is_up;
+    return is_up || state_.restore_order.has_cut() ? candidate : Witness();
+  };
+  OrderRestore(restore.target().shard_id(), restore.target().node_id(), omit_if_down(witness),
+               omit_if_down(previous_witness));
   return {};
 }
 

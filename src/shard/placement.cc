@@ -195,12 +195,13 @@ void Placement::FollowAsTarget(RepairId repair_id) {
 }
 
 bool Placement::FetchWitnessLog() {
-  // AcceptLoss() keeps only a witness that is up, so one that is down may return. If it does not,
-  // the operator accepts the loss again.
-  const auto has_log = [this](const Witness& witness) {
+  // The operator's call keeps only a witness that is up, so one that is down may return. If it does
+  // not, the operator repeats the call. A restore to a cut requires no later entries.
+  const bool awaits_down_witness = !config().restore().has_cut();
+  const auto has_log = [&](const Witness& witness) {
     return witness.node_id != 0 &&
            host_.cluster().GetIncarnation(witness.node_id) == witness.incarnation &&
-           (protocol_.NeedsSalvage() || !host_.cluster().IsNodeDown(witness.node_id));
+           (awaits_down_witness || !host_.cluster().IsNodeDown(witness.node_id));
   };
   const bool uses_witness = has_log(members().witness());
   const bool uses_previous_witness = has_log(members().previous_witness());

@@ -5,7 +5,6 @@ import concurrent.futures
 import pytest
 
 from harness import wait_until
-from open_bugs import expect_fixed, mark_open_bug
 from process_status import is_stopped
 from test_backup import query_with_timeout, start_backup
 from test_cluster_identity import read_log
@@ -19,7 +18,6 @@ def wait_for_node_state(cluster, name, is_up):
         description=f"is_up = {is_up} for {name}")
 
 
-@mark_open_bug("accepted-loss-skips-witness-that-is-down", is_strict=True)
 @pytest.mark.parametrize("witness_returns", [True, False])
 def test_a_restore_waits_for_a_witness_that_goes_down(start_cluster, tmp_path, witness_returns):
     cluster = start_cluster(workers=3, racks=3, balance_leaders=False, failure_timeout_ms=3000)
@@ -57,8 +55,7 @@ def test_a_restore_waits_for_a_witness_that_goes_down(start_cluster, tmp_path, w
         wait_for_node_state(cluster, witness, is_up=False)
         cluster.resume(target)
         wait_until(lambda: restore.done() or "its witness is down" in read_log(cluster, target))
-        expect_fixed(not (restore.done() and restore.result()),
-                     "the restore has ended without the witness's writes")
+        assert not restore.done(), restore.result()
         wait_for_unavailability(cluster, shard_id, f"waits for the witness {witness}")
         if witness_returns:
             cluster.resume(witness)
