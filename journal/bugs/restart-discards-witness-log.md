@@ -10,7 +10,7 @@ If it has trimmed the common entry it fails, and is replaced: restarting its log
 **Rejected.** Starting a new witness at the removal's position. That needs a field in the metadata, is limited to 2 MiB, and leaves the entries on one disk during the resend.
 
 **A witness that replaced another after such a restart** still started at the leader's file, since only the earlier process knew where the former placement's log ended. So did the witness of a leader that a fault had restarted.
-Any earlier committed entry is a valid start, so such a leader now starts each new witness 2 MiB before the end of its log. That needs no field in the metadata, and is the limit that applies without a restart.
+Any earlier committed entry is a valid start, so such a leader now starts each new witness 2 MiB before the end of its log. That needs no field in the metadata. We took it for the limit that applies without a restart, which [was wrong](witness-resend-limit-not-enforced.md).
 It costs a resend of up to 2 MiB, for which commits wait, also to a witness that the restart has kept. `test_a_witness_that_follows_a_restart_of_its_leader_gets_the_earlier_writes` times out without it.
 It is no safety rule, and has no mutation: without it the takeover finds a gap, and waits.
 

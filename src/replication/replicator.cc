@@ -28,7 +28,8 @@ constexpr int64_t kSyncWaitFactor = 4;
 constexpr int64_t kTargetOpenFactor = 4;
 constexpr int64_t kMaxProbeIntervalUs = 160 * kMicrosecondsPerMillisecond;
 
-// Commits wait while a new witness receives the earlier entries.
+// Commits wait while a new witness receives the earlier entries. This limits them only in
+// RewindWitnessStart(). A leader that knows the start sends all entries after it.
 const ShrinkableLimit<uint64_t> kMaxWitnessResendBytes("replicator.max_witness_resend_bytes",
                                                        2 << 20, 16 << 10);
 
@@ -108,8 +109,7 @@ void Replicator::ConfigureWitness(const Witness& witness) {
   if (witness.node_id == 0) return;
   if (!is_witness_start_known_) {
     RewindWitnessStart();
-  } else if (store_.log().appended_bytes() - witness_start_bytes_ > kMaxWitnessResendBytes ||
-             store_.log().GetFirstLsn() > witness_start_.lsn + 1 ||
+  } else if (store_.log().GetFirstLsn() > witness_start_.lsn + 1 ||
              witness_start_.lsn < store_.log().min_catch_up_lsn()) {
     KINTSUGI_PROBE("witness.starts_late");
     ResetWitnessStart();
@@ -122,7 +122,6 @@ void Replicator::ResetWitnessStart() {
   const Lsn committed_lsn = std::max(commit_lsn_, store_.file_lsn());
   witness_start_ = store_.GetPosition(
       KINTSUGI_SAFETY_RULE("witness_starts_at_commit") ? committed_lsn : store_.last_lsn());
-  witness_start_bytes_ = store_.log().appended_bytes();
 }
 
 void Replicator::RewindWitnessStart() {

@@ -174,7 +174,6 @@ class Replicator {
   Epoch witness_appointment_epoch_ = 0;
   // A new witness's log starts after this entry, which the placements that were removed last have.
   LogPosition witness_start_;
-  uint64_t witness_start_bytes_ = 0;  // ShardLog::appended_bytes() at that time.
   bool is_witness_start_known_ = true;
   bool expects_follower_removal_ = false;
   std::vector<std::pair<uint64_t, Lsn>>

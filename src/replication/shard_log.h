@@ -31,8 +31,6 @@ class ShardLog {
   LogPosition GetEnd() const { return {last_epoch_, last_lsn_}; }
   // The oldest entry that is not trimmed, or last_lsn() + 1.
   Lsn GetFirstLsn() const;
-  // The total size of the entries that this object has appended.
-  uint64_t appended_bytes() const { return appended_bytes_; }
   Lsn GetDurableLsn();
   bool IsDurable() { return GetDurableLsn() == last_lsn_; }
   // Returns the last entry that `history` contains too, or zero.
@@ -76,7 +74,6 @@ class ShardLog {
   storage::DiskBudget& disk_budget_;
   const ShardId shard_id_;
   const ShardId log_id_;
-  uint64_t appended_bytes_ = 0;
   Lsn last_lsn_ = 0;
   Epoch last_epoch_ = 0;
   Lsn durable_lsn_ = 0;
