@@ -473,7 +473,7 @@ The testers were models. The ids are labels by which these files refer to each o
 - [After a declared loss of metadata, a new enum label took over the rows of a lost one](lost-enum-value-is-reused.md)
 - [A shard whose leader had no space for a committed migration stopped](migration-without-space.md)
 - [Cached plans filled a coordinator, and one `RETURN QUERY` then aborted it](plan-caches-are-uncounted.md)
-- [A replaced witness discards its log before its successor has it (open)](replaced-witness-discards-its-log.md)
+- [A replaced witness discarded its log before its successor had it](replaced-witness-discards-its-log.md)
 - [A zone file that was briefly wrong stayed in use for good](reverted-zone-file-is-not-adopted.md)
 - [`SKIP LOCKED` skipped the rows that its own statement had locked](skip-locked-skips-own-locks.md)
 - [Beside a voter with a slow disk, a dead primary's locks last over 10 s (open)](slow-voter-delays-lock-release.md)
@@ -502,3 +502,6 @@ The testers were models. The ids are labels by which these files refer to each o
 - [An added column's default of -0 became 0](added-default-loses-negative-zero.md)
 - [GET STACKED DIAGNOSTICS returned a table name with a NUL byte](diagnostics-table-name-has-nul.md)
 - [Open: some statements fail on tables of over 800 columns](steps-exceed-column-limit.md)
+- [A sole placement that restarts can stall, and replace its healthy witness (open)](restarted-leader-stalls-on-its-witness.md)
+- [`restore_shard` lost a witness's writes if that witness was down for a moment](restore-skips-witness-that-is-down.md)
+- [A running leader did not enforce the documented limit of 2 MiB on a new witness's earlier entries](witness-resend-limit-not-enforced.md)

@@ -22,7 +22,7 @@ discards the entries before a successor that started late. A delay of the replac
 
 **Still open.** A leader that restarts assumes that its witness had caught up. If that witness was empty and is replaced too, the log with the writes is discarded.
 Only one earlier log is kept, so two successors that both start late still leave a gap.
-A test that wrote 3 MiB before the replacement passed without the fix: `ShardLog::appended_bytes_` is never increased, so a running leader resends everything that it has.
+A test that wrote 3 MiB before the replacement passed without the fix, since [a running leader resends everything that it has](witness-resend-limit-not-enforced.md).
 
 **Found in review,** by a model. After a declared loss of a voter, `accept_data_loss` never ended if the previous witness had an entry that a restart of the leader had lost. The placement truncated
 that entry for the current witness, and fetched it again. It now does not return to the previous witness once it has sealed the current one.

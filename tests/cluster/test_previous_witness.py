@@ -8,6 +8,7 @@ import psycopg
 
 from background_session import open_sessions
 from harness import wait_until
+from open_bugs import expect_fixed, mark_open_bug
 from test_page_recovery import wait_for_checkpoint
 from test_shard_files import SUM_QUERY, accept_data_loss
 from test_witness_logs import replace_witness, start_degraded_with_proxies
@@ -84,3 +85,16 @@ def test_an_accepted_loss_drops_an_entry_that_only_the_previous_witness_has(star
         description="a new generation")
     accept_data_loss(cluster, shard_id, former)
     assert cluster.query_value(SUM_QUERY) == 3 * ROW_COUNT
+
+
+@mark_open_bug("restarted-leader-stalls-on-its-witness")
+def test_a_restarted_leader_with_a_long_log_keeps_its_witness(start_cluster):
+    cluster, shard_id, sole, _ = start_degraded(start_cluster)
+    for _ in range(LARGE_UPDATE_COUNT):
+        cluster.query("UPDATE items SET content = %s WHERE id = 1", [os.urandom(100_000).hex()])
+    witness = wait_for_witness(cluster, shard_id)
+    cluster.restart(sole)
+    # The stall may also exceed the request's timeout.
+    with contextlib.suppress(psycopg.OperationalError):
+        cluster.query("UPDATE items SET amount = 3")
+    expect_fixed(wait_for_witness(cluster, shard_id) == witness, "the witness was replaced")
