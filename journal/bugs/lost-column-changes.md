@@ -14,4 +14,7 @@ Computing the values again would keep the table served, but would be a write tha
 
 Cost: a shard that undoes a lost change evaluates each generation expression once for each row.
 
+**Open: a regression.** A tester of the fix, a model, found that stored values can rightly differ from their expression: after a change of the column's type, or a `tzdata` update. Any lost schema change then withholds that intact table, until `DROP EXPRESSION`.
+No fix was tried. We kept the check, since it replaces wrong values with an error. `test_a_widened_generated_column_is_served_after_an_unrelated_loss` is expected to fail.
+
 Tests: `test_a_generated_column_with_stale_values_is_not_served`, `test_a_shard_with_a_lost_column_can_be_split`, `test_a_table_is_served_once_a_lost_drop_of_a_column_is_repeated`.

@@ -19,6 +19,8 @@ If the segment contradicts that, the worker archives nothing, and reports why. A
 
 **Cost.** One more read of a segment's headers at each start of a worker.
 
-**Open**, by reading. A worker that led no shard in the lost history has no such segment, and still archives what it leads in the second one.
+**Open.** By reading, a worker that led no shard in the lost history has no such segment, and still archives what it leads in the second one.
+A tester of the second fix, a model, also ran the old disks without the directory for longer than the lost history had lasted, and restarted a worker. Its index and incarnation then passed, in 4 of 4 runs.
+With the current disks back, that worker refused to archive until its next restart, after which a restore mixed both histories. `start_backup` gave the right rows. A complete fix needs the history's random id in each segment, and was not tried.
 
-**Tests.** `test_a_cluster_with_old_disks_keeps_the_backup_of_the_lost_history` and `test_writes_on_old_disks_stay_out_of_the_backup` fail without their fixes.
+**Tests.** `test_a_cluster_with_old_disks_keeps_the_backup_of_the_lost_history` and `test_writes_on_old_disks_stay_out_of_the_backup` fail without their fixes. The latter's case `outruns_lost_history` is expected to fail.

@@ -16,6 +16,9 @@ block each other, until `remove_worker` accepts the loss, as the error says.
 
 **A failed test.** With `trim_log`, the follower often caught up from the log although the old segments were gone, presumably because an idle shard's entries are relocated. The test now waits until no segment has the missed statement.
 
-**Cost.** One abandoned repair for each former placement but the last.
+**A loss that the fix widened.** A tester of it, a model, let the former placements miss 520,000 entries, all still in the log. A copy is cheaper than such a replay, so they counted as unable to catch up, and got the lost page.
+One former placement was treated so before too. A leader with lost pages now replays any log that reaches the target.
 
-**Tests.** `test_former_placements_that_need_a_copy_do_not_block_each_other`. `test_a_former_placement_that_needs_a_copy_waits_for_one_that_does_not` checks that no row is given up early.
+**Cost.** One abandoned repair for each former placement but the last, and a long replay where a copy would lose rows.
+
+**Tests.** `test_former_placements_that_need_a_copy_do_not_block_each_other`. `test_a_former_placement_that_needs_a_copy_waits_for_one_that_does_not` and `test_a_former_placement_replays_a_long_log_to_restore_a_lost_page` check that no row is given up early.

@@ -176,10 +176,15 @@ bool Source::CanCopyExportCommit(Lsn lsn) const {
 bool Source::IsLogWorthReplaying(Lsn lsn, uint64_t divisor) const {
   if (lsn < store_.log().min_catch_up_lsn()) return false;
   const std::optional<storage::LogRange> range = host_.log().GetRange(store_.shard_id());
-  return range && range->first_lsn <= lsn + 1 &&
-         store_.last_lsn() - lsn <=
-             std::max(kAlwaysReplayedEntryCount.value(), store_.GetSizeBytes() / kEntryCostBytes) /
-                 divisor;
+  if (!range || range->first_lsn > lsn + 1) return false;
+  if (store_.last_lsn() - lsn <=
+      std::max(kAlwaysReplayedEntryCount.value(), store_.GetSizeBytes() / kEntryCostBytes) /
+          divisor) {
+    return true;
+  }
+  // A copy would lack the rows of the lost pages, so any replay is better.
+  return lsn != 0 && !store_.is_scanning_damage() &&
+         !store_.connection().ShareFile()->ListLostPages().empty();
 }
 
 // A leader logs an entry in the epoch that removes a peer, so the peer needs the log from at least

@@ -13,7 +13,7 @@ from test_lost_schema_changes import assert_not_served
 
 CREATE_EVENTS = ("CREATE TABLE events (id int PRIMARY KEY, at timestamptz);"
                  "CREATE INDEX events_at ON events (at);"
-                 "ALTER TABLE events SET (expire_column = at, expire_after = '1 day')")
+                 "ALTER TABLE events SET (expire_column = at, expire_after = '1 hour')")
 
 
 def fetch_status(cluster):
@@ -145,6 +145,21 @@ def test_a_generated_column_with_stale_values_is_not_served(start_cluster, lost_
     assert_not_served(cluster, "items")
     cluster.query(f"ALTER TABLE items {lost_change}")
     assert cluster.query("SELECT g6 FROM items WHERE amount = 5") == [(True,)]
+
+
+@mark_open_bug("lost-column-changes", is_strict=True)
+def test_a_widened_generated_column_is_served_after_an_unrelated_loss(start_cluster):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE items (price numeric, "
+                  "tax numeric(8, 2) GENERATED ALWAYS AS (price * 0.19) STORED)")
+    cluster.query("INSERT INTO items VALUES (9.99)")
+    cluster.query("ALTER TABLE items ALTER tax TYPE numeric")
+    lose_metadata(cluster, "CREATE TABLE other (id int)", "INSERT INTO other VALUES (1)")
+    try:
+        assert cluster.query("SELECT tax::text FROM items") == [("1.90",)]
+    except psycopg.InternalError as error:
+        expect_fixed("no such table" not in str(error), "the table is not served")
+        raise
 
 
 def lose_drop_of_required_column(start_cluster):

@@ -7,7 +7,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import run_kintsugi, wait_until
+from harness import run_command, run_kintsugi, wait_until
 from test_backup import query_with_timeout, start_backup
 from test_shard_files import (PAGE_SIZE, ROW_COUNT, SUM_QUERY, create_shard, flip_bit,
                               get_shard_path, list_active_nodes, start_pair, trim_log,
@@ -201,6 +201,37 @@ def test_a_former_placement_that_needs_a_copy_waits_for_one_that_does_not(start_
     cluster.start_node(last)
     wait_until(lambda: last in list_active_nodes(cluster, shard_id), timeout=60)
     assert cluster.query_value(SUM_QUERY) == ROW_COUNT + 3
+
+
+@pytest.mark.scale
+def test_a_former_placement_replays_a_long_log_to_restore_a_lost_page(start_cluster, tmp_path):
+    client_count, entry_count = 64, 520_000  # An intact leader would send a copy instead.
+    cluster = start_pair(start_cluster, cache_size_bytes=1 << 20, log_retention_bytes=1 << 30)
+    shard_id, leader, follower = create_shard(cluster)
+    for name in (leader, follower):
+        wait_for_checkpoint(cluster, name, shard_id)
+    cluster.query("SELECT kintsugi.pause_repairs()")
+    cluster.kill(follower)
+    cluster.query("UPDATE items SET amount = amount WHERE id = 1")
+    script = tmp_path / "update.sql"
+    script.write_text("UPDATE items SET amount = amount + 1 WHERE id = :client_id + 1")
+    run_command("pgbench", "-n", "-M", "prepared", "-c", client_count,
+                "-t", entry_count // client_count, "-f", script, cluster.url, timeout=400)
+    cluster.kill(leader)
+    flip_bit(get_shard_path(cluster, leader, shard_id))
+    cluster.start_node(leader)
+    cluster.query("UPDATE items SET amount = amount WHERE id = 1")
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        cluster.query(SUM_QUERY)
+    cluster.start_node(follower)
+    cluster.query("SELECT kintsugi.resume_repairs()")
+    wait_until(lambda: follower in list_active_nodes(cluster, shard_id), timeout=120)
+
+    def try_reading():
+        with contextlib.suppress(psycopg.errors.DataCorrupted):
+            return cluster.query_value(SUM_QUERY)
+
+    assert wait_until(try_reading) == ROW_COUNT + entry_count
 
 
 def test_a_shard_with_a_lost_page_is_reported_and_can_be_restored(start_cluster, tmp_path):

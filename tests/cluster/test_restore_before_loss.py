@@ -8,6 +8,7 @@ from psycopg import errors
 
 from harness import wait_until
 from metadata_loss import wait_for_workers
+from open_bugs import expect_fixed, mark_open_bug
 from test_backup import (add_notes, create_notes, dump_tables, query_with_timeout, restore_cluster,
                          start_backup, wait_for_backup)
 from test_backup_coverage import SMALL, get_current_time, verify_time, wait_for_recovered_backup
@@ -85,7 +86,10 @@ def test_a_cluster_with_old_disks_keeps_the_backup_of_the_lost_history(start_clu
     check_restore_needs_confirmation(start_cluster(**SMALL), directory, target_time, tables)
 
 
-def test_writes_on_old_disks_stay_out_of_the_backup(start_cluster, tmp_path):
+@pytest.mark.parametrize("restart_count", [
+    0,
+    pytest.param(2, marks=mark_open_bug("old-disks-overwrite-backup"), id="outruns_lost_history")])
+def test_writes_on_old_disks_stay_out_of_the_backup(start_cluster, tmp_path, restart_count):
     source, directory = start_cluster(workers=1), tmp_path / "backups"
     names = source.get_node_names()
 
@@ -115,10 +119,15 @@ def test_writes_on_old_disks_stay_out_of_the_backup(start_cluster, tmp_path):
     directory.rename(tmp_path / "unmounted")
     source.start()
     add_notes(source, 10)
+    for _ in range(restart_count):
+        for index in range(50):
+            source.query(f"COMMENT ON TABLE notes IS '{index}'")
+        source.restart("worker-1")
+        add_notes(source, 1)
     (tmp_path / "unmounted").rename(directory)
     log_path = Path(source.get_node("worker-1")["log_file"])
     wait_until(lambda: read_log_sizes() != sizes or "runs on old disks" in log_path.read_text())
-    assert read_log_sizes() == sizes
+    expect_fixed(read_log_sizes() == sizes, "the worker has archived another history")
     source.kill(*names)
     swap_disks()
     source.start()
