@@ -505,3 +505,4 @@ The testers were models. The ids are labels by which these files refer to each o
 - [A sole placement that restarts can stall, and replace its healthy witness (open)](restarted-leader-stalls-on-its-witness.md)
 - [`restore_shard` lost a witness's writes if that witness was down for a moment](restore-skips-witness-that-is-down.md)
 - [A running leader did not enforce the documented limit of 2 MiB on a new witness's earlier entries](witness-resend-limit-not-enforced.md)
+- [A fault round ended before a rare workload had succeeded](blackbox-round-misses-rare-workload.md)

@@ -18,6 +18,7 @@ import pytest
 
 from blackbox.checks import EXPECTED_CODES, LOCK_NOT_AVAILABLE, QUERY_CANCELED, SHARD_UNAVAILABLE
 from blackbox.client import Client, QueryError
+from blackbox.history import ACKNOWLEDGED, read_history
 from blackbox_checker import Checker
 from harness import wait_until
 
@@ -32,6 +33,12 @@ UNDEFINED_OBJECT = "42704"
 # A shard is undefined if a split has completed after its statement had lost the connection.
 INTERRUPTION_CODES = {*EXPECTED_CODES, SHARD_UNAVAILABLE, LOCK_NOT_AVAILABLE, QUERY_CANCELED,
                       UNDEFINED_OBJECT}
+REQUIRED_KINDS = {
+    "append", "read", "audit", "transfer", "insert_child", "delete_parent", "read_balances",
+    "repeatable_read", "self_join", "read_steps", "write_step", "truncate", "read_default",
+    "insert_events", "count_events", "read_counter", "next_value", "scan", "read_column",
+    "read_bulk_load", "read_session_state", "generated", "migration", "read_migrations",
+    "deferred_insert", "advisory_lock", "guarded_append"}
 
 
 def get_page(content, page_number):
@@ -311,6 +318,10 @@ def check_rounds_under_load(start_cluster, tmp_path, run_round, added_coordinato
         driver = FaultDriver(cluster, checker, random.Random(SEED))
         for _ in range(ROUND_COUNT):
             run_round(driver)
+        # A rare workload runs only a few times in a round, and each run may meet a fault.
+        wait_until(lambda: REQUIRED_KINDS <= {operation.kind for operation in read_history(tmp_path)
+                                              if operation.outcome == ACKNOWLEDGED},
+                   description="an acknowledged operation of each kind")
 
     report = checker.build_report()
     print(json.dumps(report, indent=1))
@@ -318,12 +329,7 @@ def check_rounds_under_load(start_cluster, tmp_path, run_round, added_coordinato
     # Repair hides a failed replay from the clients.
     assert cluster.list_placement_faults(driver.damaged_names) == []
     assert bool(cluster.list_placement_faults()) == bool(driver.damaged_names)
-    for kind in ("append", "read", "audit", "transfer", "insert_child", "delete_parent",
-                 "read_balances", "repeatable_read", "self_join", "read_steps", "write_step",
-                 "truncate", "read_default", "insert_events", "count_events", "read_counter",
-                 "next_value", "scan", "read_column", "read_bulk_load", "read_session_state",
-                 "generated", "migration", "read_migrations", "deferred_insert", "advisory_lock",
-                 "guarded_append"):
+    for kind in REQUIRED_KINDS:
         assert report["outcomes"][kind]["acknowledged"] > 0
     assert report["repairs"]["done"] > 0
     return report
