@@ -17,7 +17,7 @@ block each other, until `remove_worker` accepts the loss, as the error says.
 **A failed test.** With `trim_log`, the follower often caught up from the log although the old segments were gone, presumably because an idle shard's entries are relocated. The test now waits until no segment has the missed statement.
 
 **A loss that the fix widened.** A tester of it, a model, let the former placements miss 520,000 entries, all still in the log. A copy is cheaper than such a replay, so they counted as unable to catch up, and got the lost page.
-One former placement was treated so before too. A leader with lost pages now replays any log that reaches the target.
+One former placement was treated so before too. A leader with lost pages now replays any log that reaches the target. It was not tested whether heavy writes during that replay can exceed the limit on the pinned log, and force the copy.
 
 **Cost.** One abandoned repair for each former placement but the last, and a long replay where a copy would lose rows.
 

@@ -28,7 +28,7 @@ That tester found three more faults, now fixed:
 
 **Open.** It also found these, and no fix was tried. Both have a test that is expected to fail.
 
-- If a partition's replica identity is another index than the root's key, an update of that key sends no old row, and the old row stays.
+- If a partition's replica identity is another index than the root's key, an update of that key sends no old row, and the old row stays. So it does if a partition gets another key during a stream. With `FULL` on the root, the first fix stopped the subscription there, by reading; the exemption for equal keys undid that.
 - A `varchar(n)` key that has lost trailing spaces does not match the source's delete.
 
 **Limit.** A key with a generated column that the source adds during a stream is only checked by counting, until the next stream. So is one that the source has dropped before its changes are read.

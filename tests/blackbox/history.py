@@ -3,6 +3,7 @@
 Times come from CLOCK_MONOTONIC, so all processes of one record must run on the same machine.
 """
 
+import itertools
 import json
 import os
 import threading
@@ -55,4 +56,5 @@ def read_history(directory):
     """Yields all operations, without the incomplete last line of a file that is being written."""
     for path in sorted(directory.glob("history-*.jsonl")):
         with open(path) as lines:
-            yield from (Operation(*json.loads(line)) for line in lines if line.endswith("\n"))
+            complete_lines = itertools.takewhile(lambda line: line.endswith("\n"), lines)
+            yield from (Operation(*json.loads(line)) for line in complete_lines)
